@@ -1,0 +1,35 @@
+package io.freshet.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a Raft group replicates. It runs on the loop, and keeps all its state in the one store that
+ * it was made with, so that a copy of that store is a snapshot.
+ *
+ * @param <R> the result of applying an entry
+ */
+public interface StateMachine<R> {
+  /**
+   * The key under which a machine stores, as 8 big-endian bytes, the index of the last entry that
+   * its store reflects. It goes in the same batch as that entry's effects. Keys that start with a 0
+   * byte belong to consensus.
+   */
+  static byte[] appliedIndexKey() {
+    return new byte[] {0, 'a'};
+  }
+
+  /**
+   * Applies a committed entry, deterministically. Indexes rise, with gaps, from above the stored
+   * one.
+   */
+  R apply(long index, ByteString entry);
+
+  /**
+   * Writes every applied entry's effects to the store, without a sync. It completes on the loop.
+   */
+  CompletableFuture<Void> writeBack();
+
+  /** Completes, on the loop, once the machine no longer uses its store. */
+  CompletableFuture<Void> close();
+}

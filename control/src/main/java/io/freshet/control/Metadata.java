@@ -1,0 +1,31 @@
+package io.freshet.control;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Small, linearizable, durable values in the control group: checkpoints, jobs, keys, dead letters.
+ * Any thread may call. Futures fail with {@link io.freshet.runtime.UnavailableException}.
+ */
+public interface Metadata {
+  /** A stored value. Its revision is above 0, and rises with each write. */
+  record Entry(String key, ByteString value, long revision) {}
+
+  CompletableFuture<Optional<Entry>> get(String key);
+
+  /**
+   * Up to {@code limit} entries under a prefix whose keys are above {@code after}, in key order.
+   */
+  CompletableFuture<List<Entry>> list(String prefix, String after, int limit);
+
+  CompletableFuture<Long> count(String prefix);
+
+  CompletableFuture<Void> put(String key, ByteString value);
+
+  /** Writes only if the key is at {@code revision} (0: absent), and says whether it did. */
+  CompletableFuture<Boolean> compareAndSet(String key, long revision, ByteString value);
+
+  CompletableFuture<Void> delete(String key);
+}

@@ -1,0 +1,22 @@
+package io.freshet.control;
+
+import io.freshet.consensus.Replica;
+import io.freshet.consensus.StateMachine;
+import io.freshet.runtime.KeyValueStore;
+import java.util.SortedMap;
+
+/**
+ * The staging replicas that placement has put on this node. Use it on the loop.
+ *
+ * @param <M> the state machine
+ * @param <R> the result of applying an entry
+ */
+public interface ShardReplicas<M extends StateMachine<R>, R> {
+  /** Makes a shard's machine over its store, at start and after each installed snapshot. */
+  interface Machines<M> {
+    M create(int shard, KeyValueStore store);
+  }
+
+  /** By shard. It changes as replicas come and go. */
+  SortedMap<Integer, Replica<M, R>> local();
+}

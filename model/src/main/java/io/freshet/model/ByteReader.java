@@ -1,0 +1,72 @@
+package io.freshet.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads what a {@link ByteWriter} wrote. It exposes its position, so that a row can be spliced. */
+public final class ByteReader {
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final byte[] bytes;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public ByteReader(ByteString bytes) {
+    this(bytes.toByteArray());
+  }
+
+  public boolean hasMore() {
+    return position < bytes.length;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public long varint() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[position++];
+      value |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  public int varint32() {
+    return Math.toIntExact(varint());
+  }
+
+  public long fixed64() {
+    position += Long.BYTES;
+    return (long) LONGS.get(bytes, position - Long.BYTES);
+  }
+
+  public byte[] sized() {
+    int length = varint32();
+    skip(length);
+    return Arrays.copyOfRange(bytes, position - length, position);
+  }
+
+  public String string() {
+    int length = varint32();
+    skip(length);
+    return new String(bytes, position - length, length, UTF_8);
+  }
+
+  public void skip(int length) {
+    Objects.checkFromIndexSize(position, length, bytes.length);
+    position += length;
+  }
+}

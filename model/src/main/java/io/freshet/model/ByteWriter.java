@@ -1,0 +1,70 @@
+package io.freshet.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+
+/** Appends varints and length-prefixed bytes to a growing array. {@link ByteReader} reads them. */
+public final class ByteWriter {
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
+
+  public ByteWriter varint(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  public ByteWriter fixed64(long value) {
+    reserve(Long.BYTES);
+    ByteReader.LONGS.set(bytes, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** Writes the length, then the bytes. */
+  public ByteWriter sized(byte[] value) {
+    return varint(value.length).raw(value, 0, value.length);
+  }
+
+  public ByteWriter string(String value) {
+    return sized(value.getBytes(UTF_8));
+  }
+
+  public ByteWriter raw(byte[] source, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(source, from, bytes, size, to - from);
+    size += to - from;
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** What was written so far, without a copy. Later writes only append, so it never changes. */
+  public ByteString toByteString() {
+    return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+  }
+}

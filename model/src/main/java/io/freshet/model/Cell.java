@@ -1,0 +1,88 @@
+package io.freshet.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a row holds for one group.
+ *
+ * @param changedAt the sequence of the cell's last change of any kind
+ * @param version the stored value's version, or null if there is no value yet
+ * @param owed a version that was announced and is not stored yet; always above {@code version}
+ * @param bulk whether a bulk job wrote the stored value, or bulk work made the cell owed
+ * @param precedence for a group numbered by staging: the lowest as-of fence that may replace the
+ *     value
+ * @param fields the value; null if there is none, or if it is large and was left out
+ */
+public record Cell(
+    int group,
+    long changedAt,
+    @Nullable Version version,
+    @Nullable Version owed,
+    boolean bulk,
+    long precedence,
+    @Nullable Fields fields) {
+  /** Values above this size are stored apart from their row, and travel only when they change. */
+  public static final int MAX_INLINE_BYTES = 40;
+
+  static final int HAS_VERSION = 1;
+  static final int HAS_OWED = 2;
+  static final int BULK = 4;
+  static final int HAS_PRECEDENCE = 8;
+  static final int HAS_FIELDS = 16;
+  static final int HAS_LARGE_FIELDS = 32;
+
+  /** The cell of a group that was never written. */
+  public static Cell absent(int group) {
+    return new Cell(group, 0, null, null, false, 0, null);
+  }
+
+  /** Whether the cell has a value that this copy of it does not carry. */
+  public boolean isLeftOut() {
+    return version != null && fields == null;
+  }
+
+  public boolean carriesLargeValue() {
+    return fields != null && fields.bytes().length > MAX_INLINE_BYTES;
+  }
+
+  public Cell withFields(@Nullable Fields value) {
+    return new Cell(group, changedAt, version, owed, bulk, precedence, value);
+  }
+
+  /** Writes the cell without its group. {@link Row} peeks at the first two values. */
+  void writeTo(ByteWriter out) {
+    out.varint(changedAt);
+    out.varint(
+        (version != null ? HAS_VERSION : 0)
+            | (owed != null ? HAS_OWED : 0)
+            | (bulk ? BULK : 0)
+            | (precedence != 0 ? HAS_PRECEDENCE : 0)
+            | (fields != null ? HAS_FIELDS : 0)
+            | (carriesLargeValue() ? HAS_LARGE_FIELDS : 0));
+    if (version != null) {
+      version.writeTo(out);
+    }
+    if (owed != null) {
+      owed.writeTo(out);
+    }
+    if (precedence != 0) {
+      out.varint(precedence);
+    }
+    if (fields != null) {
+      out.sized(fields.bytes());
+    }
+  }
+
+  static Cell readFrom(int group, ByteReader in) {
+    long changedAt = in.varint();
+    int flags = in.varint32();
+    return new Cell(
+        group,
+        changedAt,
+        (flags & HAS_VERSION) != 0 ? Version.readFrom(in) : null,
+        (flags & HAS_OWED) != 0 ? Version.readFrom(in) : null,
+        (flags & BULK) != 0,
+        (flags & HAS_PRECEDENCE) != 0 ? in.varint() : 0,
+        (flags & HAS_FIELDS) != 0 ? Fields.wrap(in.sized()) : null);
+  }
+}

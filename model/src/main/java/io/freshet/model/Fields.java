@@ -1,0 +1,151 @@
+package io.freshet.model;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of one group, by field id, in a canonical encoding: equal values give equal bytes.
+ *
+ * <p>A value is a {@code String} (text, one keyword, or JSON text), a {@code List<String>}
+ * (keywords), {@code Long}, {@code Double}, {@code Boolean}, {@code Instant} (to the microsecond),
+ * {@code float[]}, or {@link Marker#KEEP}. A field without a value is absent.
+ */
+public final class Fields {
+  public static final Fields EMPTY = new Fields(new byte[0]);
+
+  /** Values that only a change may hold. They are never stored. */
+  public enum Marker {
+    /** In a patch: remove the field. */
+    CLEAR,
+    /** In an amendment: the source did not send this field, because it is unchanged. */
+    KEEP
+  }
+
+  private static final int STRING = 0;
+  private static final int STRINGS = 1;
+  private static final int LONG = 2;
+  private static final int DOUBLE = 3;
+  private static final int BOOLEAN = 4;
+  private static final int INSTANT = 5;
+  private static final int VECTOR = 6;
+  private static final int MARKER = 7;
+  private static final int TAG_BITS = 4;
+
+  private final byte[] bytes;
+
+  private Fields(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Takes over bytes that {@link #bytes} gave earlier. */
+  public static Fields wrap(byte[] bytes) {
+    return new Fields(bytes);
+  }
+
+  /**
+   * @param values indexed by field id, with null for an absent field
+   */
+  public static Fields of(@Nullable Object... values) {
+    ByteWriter out = new ByteWriter(64);
+    for (int field = 0; field < values.length; field++) {
+      Object value = values[field];
+      if (value != null) {
+        write(out, (long) field << TAG_BITS, value);
+      }
+    }
+    return new Fields(out.toByteArray());
+  }
+
+  /** The encoding's own array, which the caller must not change. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** The values indexed by field id, in a new array of at least {@code minimumLength}. */
+  public @Nullable Object[] toArray(int minimumLength) {
+    @Nullable Object[] values = new Object[minimumLength];
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      int header = in.varint32();
+      int field = header >>> TAG_BITS;
+      if (field >= values.length) {
+        values = Arrays.copyOf(values, field + 1);
+      }
+      values[field] = read(in, header & ((1 << TAG_BITS) - 1));
+    }
+    return values;
+  }
+
+  /** One field's value. To read several, {@link #toArray} is cheaper. */
+  public @Nullable Object get(int field) {
+    return toArray(field + 1)[field];
+  }
+
+  private static void write(ByteWriter out, long field, Object value) {
+    switch (value) {
+      case String string -> out.varint(field | STRING).string(string);
+      case Long number -> out.varint(field | LONG).varint((number << 1) ^ (number >> 63));
+      case Double number -> out.varint(field | DOUBLE).fixed64(Double.doubleToLongBits(number));
+      case Boolean flag -> out.varint(field | BOOLEAN).varint(flag ? 1 : 0);
+      case Instant time ->
+          out.varint(field | INSTANT)
+              .varint(time.getEpochSecond() * 1_000_000 + time.getNano() / 1000);
+      case Marker marker -> out.varint(field | MARKER).varint(marker == Marker.KEEP ? 1 : 0);
+      case List<?> strings -> {
+        out.varint(field | STRINGS).varint(strings.size());
+        strings.forEach(string -> out.string((String) string));
+      }
+      case float[] vector -> {
+        ByteBuffer buffer = ByteBuffer.allocate(vector.length * Float.BYTES);
+        buffer.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(vector);
+        out.varint(field | VECTOR).sized(buffer.array());
+      }
+      default -> throw new IllegalArgumentException("not a field value: " + value.getClass());
+    }
+  }
+
+  private static Object read(ByteReader in, int tag) {
+    return switch (tag) {
+      case STRING -> in.string();
+      case LONG -> {
+        long zigzag = in.varint();
+        yield (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+      case DOUBLE -> Double.longBitsToDouble(in.fixed64());
+      case BOOLEAN -> in.varint() == 1;
+      case INSTANT -> Instant.EPOCH.plus(in.varint(), ChronoUnit.MICROS);
+      case MARKER -> in.varint() == 1 ? Marker.KEEP : Marker.CLEAR;
+      case STRINGS -> {
+        String[] strings = new String[in.varint32()];
+        Arrays.setAll(strings, _ -> in.string());
+        yield List.of(strings);
+      }
+      case VECTOR -> {
+        byte[] raw = in.sized();
+        float[] vector = new float[raw.length / Float.BYTES];
+        ByteBuffer.wrap(raw).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(vector);
+        yield vector;
+      }
+      default -> throw new IllegalStateException("unknown value tag " + tag);
+    };
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Fields fields && Arrays.equals(bytes, fields.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.deepToString(toArray(0));
+  }
+}

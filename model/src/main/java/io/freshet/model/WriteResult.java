@@ -1,0 +1,29 @@
+package io.freshet.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to one change.
+ *
+ * @param version the group's version after the change, or the one that it lost to
+ * @param sequence a sequence of the shard that reflects the outcome; 0 if no shard decided it
+ * @param current on a conflict, the stored value
+ * @param reason why the change failed, for the user
+ */
+public record WriteResult(
+    Outcome outcome,
+    @Nullable Version version,
+    int shard,
+    long sequence,
+    @Nullable Fields current,
+    @Nullable String reason) {
+  /** A change that never reached a shard's log, or whose fate is unknown. */
+  public static WriteResult refused(Outcome outcome, String reason) {
+    return new WriteResult(outcome, null, 0, 0, null, reason);
+  }
+
+  /** What a query waits for to see this outcome. */
+  public Fence token() {
+    return Fence.of(shard, sequence);
+  }
+}

@@ -1,0 +1,19 @@
+package io.freshet.model.config;
+
+/**
+ * One field of a group.
+ *
+ * @param id stable within the group for the cluster's life, and never reused
+ * @param indexed false if the field is only stored and returned
+ * @param weight a text field's share of a hit's score
+ * @param phrases whether a text field keeps word positions
+ * @param dimensions a vector's length; 0 for other types
+ */
+public record FieldSpec(
+    int id,
+    String name,
+    FieldType type,
+    boolean indexed,
+    float weight,
+    boolean phrases,
+    int dimensions) {}

@@ -1,0 +1,81 @@
+package io.freshet.model.config;
+
+import io.freshet.model.Fields;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The columns of an item that one source owns.
+ *
+ * @param id stable for the cluster's life, and never reused
+ * @param numberedByStaging whether it is written with expect, add and patch, not with versions
+ * @param hideWhen by field id, the values that hide the item
+ * @param required whether the item is hidden until this group has a value
+ * @param serveStale whether an owed group shows its older value, marked stale
+ * @param link for a linked group, the keyword field that names the parent
+ * @param lookup how an announced version is fetched; the sources module reads it
+ */
+public record GroupSpec(
+    int id,
+    String name,
+    List<FieldSpec> fields,
+    boolean numberedByStaging,
+    Map<Integer, Set<Object>> hideWhen,
+    boolean required,
+    boolean serveStale,
+    @Nullable Derivation derive,
+    @Nullable FieldRef link,
+    @Nullable JsonNode lookup) {
+
+  /**
+   * How a derived group is computed.
+   *
+   * @param from its inputs, all of one group
+   * @param model raised by the user to derive every item again
+   * @param settings the whole {@code derive} block; the sources module reads it
+   */
+  public record Derivation(List<FieldRef> from, long model, JsonNode settings) {
+    public int inputGroup() {
+      return from.getFirst().group();
+    }
+  }
+
+  public @Nullable FieldSpec field(String fieldName) {
+    for (FieldSpec field : fields) {
+      if (field.name().equals(fieldName)) {
+        return field;
+      }
+    }
+    return null;
+  }
+
+  /** The length of an array that is indexed by field id. */
+  public int fieldSlots() {
+    int slots = 0;
+    for (FieldSpec field : fields) {
+      slots = Math.max(slots, field.id() + 1);
+    }
+    return slots;
+  }
+
+  public boolean canHide() {
+    return !hideWhen.isEmpty();
+  }
+
+  /** Whether this value of the group hides its item. */
+  public boolean hides(Fields value) {
+    for (Map.Entry<Integer, Set<Object>> rule : hideWhen.entrySet()) {
+      Object held = value.get(rule.getKey());
+      if (held instanceof List<?> list
+          ? !Collections.disjoint(list, rule.getValue())
+          : held != null && rule.getValue().contains(held)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

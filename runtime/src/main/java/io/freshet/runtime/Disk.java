@@ -1,0 +1,46 @@
+package io.freshet.runtime;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data folder. Calls block, and fail with {@link java.io.UncheckedIOException}. Names are
+ * relative paths, whose folders are made as needed.
+ */
+public interface Disk {
+  /** A file that is only appended to. One thread uses it at a time. */
+  interface AppendFile extends AutoCloseable {
+    void append(ByteBuffer bytes);
+
+    /** Makes the file and all that was appended survive a power cut. */
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** Creates an empty file, in place of any of that name. */
+  AppendFile create(String name);
+
+  /** The whole file, or null if there is none. */
+  byte @Nullable [] read(String name);
+
+  /** Replaces a small file atomically and durably. */
+  void replace(String name, byte[] content);
+
+  /** The names directly in a folder, stores included, sorted. Empty if there is no such folder. */
+  List<String> list(String folder);
+
+  /** Durably removes a file, a closed store or a folder, if it exists. */
+  void delete(String name);
+
+  /** Opens the store of this name, or creates it. */
+  KeyValueStore openStore(String name);
+
+  /** A real folder for a library that does its own I/O. The simulator has none. */
+  Path folder(String name);
+
+  long freeBytes();
+}

@@ -1,0 +1,46 @@
+package io.freshet.runtime;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted map on disk, without a log of its own. Keys order as unsigned bytes. Any thread may
+ * call; calls block, and fail with {@link java.io.UncheckedIOException}, also once it is closed.
+ *
+ * <p>After a crash it holds exactly the batches up to some point at or after the last sync.
+ */
+public interface KeyValueStore extends AutoCloseable {
+  /** Sets a key, or removes it if the value is null. */
+  record Write(byte[] key, byte @Nullable [] value) {}
+
+  /** Sees one entry of a scan, and returns whether to go on. */
+  interface Visitor {
+    boolean visit(byte[] key, byte[] value);
+  }
+
+  /** The store as it was at one moment. */
+  interface Snapshot extends AutoCloseable {
+    byte @Nullable [] get(byte[] key);
+
+    void scan(byte[] from, byte @Nullable [] to, Visitor visitor);
+
+    @Override
+    void close();
+  }
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Visits the keys in [from, to), in order, as they were at one moment. */
+  void scan(byte[] from, byte @Nullable [] to, Visitor visitor);
+
+  /** Applies the writes atomically. It is fastest when they are in key order. */
+  void write(List<Write> batch);
+
+  /** Makes every earlier batch survive a power cut. */
+  void sync();
+
+  Snapshot snapshot();
+
+  @Override
+  void close();
+}

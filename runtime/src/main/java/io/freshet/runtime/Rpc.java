@@ -1,0 +1,48 @@
+package io.freshet.runtime;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/**
+ * Calls between nodes, over one batched connection for each pair.
+ *
+ * <p>Any thread may call. Handlers run, and futures complete, on the loop. A call to the node
+ * itself skips the network and the encoding. Messages may be lost, delayed or duplicated.
+ */
+public interface Rpc {
+  /**
+   * A kind of call.
+   *
+   * @param name unique in the product, and part of the wire format
+   * @param large whether it goes over the pair's second connection, out of the way of live traffic
+   */
+  record Method<Q extends MessageLite, R extends MessageLite>(
+      String name, Parser<Q> request, Parser<R> reply, boolean large) {
+    public Method(String name, Parser<Q> request, Parser<R> reply) {
+      this(name, request, reply, false);
+    }
+  }
+
+  /** A kind of message that has no reply. */
+  record Signal<M extends MessageLite>(String name, Parser<M> parser) {}
+
+  NodeId self();
+
+  /** The handler's future may complete on any thread. Its failure reaches the caller. */
+  <Q extends MessageLite, R extends MessageLite> void serve(
+      Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler);
+
+  /**
+   * Fails with {@link UnavailableException}: at the timeout, or at once if the connection breaks.
+   */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      NodeId to, Method<Q, R> method, Q request, Duration timeout);
+
+  <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler);
+
+  <M extends MessageLite> void send(NodeId to, Signal<M> signal, M message);
+}

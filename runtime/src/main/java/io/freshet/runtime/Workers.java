@@ -1,0 +1,12 @@
+package io.freshet.runtime;
+
+import java.util.concurrent.Executor;
+
+/** Threads for work that must not hold up the loop. A task that throws stops the node. */
+public interface Workers {
+  /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
+  Executor serial(String name);
+
+  /** The shared pool, sized to the cores, for queries. */
+  Executor queries();
+}

@@ -1,0 +1,19 @@
+package io.freshet.search;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A shard exactly as it was at one sequence. Any thread may read it while holding a reference. */
+public interface IndexView {
+  long sequence();
+
+  /** The record with every value, also if it is hidden or deleted; null if there is none. */
+  @Nullable ItemRecord get(ItemId id);
+
+  /** Takes a reference, unless the last one is gone. A new view has one. */
+  boolean tryRetain();
+
+  /** Gives a reference back. It is cheap enough for the loop. */
+  void release();
+}

@@ -1,0 +1,38 @@
+package io.freshet.search;
+
+import io.freshet.model.ItemRecord;
+import io.freshet.model.config.Configuration;
+import java.util.List;
+
+/**
+ * One shard's records and indexes on one node. One worker at a time calls it. Whatever it throws,
+ * the replica is dropped and rebuilt.
+ */
+public interface ShardIndex extends AutoCloseable {
+  /** Opens and removes a node's indexes. */
+  interface Factory {
+    /** Opens what the disk holds of the shard, or an empty index. */
+    ShardIndex open(int shard, Configuration configuration);
+
+    /** Removes a closed index from the disk. */
+    void delete(int shard);
+  }
+
+  /** What the last apply gave; after a restart, what was last made durable. */
+  Progress progress();
+
+  /**
+   * Replaces records, skipping any whose row is not newer than the one held. A value that a record
+   * leaves out is the one held. The index makes itself durable now and then, with the progress.
+   *
+   * @param configuration knows every field in the records; later ones only add groups and fields
+   */
+  void apply(Configuration configuration, List<ItemRecord> records, Progress progress);
+
+  /** A view of everything applied. It is asked for only while the progress is exact. */
+  IndexView openView();
+
+  /** Makes the index durable and frees it. Views that queries still hold may then fail. */
+  @Override
+  void close();
+}

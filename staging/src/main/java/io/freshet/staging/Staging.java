@@ -1,0 +1,90 @@
+package io.freshet.staging;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole staging store, from any node and any thread. Futures complete on the loop, so move
+ * heavy work off it. Reads fail with {@link io.freshet.runtime.UnavailableException}.
+ */
+public interface Staging {
+  /** An item and its row, with every value. */
+  record Item(ItemId id, Row row) {}
+
+  /**
+   * A group that is owed.
+   *
+   * @param inputs for a derived group, its input group's value as of {@code version}
+   */
+  record Debt(ItemId id, Version version, @Nullable Fields inputs) {}
+
+  /**
+   * Part of a shard's rows.
+   *
+   * @param sequence the page holds each of its rows as at this sequence or later
+   * @param next where the next page starts, or null after the last
+   */
+  record Page(List<Item> items, long sequence, @Nullable ItemId next) {}
+
+  /**
+   * How one shard is doing, as its leader sees it.
+   *
+   * @param head the sequence of its last change
+   * @param released its cut
+   * @param unservedFor by group id, how long its oldest acknowledged change has been unsearchable
+   * @param owed by group id, how many items owe it
+   * @param owedFor by group id, about how long its oldest live debt has stood
+   */
+  record ShardStatus(
+      int shard,
+      NodeId leader,
+      long head,
+      long released,
+      long items,
+      long configuration,
+      Map<Integer, Duration> unservedFor,
+      Map<Integer, Long> owed,
+      Map<Integer, Duration> owedFor) {}
+
+  /**
+   * Applies changes, and answers each in order. The future never fails. Changes to one item apply
+   * in the list's order, except that takedowns and deletes may go through while the rest are
+   * throttled. Bulk rows wait for their turn for some seconds before they are throttled.
+   *
+   * @param configuration the one that the changes were checked against
+   */
+  CompletableFuture<List<WriteResult>> write(
+      Configuration configuration, Origin origin, List<? extends Change> changes);
+
+  /** The acknowledged row, read linearizably; {@link Row#EMPTY} if there is none. */
+  CompletableFuture<Row> read(ItemId id);
+
+  /** Every shard's sequence, at or past each write acknowledged before this call. */
+  CompletableFuture<Fence> fence();
+
+  /** Rows and tombstones changed after a sequence, in id order from {@code from} on. */
+  CompletableFuture<Page> scan(int shard, long changedAfter, @Nullable ItemId from, int limit);
+
+  /** Up to {@code limit} live or bulk debts of a group, in id order, above {@code after}. */
+  CompletableFuture<List<Debt>> debts(
+      int shard, int group, boolean bulk, @Nullable ItemId after, int limit);
+
+  /** The notices after a sequence, in order; absent if they are too old and a scan must do. */
+  CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit);
+
+  CompletableFuture<ShardStatus> status(int shard);
+}
