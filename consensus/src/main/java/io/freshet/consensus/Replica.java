@@ -2,6 +2,7 @@ package io.freshet.consensus;
 
 import com.google.protobuf.ByteString;
 import io.freshet.runtime.NodeId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public interface Replica<M extends StateMachine<R>, R> {
    */
   @Nullable M machine();
 
+  /** Whether it leads, and has applied an entry of its own term and so all that came before. */
   boolean isLeader();
 
   /** The leader as far as this node knows. */
@@ -34,4 +36,24 @@ public interface Replica<M extends StateMachine<R>, R> {
    * it is linearizable. Only a leader can; it fails as {@link #propose} does.
    */
   CompletableFuture<Void> readBarrier();
+
+  /** The committed membership as far as this node knows. Empty until it has joined. */
+  Members members();
+
+  /**
+   * Sets the nodes that should be the voters. While this replica leads, it works towards them one
+   * safe step at a time: it adds a node that has opened the group as a learner, promotes it once it
+   * has caught up, and only then removes another, handing leadership over before it is removed
+   * itself. Give every replica the current list, since any may come to lead.
+   */
+  void reconcile(List<NodeId> desired);
+
+  /**
+   * Hands leadership to a voter that is up to date. Completes once this replica no longer leads, or
+   * fails with {@link io.freshet.runtime.UnavailableException} within a second.
+   */
+  CompletableFuture<Void> transferLeadership(NodeId to);
+
+  /** Runs a listener, as a loop task, after the machine, the leader or the members change. */
+  void onChange(Runnable listener);
 }
