@@ -7,7 +7,7 @@ package io.freshet.model.config;
  * @param indexed false if the field is only stored and returned
  * @param weight a text field's share of a hit's score
  * @param phrases whether a text field keeps word positions
- * @param dimensions a vector's length; 0 for other types
+ * @param dimensions a vector's length; 0 if any length is taken, and for other types
  */
 public record FieldSpec(
     int id,
@@ -16,4 +16,6 @@ public record FieldSpec(
     boolean indexed,
     float weight,
     boolean phrases,
-    int dimensions) {}
+    int dimensions) {
+  public static final int MAX_DIMENSIONS = 4096;
+}

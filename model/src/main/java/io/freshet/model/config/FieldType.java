@@ -1,5 +1,7 @@
 package io.freshet.model.config;
 
+import java.util.Locale;
+
 /** A field's type. {@link io.freshet.model.Fields} lists the Java value of each. */
 public enum FieldType {
   TEXT,
@@ -9,5 +11,10 @@ public enum FieldType {
   BOOLEAN,
   TIMESTAMP,
   VECTOR,
-  JSON
+  JSON;
+
+  /** The name that users see. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -1,0 +1,233 @@
+package io.freshet.model.config;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Turns YAML into a configuration, refusing whatever is wrong with it. */
+final class ConfigurationReader {
+  private static final int MAX_GROUPS = 64;
+  private static final int MAX_FIELDS = 256;
+  private static final int MAX_SOURCES = 256;
+  private static final int MAX_WEIGHT = 1000;
+  private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
+  private static final List<String> TYPES =
+      Stream.of(FieldType.values()).map(FieldType::label).toList();
+
+  private final Setting groups;
+  private final Ids ids;
+  private final Map<String, List<FieldSpec>> fieldsByGroup = new LinkedHashMap<>();
+
+  private ConfigurationReader(Setting groups, Ids ids) {
+    this.groups = groups;
+    this.ids = ids;
+    for (String group : names(groups, "groups", 1, MAX_GROUPS)) {
+      Setting spec = groups.get(group);
+      spec.allowOnly(
+          "fields", "versions", "hide_when", "required", "serve_stale", "derive", "link", "lookup");
+      Setting fields = spec.get("fields");
+      fieldsByGroup.put(
+          group,
+          names(fields, "fields", 1, MAX_FIELDS).stream()
+              .map(field -> field(ids.ofField(group, field), field, fields.get(field)))
+              .toList());
+    }
+  }
+
+  static Configuration read(long version, String yaml, Ids ids) {
+    Setting root = Setting.root(yaml);
+    root.allowOnly("owner", "groups", "sources");
+    ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids);
+    List<GroupSpec> groups =
+        reader.fieldsByGroup.keySet().stream()
+            .map(reader::group)
+            .sorted(Comparator.comparingInt(GroupSpec::id))
+            .toList();
+    int owner = reader.writtenGroup(root.get("owner"), root.get("owner").text());
+    return new Configuration(
+        version, owner, groups, sources(root.get("sources")), yaml, ids.fieldIdsUsed());
+  }
+
+  private static SortedMap<String, JsonNode> sources(Setting sources) {
+    SortedMap<String, JsonNode> byName = new TreeMap<>();
+    if (sources.isGiven()) {
+      for (String name : names(sources, "sources", 0, MAX_SOURCES)) {
+        byName.put(name, block(sources.get(name)));
+      }
+    }
+    return Collections.unmodifiableSortedMap(byName);
+  }
+
+  /** A map whose keys the sources module checks. */
+  private static JsonNode block(Setting block) {
+    if (block.keys().isEmpty()) {
+      throw block.error("has no settings");
+    }
+    return block.json();
+  }
+
+  private static List<String> names(Setting map, String kind, int min, int max) {
+    List<String> names = map.keys();
+    if (names.size() < min || names.size() > max) {
+      throw map.error("there must be " + min + " to " + max + " " + kind + ", not " + names.size());
+    }
+    for (String name : names) {
+      if (!NAME.matcher(name).matches()) {
+        throw map.error(
+            Names.quote(name)
+                + " is not a valid name: use up to 64 letters, digits, '_' and '-',"
+                + " starting with a letter or '_'");
+      }
+    }
+    return names;
+  }
+
+  private static FieldSpec field(int id, String name, Setting spec) {
+    boolean longForm = spec.json().isObject();
+    if (longForm) {
+      spec.allowOnly("type", "index", "weight", "phrases", "dimensions");
+    }
+    String label = (longForm ? spec.get("type") : spec).oneOf("type", TYPES);
+    FieldType type = FieldType.valueOf(label.toUpperCase(Locale.ROOT));
+    Setting weight = optionOf(FieldType.TEXT, type, spec.get("weight"));
+    Setting phrases = optionOf(FieldType.TEXT, type, spec.get("phrases"));
+    Setting dimensions = optionOf(FieldType.VECTOR, type, spec.get("dimensions"));
+    boolean indexed = spec.get("index").flagOr(type != FieldType.JSON);
+    if (indexed && type == FieldType.JSON) {
+      throw spec.get("index").error("a json field is only stored, and cannot be indexed");
+    }
+    return new FieldSpec(
+        id,
+        name,
+        type,
+        indexed,
+        weight.isGiven() ? weight.positiveNumber(MAX_WEIGHT) : 1,
+        phrases.flagOr(true),
+        dimensions.isGiven() ? (int) dimensions.integer(1, FieldSpec.MAX_DIMENSIONS) : 0);
+  }
+
+  private static Setting optionOf(FieldType needed, FieldType actual, Setting option) {
+    if (option.isGiven() && needed != actual) {
+      throw option.error("applies to " + needed.label() + " fields, not to " + actual.label());
+    }
+    return option;
+  }
+
+  private GroupSpec group(String name) {
+    Setting spec = groups.get(name);
+    Setting versions = spec.get("versions");
+    boolean byStaging =
+        versions.isGiven()
+            && versions.oneOf("value", List.of("source", "staging")).equals("staging");
+    List<String> kinds =
+        Stream.concat(
+                Stream.of("derive", "link", "lookup").filter(key -> spec.get(key).isGiven()),
+                byStaging ? Stream.of("versions: staging") : Stream.empty())
+            .toList();
+    if (kinds.size() > 1) {
+      throw spec.error("a group cannot have both " + kinds.get(0) + " and " + kinds.get(1));
+    }
+    return new GroupSpec(
+        ids.ofGroup(name),
+        name,
+        requireNonNull(fieldsByGroup.get(name)),
+        byStaging,
+        spec.get("hide_when").isGiven() ? hideWhen(name, spec.get("hide_when")) : Map.of(),
+        spec.get("required").flagOr(false),
+        spec.get("serve_stale").flagOr(false),
+        spec.get("derive").isGiven() ? derivation(spec.get("derive")) : null,
+        spec.get("link").isGiven() ? link(spec.get("link")) : null,
+        spec.get("lookup").isGiven() ? block(spec.get("lookup")) : null);
+  }
+
+  private Map<Integer, Set<Object>> hideWhen(String group, Setting rules) {
+    ImmutableMap.Builder<Integer, Set<Object>> byField = ImmutableMap.builder();
+    for (String name : rules.keys()) {
+      Setting rule = rules.get(name);
+      FieldSpec field = fieldOf(rule, group, name);
+      ImmutableSet.Builder<Object> values = ImmutableSet.builder();
+      for (Setting value : rule.values()) {
+        switch (field.type()) {
+          case KEYWORD -> values.add(value.text());
+          case LONG -> values.add(value.integer(Long.MIN_VALUE, Long.MAX_VALUE));
+          case BOOLEAN -> values.add(value.flag());
+          default ->
+              throw rule.error(
+                  "only keyword, long and boolean fields can hide an item, and this one is "
+                      + field.type().label());
+        }
+      }
+      byField.put(field.id(), values.build());
+    }
+    return byField.buildOrThrow();
+  }
+
+  private GroupSpec.Derivation derivation(Setting derive) {
+    JsonNode settings = block(derive);
+    List<FieldRef> from =
+        derive.get("from").values().stream()
+            .map(input -> reference(input, EnumSet.allOf(FieldType.class)))
+            .distinct()
+            .toList();
+    if (from.stream().anyMatch(input -> input.group() != from.getFirst().group())) {
+      throw derive.get("from").error("the inputs must all be fields of one group");
+    }
+    Setting model = derive.get("model");
+    return new GroupSpec.Derivation(
+        from, model.isGiven() ? model.integer(0, Long.MAX_VALUE) : 0, settings);
+  }
+
+  private FieldRef link(Setting link) {
+    return reference(link, EnumSet.of(FieldType.KEYWORD));
+  }
+
+  private FieldRef reference(Setting place, Set<FieldType> types) {
+    String[] parts = place.text().split("\\.", -1);
+    if (parts.length != 2) {
+      throw place.error("expected group.field, but found " + Names.quote(place.text()));
+    }
+    int group = writtenGroup(place, parts[0]);
+    FieldSpec field = fieldOf(place, parts[0], parts[1]);
+    if (!types.contains(field.type())) {
+      String needed = types.stream().map(FieldType::label).collect(Collectors.joining(" or "));
+      throw place.error(place.text() + " must be a " + needed + ", not " + field.type().label());
+    }
+    return new FieldRef(group, field.id());
+  }
+
+  /** The id of a group that is neither derived nor linked. This also rules out cycles. */
+  private int writtenGroup(Setting place, String name) {
+    if (!fieldsByGroup.containsKey(name)) {
+      throw place.error(Names.unknown("group", name, fieldsByGroup.keySet()));
+    }
+    if (groups.get(name).get("derive").isGiven() || groups.get(name).get("link").isGiven()) {
+      throw place.error(
+          "needs a group that a source writes, but " + name + " is derived or linked");
+    }
+    return ids.ofGroup(name);
+  }
+
+  private FieldSpec fieldOf(Setting place, String group, String name) {
+    List<FieldSpec> fields = requireNonNull(fieldsByGroup.get(group));
+    List<String> names = fields.stream().map(FieldSpec::name).toList();
+    if (!names.contains(name)) {
+      throw place.error(Names.unknown("field", name, names));
+    }
+    return fields.get(names.indexOf(name));
+  }
+}

@@ -1,0 +1,137 @@
+package io.freshet.model.config;
+
+import io.freshet.model.InvalidInputException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Lists how two configurations differ, and classes each difference. */
+final class Differences {
+  private final List<Plan.Step> steps = new ArrayList<>();
+
+  private Differences() {}
+
+  /**
+   * @param before null if there is none, and so no records either
+   * @throws InvalidInputException for a change that no rebuild could make
+   */
+  static List<Plan.Step> between(@Nullable Configuration before, Configuration after) {
+    Differences found = new Differences();
+    if (before == null) {
+      after.groups().forEach(group -> found.inPlace("add group " + group.name()));
+      found.sources(Map.of(), after.sources());
+    } else {
+      found.rebuildIf(before.owner() != after.owner(), "change the owner");
+      found.groups(before, after);
+      found.sources(before.sources(), after.sources());
+    }
+    return List.copyOf(found.steps);
+  }
+
+  private void groups(Configuration before, Configuration after) {
+    for (GroupSpec group : before.groups()) {
+      rebuildIf(after.group(group.id()) == null, "remove group " + group.name());
+    }
+    for (GroupSpec group : after.groups()) {
+      GroupSpec was = before.group(group.id());
+      if (was != null) {
+        options(was, group);
+        fields(was, group);
+      } else if (group.required()) {
+        rebuildIf(true, "add required group " + group.name());
+      } else if (group.link() != null) {
+        // Items that exist have no entry in the index of links, so no parent would reach them.
+        rebuildIf(true, "add linked group " + group.name());
+      } else {
+        inPlace("add group " + group.name());
+      }
+    }
+  }
+
+  private void options(GroupSpec was, GroupSpec now) {
+    String of = " of " + now.name();
+    rebuildIf(was.numberedByStaging() != now.numberedByStaging(), "change versions" + of);
+    rebuildIf(!was.hideWhen().equals(now.hideWhen()), "change hide_when" + of);
+    rebuildIf(was.required() != now.required(), "change required" + of);
+    rebuildIf(was.serveStale() != now.serveStale(), "change serve_stale" + of);
+    rebuildIf(!Objects.equals(was.link(), now.link()), "change link" + of);
+    if (!Objects.equals(was.lookup(), now.lookup())) {
+      inPlace("change lookup" + of);
+    }
+    if (was.derive() != null && now.derive() != null) {
+      derivation(now.name(), was.derive(), now.derive());
+    } else {
+      rebuildIf(!Objects.equals(was.derive(), now.derive()), "add or remove derive" + of);
+    }
+  }
+
+  private void derivation(String group, GroupSpec.Derivation was, GroupSpec.Derivation now) {
+    String place = "configuration, groups." + group + ".derive.model: ";
+    if (now.model() < was.model()) {
+      throw new InvalidInputException(
+          place
+              + "it is "
+              + was.model()
+              + ", and can only rise: results of a lower one would lose");
+    }
+    if (was.inputGroup() != now.inputGroup()) {
+      rebuildIf(true, "derive " + group + " from another group");
+    } else if (now.model() > was.model()) {
+      inPlace("derive " + group + " again for every item, with model " + now.model());
+    } else if (!Set.copyOf(was.from()).equals(Set.copyOf(now.from()))) {
+      throw new InvalidInputException(
+          place + "raise it when the inputs change, so that every item is derived again");
+    } else if (!was.settings().equals(now.settings())) {
+      inPlace("change derive settings of " + group);
+    }
+  }
+
+  private void fields(GroupSpec before, GroupSpec after) {
+    String prefix = after.name() + ".";
+    for (FieldSpec field : before.fields()) {
+      rebuildIf(after.field(field.name()) == null, "remove field " + prefix + field.name());
+    }
+    for (FieldSpec now : after.fields()) {
+      FieldSpec was = before.field(now.name());
+      if (was == null) {
+        inPlace("add field " + prefix + now.name());
+        continue;
+      }
+      String of = " of " + prefix + now.name();
+      rebuildIf(was.type() != now.type(), "change type" + of + " to " + now.type().label());
+      rebuildIf(was.indexed() != now.indexed(), "change index" + of);
+      rebuildIf(was.phrases() != now.phrases(), "change phrases" + of);
+      rebuildIf(was.dimensions() != now.dimensions(), "change dimensions" + of);
+      if (was.weight() != now.weight()) {
+        inPlace("change weight" + of + " to " + now.weight());
+      }
+    }
+  }
+
+  private void sources(Map<String, JsonNode> before, Map<String, JsonNode> after) {
+    for (String name : before.keySet()) {
+      if (!after.containsKey(name)) {
+        inPlace("remove source " + name);
+      }
+    }
+    after.forEach((name, settings) -> {
+      if (!settings.equals(before.get(name))) {
+        inPlace((before.containsKey(name) ? "change source " : "add source ") + name);
+      }
+    });
+  }
+
+  private void inPlace(String description) {
+    steps.add(new Plan.Step(description, false));
+  }
+
+  private void rebuildIf(boolean differs, String description) {
+    if (differs) {
+      steps.add(new Plan.Step(description, true));
+    }
+  }
+}

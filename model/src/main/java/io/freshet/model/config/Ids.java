@@ -1,0 +1,62 @@
+package io.freshet.model.config;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives groups and fields their ids: a known name keeps its own, and a new name gets one that was
+ * never used.
+ */
+final class Ids {
+  private final Map<String, Integer> byName = new LinkedHashMap<>();
+  private final List<Integer> fieldIdsUsed = new ArrayList<>();
+
+  Ids() {}
+
+  Ids(Configuration earlier) {
+    fieldIdsUsed.addAll(earlier.fieldIdsUsed());
+    for (GroupSpec group : earlier.groups()) {
+      byName.put(group.name(), group.id());
+      group.fields().forEach(field -> byName.put(group.name() + "." + field.name(), field.id()));
+    }
+  }
+
+  Ids(ByteReader in) {
+    for (int left = in.varint32(); left > 0; left--) {
+      fieldIdsUsed.add(in.varint32());
+    }
+    for (int left = in.varint32(); left > 0; left--) {
+      byName.put(in.string(), in.varint32());
+    }
+  }
+
+  void writeTo(ByteWriter out) {
+    out.varint(fieldIdsUsed.size());
+    fieldIdsUsed.forEach(out::varint);
+    out.varint(byName.size());
+    byName.forEach((name, id) -> out.string(name).varint(id));
+  }
+
+  int ofGroup(String group) {
+    return byName.computeIfAbsent(
+        group,
+        _ -> {
+          fieldIdsUsed.add(0);
+          return fieldIdsUsed.size() - 1;
+        });
+  }
+
+  int ofField(String group, String field) {
+    int groupId = ofGroup(group);
+    return byName.computeIfAbsent(
+        group + "." + field, _ -> fieldIdsUsed.set(groupId, fieldIdsUsed.get(groupId) + 1));
+  }
+
+  List<Integer> fieldIdsUsed() {
+    return List.copyOf(fieldIdsUsed);
+  }
+}

@@ -1,0 +1,186 @@
+package io.freshet.model.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigurationTest {
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog:
+          fields: {title: {type: text, weight: 3}, creator_id: keyword, look: vector}
+        moderation:
+          fields: {state: keyword, strikes: long}
+          hide_when: {state: [taken_down], strikes: 3}
+          lookup: {url: "http://replica/{id}"}
+        engagement:
+          versions: staging
+          fields: {views: long, raw: json}
+        tokens:
+          derive: {from: [catalog.title], model: 2, url: "http://tokens"}
+          fields: {tokens: keyword}
+        creator:
+          link: catalog.creator_id
+          fields: {name: text}
+      sources:
+        db: {type: postgres, password: hunter2}
+      """;
+  private static final Configuration FIRST = Configuration.parse(YAML);
+
+  private static String edited(String from, String to) {
+    assertThat(YAML).contains(from);
+    return YAML.replace(from, to);
+  }
+
+  @Test
+  void readsEveryKindOfGroup() {
+    assertThat(FIRST.group("catalog").fields())
+        .containsExactly(
+            new FieldSpec(0, "title", FieldType.TEXT, true, 3, true, 0),
+            new FieldSpec(1, "creator_id", FieldType.KEYWORD, true, 1, true, 0),
+            new FieldSpec(2, "look", FieldType.VECTOR, true, 1, true, 0));
+    assertThat(FIRST.group("moderation").hides(Fields.of("fine", 3L))).isTrue();
+    assertThat(FIRST.group("moderation").hides(Fields.of("fine", 2L))).isFalse();
+    assertThat(FIRST.group("engagement").numberedByStaging()).isTrue();
+    assertThat(FIRST.group("engagement").field("raw").indexed()).isFalse();
+    assertThat(FIRST.group("tokens").derive().from()).containsExactly(new FieldRef(0, 0));
+    assertThat(FIRST.group("creator").link()).isEqualTo(new FieldRef(0, 1));
+    assertThat(FIRST.sources()).containsOnlyKeys("db");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          hide_when | hide_wen | line 7, groups.moderation.hide_wen: unknown key 'hide_wen'; did you mean 'hide_when'?
+          views: long | views: int | line 11, groups.engagement.fields.views: unknown type 'int'; the choices are boolean,
+          owner: catalog | owner: catalgo | line 1, owner: unknown group 'catalgo'; did you mean 'catalog'?
+          owner: catalog | owner: tokens | derived or linked
+          owner: catalog | `` | owner: missing
+          strikes: 3 | strikes: many | expected a whole number
+          [taken_down] | [] | the list is empty
+          [catalog.title] | [catalog.title, engagement.views] | fields of one group
+          [catalog.title] | [tokens.tokens] | derived or linked
+          catalog.creator_id | catalog.title | must be a keyword
+          weight: 3 | weight: -1 | must be above 0
+          weight: 3 | dimensions: 3 | applies to vector fields
+          look: vector | look: {type: vector, dimensions: 5000} | from 1 to 4096
+          raw: json | a.b: json | 'a.b' is not a valid name
+          raw: json | views: json | line 11: bad YAML: Duplicate
+          raw: json | raw: *other | aliases
+          {name: text} | {} | 1 to 256 fields
+          password: hunter2} | password: hunter2, ]} | line 19: bad YAML
+          """)
+  void namesTheCauseAndThePlace(String from, String to, String message) {
+    assertThatThrownBy(() -> Configuration.parse(edited(from, to)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(message)
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void damagedTextIsOnlyEverInvalidInput() {
+    Random random = new Random(1);
+    List<String> texts =
+        new ArrayList<>(List.of("", "[".repeat(100_000), "a: b\n---\nc: d", "\0", "? [a]\n: b"));
+    String marks = "{}[]:,&*!|>'\"%@`#-? \n\t0.";
+    for (int i = 0; i < 3000; i++) {
+      StringBuilder text = new StringBuilder(YAML);
+      for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
+        text.setCharAt(random.nextInt(text.length()), marks.charAt(random.nextInt(marks.length())));
+      }
+      texts.add(text.toString());
+    }
+    int refused = 0;
+    for (String text : texts) {
+      try {
+        Configuration.parse(text);
+      } catch (InvalidInputException e) {
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(texts.size() / 2);
+  }
+
+  @Test
+  void idsSurviveReorderingAndEncoding() {
+    Plan plan =
+        FIRST.next(
+            edited("groups:\n", "groups:\n  quality: {fields: {score: double}}\n")
+                .replace("{views: long", "{likes: long, views: long"));
+    Configuration next = plan.next();
+
+    assertThat(plan.steps())
+        .containsExactly(
+            new Plan.Step("add field engagement.likes", false),
+            new Plan.Step("add group quality", false));
+    assertThat(next.version()).isEqualTo(2);
+    assertThat(next.group("catalog")).isEqualTo(FIRST.group("catalog"));
+    assertThat(next.group("quality").id()).isEqualTo(5);
+    assertThat(next.group("engagement").field("views").id()).isZero();
+    assertThat(next.group("engagement").field("likes").id()).isEqualTo(2);
+    assertThat(Configuration.decode(next.encode())).isEqualTo(next);
+  }
+
+  @Test
+  void aRemovedFieldsIdIsNeverGivenAgain() {
+    Configuration without =
+        Configuration.decode(FIRST.next(edited(", raw: json", "")).next().encode());
+    assertThat(without.next(YAML).next().group("engagement").field("raw").id()).isEqualTo(2);
+  }
+
+  @Test
+  void theSameTextChangesNothing() {
+    assertThat(FIRST.next(YAML)).isEqualTo(new Plan(FIRST, List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          weight: 3 | weight: 2 | change weight of catalog.title to 2.0 | false
+          model: 2 | model: 3 | derive tokens again for every item, with model 3 | false
+          //replica | //other | change lookup of moderation | false
+          hunter2 | other | change source db | false
+          views: long | views: double | change type of engagement.views to double | true
+          strikes: 3 | strikes: 4 | change hide_when of moderation | true
+          versions: staging | versions: source | change versions of engagement | true
+          owner: catalog | owner: moderation | change the owner | true
+          , raw: json | '' | remove field engagement.raw | true
+          """)
+  void classesEachChange(String from, String to, String description, boolean rebuild) {
+    Plan plan = FIRST.next(edited(from, to));
+    assertThat(plan.steps()).containsExactly(new Plan.Step(description, rebuild));
+    if (rebuild) {
+      assertThatThrownBy(plan::requireNoRebuild).hasMessageContaining(description);
+    }
+  }
+
+  @Test
+  void aModelOnlyRisesAndMustWhenInputsChange() {
+    assertThatThrownBy(() -> FIRST.next(edited("model: 2", "model: 1")))
+        .hasMessageContaining("can only rise");
+    assertThatThrownBy(() -> FIRST.next(edited("[catalog.title]", "[catalog.creator_id]")))
+        .hasMessageContaining("raise it");
+  }
+
+  @Test
+  void anUnknownEncodingIsRefused() {
+    assertThatThrownBy(() -> Configuration.decode(ByteString.copyFrom(new byte[] {9})))
+        .hasMessageContaining("format 9");
+  }
+}
