@@ -1,0 +1,164 @@
+package io.freshet.model.json;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of one line as they are read, and the rules for which of them make a change. */
+final class ChangeLine {
+  enum Key {
+    ID,
+    GROUP,
+    VERSION,
+    FIELDS,
+    EXPECT,
+    ADD,
+    PATCH,
+    ANNOUNCE,
+    DELETE,
+    WRITER,
+    SEQ;
+
+    final String label = name().toLowerCase(Locale.ROOT);
+
+    boolean holdsFields() {
+      return this == FIELDS || this == ADD || this == PATCH;
+    }
+  }
+
+  private static final Map<String, Key> KEYS = new LinkedHashMap<>();
+
+  static {
+    for (Key key : Key.values()) {
+      KEYS.put(key.label, key);
+    }
+  }
+
+  private final EnumSet<Key> unused = EnumSet.noneOf(Key.class);
+
+  @Nullable ItemId id;
+  @Nullable GroupSpec group;
+  @Nullable Version version;
+  @Nullable Fields fields;
+  String writer = "";
+  long seq;
+
+  /** Notes that the line has this key. */
+  Key claim(String name) {
+    Key key = KEYS.get(name);
+    if (key == null) {
+      throw new InvalidInputException(Names.unknown("key", name, KEYS.keySet()));
+    }
+    if (!unused.add(key)) {
+      throw new InvalidInputException("\"" + name + "\" is given twice");
+    }
+    return key;
+  }
+
+  Change toChange(Configuration configuration, @Nullable ToLongFunction<ItemId> asOf) {
+    ItemId item = take(Key.ID, id);
+    Change change;
+    if (unused.remove(Key.DELETE)) {
+      change = delete(item, configuration);
+    } else {
+      GroupSpec target = take(Key.GROUP, group);
+      change =
+          target.numberedByStaging() ? unversioned(item, target, asOf) : versioned(item, target);
+    }
+    if (!unused.isEmpty()) {
+      throw new InvalidInputException(
+          "\"" + unused.iterator().next().label + "\" does not go with the line's other keys");
+    }
+    return change;
+  }
+
+  static InvalidInputException missing(Key key) {
+    return new InvalidInputException("\"" + key.label + "\" is missing");
+  }
+
+  private Change delete(ItemId item, Configuration configuration) {
+    if (unused.remove(Key.GROUP) && requireNonNull(group).id() != configuration.owner()) {
+      throw new InvalidInputException(
+          "a delete removes the whole item, so it can name only the owner group, not "
+              + group.name());
+    }
+    return new Change.Delete(
+        item, configuration.owner(), VersionJson.fromSource(take(Key.VERSION, version)));
+  }
+
+  private Change versioned(ItemId item, GroupSpec target) {
+    if (unused.contains(Key.EXPECT) || unused.contains(Key.ADD) || unused.contains(Key.PATCH)) {
+      throw new InvalidInputException(
+          "group "
+              + target.name()
+              + " is numbered by its source: send \"version\" and \"fields\", or set"
+              + " `versions: staging` on it to use expect, add and patch");
+    }
+    if (unused.contains(Key.ANNOUNCE)) {
+      if (target.derive() != null) {
+        throw new InvalidInputException(
+            "group " + target.name() + " is derived, so its versions are not announced");
+      }
+      return new Change.Announce(
+          item, target.id(), VersionJson.fromSource(take(Key.ANNOUNCE, version)));
+    }
+    Version at = take(Key.VERSION, version);
+    return new Change.Put(
+        item,
+        target.id(),
+        target.derive() != null ? at : VersionJson.fromSource(at),
+        take(Key.FIELDS, fields));
+  }
+
+  private Change unversioned(ItemId item, GroupSpec target, @Nullable ToLongFunction<ItemId> asOf) {
+    if (!unused.contains(Key.VERSION) && !unused.contains(Key.ANNOUNCE)) {
+      if (unused.contains(Key.ADD)) {
+        return new Change.Add(item, target.id(), take(Key.ADD, fields), writerSeq());
+      }
+      if (unused.contains(Key.PATCH)) {
+        return new Change.Patch(item, target.id(), take(Key.PATCH, fields), writerSeq());
+      }
+      if (unused.remove(Key.EXPECT)) {
+        boolean named = unused.contains(Key.WRITER) || unused.contains(Key.SEQ);
+        return new Change.Expect(
+            item, target.id(), version, take(Key.FIELDS, fields), named ? writerSeq() : null);
+      }
+      if (asOf != null) {
+        return new Change.AsOf(item, target.id(), asOf.applyAsLong(item), take(Key.FIELDS, fields));
+      }
+    }
+    throw new InvalidInputException(
+        "group "
+            + target.name()
+            + " is numbered by staging: write it with \"expect\", \"add\" or \"patch\","
+            + " or in bulk with an as-of fence, and give no version");
+  }
+
+  private Change.WriterSeq writerSeq() {
+    if (!unused.remove(Key.WRITER) || !unused.remove(Key.SEQ) || writer.isEmpty() || seq < 0) {
+      throw new InvalidInputException(
+          "this write needs a \"writer\" name and a \"seq\" of 0 or more, so that a resend is applied only once");
+    }
+    return new Change.WriterSeq(writer, seq);
+  }
+
+  private <T> T take(Key key, @Nullable T value) {
+    if (!unused.remove(key) || value == null) {
+      throw missing(key);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,100 @@
+package io.freshet.model.json;
+
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+
+/** Reads a JSON object as the value of a group. */
+public final class FieldsReader {
+  public static final int MAX_GROUP_BYTES = 2 << 20;
+
+  private FieldsReader() {}
+
+  /** Reads a whole value, in which a null is an absent field. */
+  public static Fields read(JsonNode object, GroupSpec group) {
+    try (JsonParser in = Json.parser(object)) {
+      return read(in, group);
+    }
+  }
+
+  /** As above, for the object whose first token the parser stands on. */
+  public static Fields read(JsonParser in, GroupSpec group) {
+    @Nullable Object[] values = values(in, group);
+    for (int field = 0; field < values.length; field++) {
+      if (values[field] == Fields.Marker.CLEAR) {
+        values[field] = null;
+      }
+    }
+    return encode(values);
+  }
+
+  /** Encodes values from {@link ValueReader}, indexed by field id, unless they are too large. */
+  public static Fields encode(@Nullable Object[] values) {
+    Fields fields = Fields.of(values);
+    if (fields.bytes().length > MAX_GROUP_BYTES) {
+      throw new InvalidInputException(
+          "a group's fields may have at most "
+              + MAX_GROUP_BYTES
+              + " bytes together, but these have "
+              + fields.bytes().length);
+    }
+    return fields;
+  }
+
+  /** Reads a patch, in which a null removes the field. */
+  static Fields readPatch(JsonParser in, GroupSpec group) {
+    return encode(values(in, group));
+  }
+
+  /** Reads the amounts of an add. */
+  static Fields readAmounts(JsonParser in, GroupSpec group) {
+    @Nullable Object[] values = values(in, group);
+    for (FieldSpec field : group.fields()) {
+      Object amount = values[field.id()];
+      if (amount != null && !(amount instanceof Number)) {
+        throw new InvalidInputException(
+            place(group, field)
+                + ": only a number can be added, and only to a long or double field");
+      }
+    }
+    return encode(values);
+  }
+
+  private static @Nullable Object[] values(JsonParser in, GroupSpec group) {
+    if (!in.hasToken(JsonToken.START_OBJECT)) {
+      throw Json.at("the fields of " + group.name(), Json.expected("an object", in));
+    }
+    @Nullable Object[] values = new Object[group.fieldSlots()];
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      FieldSpec field = group.field(name);
+      if (field == null) {
+        List<String> known = group.fields().stream().map(FieldSpec::name).toList();
+        throw new InvalidInputException(
+            "group " + group.name() + ": " + Names.unknown("field", name, known));
+      }
+      if (values[field.id()] != null) {
+        throw new InvalidInputException(place(group, field) + " is given twice");
+      }
+      try {
+        values[field.id()] =
+            in.nextToken() == JsonToken.VALUE_NULL
+                ? Fields.Marker.CLEAR
+                : ValueReader.read(in, field);
+      } catch (InvalidInputException e) {
+        throw Json.at(place(group, field), e);
+      }
+    }
+    return values;
+  }
+
+  private static String place(GroupSpec group, FieldSpec field) {
+    return group.name() + "." + field.name();
+  }
+}

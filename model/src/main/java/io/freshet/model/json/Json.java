@@ -1,0 +1,125 @@
+package io.freshet.model.json;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Jackson, set up with Freshet's limits, and the wording that its readers share. */
+public final class Json {
+  public static final int MAX_NESTING = 64;
+  private static final int MAX_QUOTED_CHARS = 80;
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_NESTING)
+                  .maxNumberLength(400)
+                  .build())
+          .build();
+
+  /** Refuses duplicate keys, trailing text and deep nesting. */
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder(FACTORY)
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private Json() {}
+
+  /** Reads one JSON value. Empty input gives a missing node. */
+  public static JsonNode readTree(byte[] utf8) {
+    requireUtf8(utf8, 0, utf8.length);
+    try {
+      return MAPPER.readTree(utf8);
+    } catch (JacksonException e) {
+      throw malformed(e);
+    }
+  }
+
+  /** The UTF-8 bytes of what {@code content} writes. */
+  public static byte[] render(Consumer<JsonGenerator> content) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+    try (JsonGenerator out = MAPPER.createGenerator(bytes)) {
+      content.accept(out);
+    }
+    return bytes.toByteArray();
+  }
+
+  static JsonParser parser(byte[] utf8, int offset, int length) {
+    requireUtf8(utf8, offset, length);
+    return FACTORY.createParser(ObjectReadContext.empty(), utf8, offset, length);
+  }
+
+  /** A parser that stands on the tree's first token. */
+  static JsonParser parser(JsonNode tree) {
+    JsonParser in = tree.traverse(ObjectReadContext.empty());
+    in.nextToken();
+    return in;
+  }
+
+  static InvalidInputException malformed(JacksonException e) {
+    // Jackson ends some messages with the names of its own settings, which users cannot change.
+    String cause =
+        switch (e) {
+          case UnexpectedEndOfInputException _ -> "it ends too early";
+          case StreamConstraintsException _ -> e.getOriginalMessage().replaceAll(", from `.*`", "");
+          default ->
+              e.getOriginalMessage()
+                  .replaceAll("(?s)(: enable `| \\(for | \\(not recognized| for `).*", "");
+        };
+    TokenStreamLocation at = e.getLocation();
+    String place =
+        at == null || at.getColumnNr() < 1
+            ? ""
+            : " at "
+                + (at.getLineNr() > 1 ? "line " + at.getLineNr() + ", " : "")
+                + "column "
+                + at.getColumnNr();
+    return new InvalidInputException(
+        "malformed JSON" + place + ": " + Ascii.truncate(cause, 200, "..."));
+  }
+
+  /** Refuses the value that the parser stands on, which should have been {@code wanted}. */
+  static InvalidInputException expected(String wanted, JsonParser in) {
+    String found =
+        switch (in.currentToken()) {
+          case null -> "nothing";
+          case NOT_AVAILABLE -> "nothing";
+          case START_OBJECT -> "an object";
+          case START_ARRAY -> "an array";
+          case VALUE_STRING -> "the string " + Names.quote(in.getString());
+          default -> Ascii.truncate(String.valueOf(in.getString()), MAX_QUOTED_CHARS, "...");
+        };
+    return new InvalidInputException("expected " + wanted + ", but found " + found);
+  }
+
+  static InvalidInputException at(String place, InvalidInputException cause) {
+    return new InvalidInputException(place + ": " + cause.getMessage());
+  }
+
+  private static void requireUtf8(byte[] bytes, int offset, int length) {
+    if (!Utf8.isWellFormed(bytes, offset, length)) {
+      throw new InvalidInputException("the text is not valid UTF-8");
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.freshet.model.json;
+
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Floats;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.Names;
+import java.io.StringWriter;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Reads one field's value as the Java type that {@link Fields} lists, within the index's limits.
+ */
+public final class ValueReader {
+  public static final int MAX_KEYWORD_BYTES = 8 << 10;
+  public static final int MAX_KEYWORDS = 10_000;
+  public static final int MAX_TEXT_BYTES = 1 << 20;
+
+  private static final Instant FIRST_TIME = Instant.parse("0000-01-01T00:00:00Z");
+  private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
+
+  private static final DateTimeFormatter TIMESTAMP =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .optionalStart()
+          .appendLiteral('T')
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .optionalStart()
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .optionalEnd()
+          .optionalEnd()
+          .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private ValueReader() {}
+
+  /** Reads a value that is not null. */
+  public static Object read(JsonNode value, FieldSpec field) {
+    try (JsonParser in = Json.parser(value)) {
+      return read(in, field);
+    }
+  }
+
+  /** Reads the value whose first token the parser stands on, and leaves it on the last. */
+  public static Object read(JsonParser in, FieldSpec field) {
+    return switch (field.type()) {
+      case TEXT -> string(in, "text", MAX_TEXT_BYTES);
+      case KEYWORD -> in.hasToken(JsonToken.START_ARRAY) ? keywords(in) : keyword(in);
+      case LONG -> integer(in);
+      case DOUBLE -> real(in);
+      case BOOLEAN -> flag(in);
+      case TIMESTAMP -> timestamp(in);
+      case VECTOR -> vector(in, field.dimensions());
+      case JSON -> jsonText(in);
+    };
+  }
+
+  /** Reads an ISO 8601 date or time. A space may stand for the T, and no offset means UTC. */
+  public static Instant timestamp(String text) {
+    try {
+      return inRange(TIMESTAMP.parse(text.replace(' ', 'T'), OffsetDateTime::from).toInstant());
+    } catch (DateTimeException e) {
+      throw new InvalidInputException(
+          "expected a time such as 2026-03-01T09:30:00Z, but found " + Names.quote(text));
+    }
+  }
+
+  static String string(JsonParser in, String kind, int maxBytes) {
+    if (!in.hasToken(JsonToken.VALUE_STRING)) {
+      throw Json.expected("a string", in);
+    }
+    return wellFormed(in.getString(), kind, maxBytes);
+  }
+
+  /** Reads a 64-bit integer, however it is spelled: 5, 5.0 or 5e0. */
+  static long integer(JsonParser in) {
+    if (in.hasToken(JsonToken.VALUE_NUMBER_INT)
+        && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      return in.getLongValue();
+    }
+    if (!isNumber(in) || in.isNaN()) {
+      throw Json.expected("an integer", in);
+    }
+    try {
+      return in.getDecimalValue().longValueExact();
+    } catch (ArithmeticException | NumberFormatException e) {
+      throw Json.expected("an integer that fits in 64 bits", in);
+    }
+  }
+
+  static boolean flag(JsonParser in) {
+    if (!in.hasToken(JsonToken.VALUE_TRUE) && !in.hasToken(JsonToken.VALUE_FALSE)) {
+      throw Json.expected("true or false", in);
+    }
+    return in.getBooleanValue();
+  }
+
+  private static String keyword(JsonParser in) {
+    return string(in, "a keyword", MAX_KEYWORD_BYTES);
+  }
+
+  private static List<String> keywords(JsonParser in) {
+    List<String> keywords = new ArrayList<>();
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      if (keywords.size() == MAX_KEYWORDS) {
+        throw new InvalidInputException("a list may hold at most " + MAX_KEYWORDS + " keywords");
+      }
+      keywords.add(keyword(in));
+    }
+    return keywords;
+  }
+
+  private static double real(JsonParser in) {
+    if (!isNumber(in) || !Double.isFinite(in.getDoubleValue())) {
+      throw Json.expected("a finite number", in);
+    }
+    // Adding zero turns -0.0 into 0.0, so that equal numbers have equal bytes.
+    return in.getDoubleValue() + 0.0;
+  }
+
+  private static Instant timestamp(JsonParser in) {
+    if (in.hasToken(JsonToken.VALUE_STRING)) {
+      return timestamp(in.getString());
+    }
+    if (!isNumber(in)) {
+      throw Json.expected("an ISO 8601 time, or milliseconds since 1970", in);
+    }
+    return inRange(Instant.ofEpochMilli(integer(in)));
+  }
+
+  private static Instant inRange(Instant time) {
+    if (time.isBefore(FIRST_TIME) || time.isAfter(LAST_TIME)) {
+      throw new InvalidInputException("the time " + time + " is outside the years 0 to 9999");
+    }
+    return time.truncatedTo(ChronoUnit.MICROS);
+  }
+
+  /** Reads a vector of the given length, or of any length if that is 0. */
+  private static float[] vector(JsonParser in, int dimensions) {
+    if (!in.hasToken(JsonToken.START_ARRAY)) {
+      throw Json.expected("an array of numbers", in);
+    }
+    float[] vector = new float[dimensions > 0 ? dimensions : 128];
+    int count = 0;
+    float squaredLength = 0;
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      if (count == FieldSpec.MAX_DIMENSIONS) {
+        throw new InvalidInputException("a vector may have at most " + count + " numbers");
+      }
+      float component = (float) real(in);
+      squaredLength += component * component;
+      vector = Floats.ensureCapacity(vector, count + 1, count);
+      vector[count++] = component;
+    }
+    if (dimensions > 0 ? count != dimensions : count == 0) {
+      throw new InvalidInputException(
+          "expected " + (dimensions > 0 ? dimensions : "some") + " numbers, but found " + count);
+    }
+    if (!Float.isFinite(squaredLength)) {
+      throw new InvalidInputException("the vector's length overflows a 32-bit float");
+    }
+    return count == vector.length ? vector : Arrays.copyOf(vector, count);
+  }
+
+  /** The value without its white space. Numbers keep every digit. */
+  private static String jsonText(JsonParser in) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = Json.MAPPER.createGenerator(text)) {
+      out.configure(StreamWriteFeature.AUTO_CLOSE_CONTENT, false);
+      do {
+        if (isNumber(in)) {
+          out.writeNumber(in.getString());
+        } else {
+          out.copyCurrentEvent(in);
+        }
+      } while (!out.streamWriteContext().inRoot() && in.nextToken() != null);
+    }
+    return wellFormed(text.toString(), "a JSON value", MAX_TEXT_BYTES);
+  }
+
+  private static boolean isNumber(JsonParser in) {
+    return in.hasToken(JsonToken.VALUE_NUMBER_INT) || in.hasToken(JsonToken.VALUE_NUMBER_FLOAT);
+  }
+
+  private static String wellFormed(String text, String kind, int maxBytes) {
+    int bytes;
+    try {
+      bytes = Utf8.encodedLength(text);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("the text has half of a Unicode surrogate pair");
+    }
+    if (bytes > maxBytes) {
+      throw new InvalidInputException(
+          kind + " may have at most " + maxBytes + " bytes, but this has " + bytes);
+    }
+    return text;
+  }
+}
