@@ -1,0 +1,20 @@
+package io.freshet.sources;
+
+/**
+ * How one connector, lookup or derivation is doing.
+ *
+ * @param name a source's name, or for a lookup or a derivation its group's
+ * @param kind {@code postgres}, {@code kafka}, {@code lookup} or {@code derive}
+ * @param state {@code starting}, {@code snapshot}, {@code running}, {@code retrying}, {@code
+ *     paused} or {@code unreachable}
+ * @param detail what it is waiting for or what went wrong, and what to do; empty if all is well
+ * @param changes how many changes staging has acknowledged since it started on its node
+ */
+public record SourceStatus(
+    String name,
+    String kind,
+    String node,
+    String state,
+    String detail,
+    long changes,
+    long deadLetters) {}
