@@ -24,7 +24,7 @@ public interface Disk {
   /** Creates an empty file, in place of any of that name. */
   AppendFile create(String name);
 
-  /** The whole file, or null if there is none. */
+  /** The whole file, or null if there is none. What an earlier run left is durable once read. */
   byte @Nullable [] read(String name);
 
   /** Replaces a small file atomically and durably. */

@@ -16,6 +16,9 @@ public interface Loop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Whether the caller is on the loop. */
+  boolean isCurrent();
+
   /** Runs a task once, after a delay. Call it on the loop. */
   Timer schedule(Duration delay, Runnable task);
 

@@ -32,7 +32,11 @@ public interface Rpc {
 
   NodeId self();
 
-  /** The handler's future may complete on any thread. Its failure reaches the caller. */
+  /**
+   * The handler's future may complete on any thread. Its failure reaches the caller as a plain
+   * {@link UnavailableException} with the same message. A broken invariant (an {@link Error} or a
+   * {@link com.google.common.base.VerifyException}) stops this node.
+   */
   <Q extends MessageLite, R extends MessageLite> void serve(
       Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler);
 

@@ -1,0 +1,105 @@
+package io.freshet.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Joins futures to the loop and the workers. */
+public final class Futures {
+  private Futures() {}
+
+  /** The failure itself, without the wrappers that futures put around it. */
+  public static Throwable cause(Throwable failure) {
+    Throwable cause = failure;
+    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return cause;
+  }
+
+  /** Runs work on a worker. Its result, or what it throws, completes the future on the loop. */
+  public static <T extends @Nullable Object> CompletableFuture<T> supply(
+      Loop loop, Executor worker, Supplier<T> work) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    worker.execute(() -> {
+      try {
+        T result = work.get();
+        loop.execute(() -> future.complete(result));
+      } catch (RuntimeException failure) {
+        loop.execute(() -> future.completeExceptionally(failure));
+      }
+    });
+    return future;
+  }
+
+  /** As {@link #supply}, for work without a result. */
+  public static CompletableFuture<Void> run(Loop loop, Executor worker, Runnable work) {
+    Supplier<Boolean> done =
+        () -> {
+          work.run();
+          return true;
+        };
+    return supply(loop, worker, done).thenRun(() -> {});
+  }
+
+  /** Starts something on the loop, from any thread. What it throws stops the node. */
+  public static <T extends @Nullable Object> CompletableFuture<T> onLoop(
+      Loop loop, Supplier<CompletableFuture<T>> start) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    loop.execute(() -> forward(start.get(), future));
+    return future;
+  }
+
+  /** Completes {@code to} as {@code from} completes. */
+  public static <T extends @Nullable Object> void forward(
+      CompletableFuture<T> from, CompletableFuture<T> to) {
+    from.whenComplete((result, failure) -> {
+      if (failure == null) {
+        to.complete(result);
+      } else {
+        to.completeExceptionally(cause(failure));
+      }
+    });
+  }
+
+  /** Completes on the loop after a delay. Call it on the loop. */
+  public static CompletableFuture<Void> delay(Loop loop, Duration delay) {
+    CompletableFuture<Boolean> future = new CompletableFuture<>();
+    loop.schedule(delay, () -> future.complete(true));
+    return future.thenRun(() -> {});
+  }
+
+  /**
+   * Follows a future that completes on the loop, but fails with {@link UnavailableException} once
+   * the limit has passed. Call it on the loop.
+   *
+   * @param what names the wait in the failure's message
+   */
+  public static <T extends @Nullable Object> CompletableFuture<T> within(
+      Loop loop, Duration limit, String what, CompletableFuture<T> future) {
+    CompletableFuture<T> limited = new CompletableFuture<>();
+    Loop.Timer timer =
+        loop.schedule(
+            limit,
+            () ->
+                limited.completeExceptionally(
+                    new UnavailableException(what + " took over " + limit.toMillis() + " ms")));
+    future.whenComplete((_, _) -> timer.cancel());
+    forward(future, limited);
+    return limited;
+  }
+
+  /** Ends a chain: any failure of it but an {@link UnavailableException} stops the node. */
+  public static void guard(Loop loop, CompletableFuture<?> future) {
+    future.whenComplete((_, failure) -> {
+      if (failure != null && !(cause(failure) instanceof UnavailableException)) {
+        loop.fail(cause(failure));
+      }
+    });
+  }
+}

@@ -1,0 +1,79 @@
+package io.freshet.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that wait for a reply. Use it on the loop. */
+final class PendingCalls {
+  /** One waiting call. */
+  record Call<R extends MessageLite>(
+      NodeId to,
+      Lane lane,
+      Rpc.Method<?, R> method,
+      CompletableFuture<R> reply,
+      Loop.Timer timeout) {
+    void fail(String reason) {
+      reply.completeExceptionally(new UnavailableException(reason));
+    }
+  }
+
+  private final Loop loop;
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private long lastId;
+
+  /** The ids count up from {@code firstId}. */
+  PendingCalls(Loop loop, long firstId) {
+    this.loop = loop;
+    this.lastId = firstId;
+  }
+
+  <R extends MessageLite> long add(
+      NodeId to, Lane lane, Rpc.Method<?, R> method, CompletableFuture<R> reply, Duration timeout) {
+    long id = ++lastId;
+    Loop.Timer timer =
+        loop.schedule(
+            timeout,
+            () ->
+                fail(
+                    id,
+                    to + " did not answer " + method.name() + " in " + timeout.toMillis() + " ms"));
+    calls.put(id, new Call<>(to, lane, method, reply, timer));
+    return id;
+  }
+
+  /** Takes a call out, or gives null if it has ended already. */
+  @Nullable Call<?> remove(long id) {
+    Call<?> call = calls.remove(id);
+    if (call != null) {
+      call.timeout().cancel();
+    }
+    return call;
+  }
+
+  void fail(long id, String reason) {
+    Call<?> call = remove(id);
+    if (call != null) {
+      call.fail(reason);
+    }
+  }
+
+  /** Fails the matching calls, but none that their callers make in response. */
+  void failAll(Predicate<Call<?>> which, String reason) {
+    List<Long> ids =
+        calls.entrySet().stream()
+            .filter(entry -> which.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    ids.forEach(id -> fail(id, reason));
+  }
+}

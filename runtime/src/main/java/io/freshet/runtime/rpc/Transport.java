@@ -1,0 +1,32 @@
+package io.freshet.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.freshet.runtime.NodeId;
+import java.nio.ByteBuffer;
+
+/** Moves messages between nodes, without any promise that they arrive. Use it on the loop. */
+public interface Transport {
+  /** The largest encoded message. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /** Hears from the transport, on the loop, and never inside {@link #send}. */
+  interface Receiver {
+    /** A message has arrived. The buffer is valid only during the call. */
+    void received(NodeId from, Lane lane, Header header, ByteBuffer body);
+
+    /** No reply will come to anything that was sent to the peer on this lane so far. */
+    void broken(NodeId peer, Lane lane, String reason);
+  }
+
+  NodeId self();
+
+  /** Starts delivering. It is called once, before anything is sent. */
+  void deliverTo(Receiver receiver);
+
+  /**
+   * Queues a message for another node.
+   *
+   * @throws UnavailableException if the message was not queued
+   */
+  void send(NodeId to, Lane lane, Header header, MessageLite body);
+}

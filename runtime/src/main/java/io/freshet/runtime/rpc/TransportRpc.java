@@ -1,0 +1,239 @@
+package io.freshet.runtime.rpc;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.rpc.Header.Kind;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Call ids, timeouts, dispatch and errors, over any transport. */
+public final class TransportRpc implements Rpc, Transport.Receiver {
+  /** Counts the handlers that failed with something other than a refusal. */
+  public static final String HANDLER_FAILURES = "freshet.rpc.handler.failures";
+
+  private static final Logger LOG = LoggerFactory.getLogger(TransportRpc.class);
+
+  private record Service<Q extends MessageLite, R extends MessageLite>(
+      Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {}
+
+  private record Listener<M extends MessageLite>(Signal<M> signal, BiConsumer<NodeId, M> handler) {}
+
+  private final Loop loop;
+  private final Transport transport;
+  private final MeterRegistry meters;
+  private final PendingCalls pending;
+  private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
+  private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
+
+  private TransportRpc(Loop loop, Transport transport, MeterRegistry meters) {
+    this.loop = loop;
+    this.transport = transport;
+    this.meters = meters;
+    // A random start keeps a late reply to an earlier run of this node from matching a new call.
+    this.pending = new PendingCalls(loop, loop.random().nextLong(1L << 62));
+  }
+
+  /** Takes over a transport. Call it on the loop. */
+  public static TransportRpc over(Transport transport, Loop loop, MeterRegistry meters) {
+    TransportRpc rpc = new TransportRpc(loop, transport, meters);
+    transport.deliverTo(rpc);
+    return rpc;
+  }
+
+  @Override
+  public NodeId self() {
+    return transport.self();
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void serve(
+      Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {
+    Service<?, ?> earlier = services.putIfAbsent(method.name(), new Service<>(method, handler));
+    verify(earlier == null, "%s is served twice", method.name());
+  }
+
+  @Override
+  public <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler) {
+    Listener<?> earlier = listeners.putIfAbsent(signal.name(), new Listener<>(signal, handler));
+    verify(earlier == null, "%s is listened to twice", signal.name());
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      NodeId to, Method<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    onLoop(() -> {
+      Lane lane = method.large() ? Lane.LARGE : Lane.LIVE;
+      long id = pending.add(to, lane, method, reply, timeout);
+      try {
+        transmit(to, lane, new Header(Kind.REQUEST, id, method.name()), request);
+      } catch (UnavailableException refusal) {
+        loop.execute(() -> pending.fail(id, describe(refusal)));
+      }
+    });
+    return reply;
+  }
+
+  @Override
+  public <M extends MessageLite> void send(NodeId to, Signal<M> signal, M message) {
+    onLoop(() -> transmitOrDrop(to, Lane.LIVE, new Header(Kind.SIGNAL, 0, signal.name()), message));
+  }
+
+  @Override
+  public void received(NodeId from, Lane lane, Header header, ByteBuffer body) {
+    dispatch(from, lane, header, new Body.Encoded(body));
+  }
+
+  @Override
+  public void broken(NodeId peer, Lane lane, String reason) {
+    pending.failAll(
+        call -> call.lane() == lane && call.to().equals(peer),
+        "no connection to " + peer + ": " + reason);
+  }
+
+  private void onLoop(Runnable task) {
+    if (loop.isCurrent()) {
+      task.run();
+    } else {
+      loop.execute(task);
+    }
+  }
+
+  private void transmit(NodeId to, Lane lane, Header header, MessageLite body) {
+    if (to.equals(self())) {
+      loop.execute(() -> dispatch(to, lane, header, new Body.Local(body)));
+    } else if (body.getSerializedSize() > Transport.MAX_MESSAGE_BYTES) {
+      String problem =
+          "a %s message of %d bytes is over the limit of %d"
+              .formatted(header.name(), body.getSerializedSize(), Transport.MAX_MESSAGE_BYTES);
+      LOG.warn(problem);
+      throw new UnavailableException(problem);
+    } else {
+      transport.send(to, lane, header, body);
+    }
+  }
+
+  private void transmitOrDrop(NodeId to, Lane lane, Header header, MessageLite body) {
+    try {
+      transmit(to, lane, header, body);
+    } catch (UnavailableException refusal) {
+      LOG.debug("dropped {} for {}: {}", header.name(), to, refusal.getMessage());
+      if (header.kind() == Kind.REPLY) {
+        refuse(to, lane, header, refusal);
+      }
+    }
+  }
+
+  private void dispatch(NodeId from, Lane lane, Header header, Body body) {
+    switch (header.kind()) {
+      case REQUEST -> {
+        Service<?, ?> service = services.get(header.name());
+        if (service == null) {
+          String problem = self() + " does not serve " + header.name();
+          refuse(from, lane, header, new UnavailableException(problem));
+        } else {
+          answer(service, from, lane, header, body);
+        }
+      }
+      case SIGNAL -> {
+        Listener<?> listener = listeners.get(header.name());
+        if (listener != null) {
+          hear(listener, from, body);
+        }
+      }
+      case REPLY, FAILURE -> {
+        PendingCalls.Call<?> call = pending.remove(header.call());
+        if (call != null) {
+          finish(call, header.kind(), body);
+        }
+      }
+    }
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void answer(
+      Service<Q, R> service, NodeId from, Lane lane, Header request, Body body) {
+    CompletableFuture<R> answer;
+    try {
+      answer = service.handler().apply(from, body.as(service.method().request()));
+    } catch (InvalidProtocolBufferException | RuntimeException failure) {
+      answer = failedFuture(failure);
+    }
+    answer.whenComplete((reply, failure) -> {
+      try {
+        onLoop(() -> respond(from, lane, request, reply, failure));
+      } catch (RuntimeException | Error broken) {
+        loop.fail(broken);
+      }
+    });
+  }
+
+  private void respond(
+      NodeId to, Lane lane, Header request, MessageLite reply, @Nullable Throwable failure) {
+    if (failure == null) {
+      transmitOrDrop(to, lane, new Header(Kind.REPLY, request.call(), request.name()), reply);
+    } else {
+      refuse(to, lane, request, Futures.cause(failure));
+    }
+  }
+
+  private void refuse(NodeId to, Lane lane, Header request, Throwable cause) {
+    if (cause instanceof Error || cause instanceof VerifyException) {
+      loop.fail(cause);
+      return;
+    }
+    if (cause instanceof UncheckedIOException) {
+      LOG.warn("{} from {} failed: {}", request.name(), to, cause.getMessage());
+    } else if (!(cause instanceof UnavailableException)) {
+      LOG.warn("{} from {} failed", request.name(), to, cause);
+      meters.counter(HANDLER_FAILURES).increment();
+    }
+    Header header = new Header(Kind.FAILURE, request.call(), request.name());
+    transmitOrDrop(to, lane, header, StringValue.of(describe(cause)));
+  }
+
+  private static <M extends MessageLite> void hear(Listener<M> listener, NodeId from, Body body) {
+    try {
+      listener.handler().accept(from, body.as(listener.signal().parser()));
+    } catch (InvalidProtocolBufferException garbled) {
+      LOG.warn("dropped an unreadable {} from {}", listener.signal().name(), from, garbled);
+    }
+  }
+
+  private static <R extends MessageLite> void finish(
+      PendingCalls.Call<R> call, Kind kind, Body body) {
+    try {
+      if (kind == Kind.REPLY) {
+        call.reply().complete(body.as(call.method().reply()));
+      } else {
+        call.fail(body.as(StringValue.parser()).getValue());
+      }
+    } catch (InvalidProtocolBufferException garbled) {
+      call.fail(call.to() + " sent an unreadable reply to " + call.method().name());
+    }
+  }
+
+  private static String describe(Throwable cause) {
+    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+  }
+}

@@ -1,0 +1,155 @@
+package io.freshet.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.KeyValueStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The disk as one process sees it. Once that process is gone, every call fails. */
+final class MountedDisk implements Disk {
+  private static final long FREE_BYTES = 100L << 30;
+
+  private final SimulatedDisk device;
+  private final DiskImage image;
+  private final Set<String> openStores = new HashSet<>();
+  private boolean mounted = true;
+
+  MountedDisk(SimulatedDisk device, DiskImage image) {
+    this.device = device;
+    this.image = image;
+  }
+
+  @Override
+  public AppendFile create(String name) {
+    beforeWriteThatNeedsSpace();
+    FileContent file = new FileContent();
+    image.files.put(name, file);
+    return new AppendFile() {
+      private boolean closed;
+
+      @Override
+      public void append(ByteBuffer bytes) {
+        beforeUse();
+        if (device.isFull()) {
+          file.append(bytes.slice(bytes.position(), device.drawShortWrite(bytes.remaining())));
+          throw noSpace();
+        }
+        file.append(bytes);
+      }
+
+      @Override
+      public void sync() {
+        beforeUse();
+        file.sync();
+      }
+
+      @Override
+      public void close() {
+        closed = true;
+      }
+
+      private void beforeUse() {
+        if (closed) {
+          throw failure(name + " is closed");
+        }
+        beforeWrite();
+      }
+    };
+  }
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    checkMounted();
+    FileContent file = image.files.get(name);
+    return file == null ? null : file.read();
+  }
+
+  @Override
+  public void replace(String name, byte[] content) {
+    beforeWriteThatNeedsSpace();
+    image.files.put(name, FileContent.of(content));
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    checkMounted();
+    String prefix = folder.isEmpty() ? "" : folder + "/";
+    return Stream.concat(image.files.keySet().stream(), image.stores.keySet().stream())
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()).split("/", 2)[0])
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    beforeWrite();
+    Predicate<String> inside = other -> other.equals(name) || other.startsWith(name + "/");
+    verify(openStores.stream().noneMatch(inside), "%s is deleted while a store is open", name);
+    image.files.keySet().removeIf(inside);
+    image.stores.keySet().removeIf(inside);
+  }
+
+  @Override
+  public KeyValueStore openStore(String name) {
+    checkMounted();
+    if (!image.stores.containsKey(name)) {
+      beforeWriteThatNeedsSpace();
+    }
+    verify(openStores.add(name), "the store %s is opened twice", name);
+    StoreContent content = image.stores.computeIfAbsent(name, _ -> new StoreContent());
+    return new SimulatedStore(this, content, () -> openStores.remove(name));
+  }
+
+  @Override
+  public Path folder(String name) {
+    throw new UnsupportedOperationException("a simulated disk has no real folders");
+  }
+
+  @Override
+  public long freeBytes() {
+    return device.isFull() ? 0 : FREE_BYTES;
+  }
+
+  void unmount() {
+    mounted = false;
+  }
+
+  void checkMounted() {
+    if (!mounted) {
+      throw failure("the process is gone");
+    }
+  }
+
+  void beforeWriteThatNeedsSpace() {
+    beforeWrite();
+    if (device.isFull()) {
+      throw noSpace();
+    }
+  }
+
+  private void beforeWrite() {
+    checkMounted();
+    device.beforeWrite();
+    checkMounted();
+  }
+
+  private static UncheckedIOException noSpace() {
+    return failure("No space left on device");
+  }
+
+  static UncheckedIOException failure(String message) {
+    return new UncheckedIOException(message, new IOException(message));
+  }
+}

@@ -1,0 +1,119 @@
+package io.freshet.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.runtime.Disk;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A node's disk as a test sees it: its faults, and its content from one process to the next. */
+public final class SimulatedDisk {
+  private static final Duration HEALTHY_LATENCY = Duration.ofMillis(1);
+
+  private final RandomGenerator random;
+  private final Runnable cutPower;
+  private DiskImage image = new DiskImage();
+  private @Nullable MountedDisk mounted;
+  private Duration latency = HEALTHY_LATENCY;
+  private boolean full;
+  private int writesUntilCrash;
+
+  SimulatedDisk(RandomGenerator random, Runnable cutPower) {
+    this.random = random;
+    this.cutPower = cutPower;
+  }
+
+  /** Makes each task of the node's serial workers take up to this long. */
+  public void slowDown(Duration latency) {
+    this.latency = latency;
+  }
+
+  /** Makes every write that needs space fail. Deletes still work. */
+  public void fill() {
+    full = true;
+  }
+
+  /** Cuts the node's power just before its n-th write, sync or delete from now, counted from 1. */
+  public void crashAtWrite(int n) {
+    writesUntilCrash = n;
+  }
+
+  /** Ends the slowness and the lack of space, and calls off a crash that has not come yet. */
+  public void heal() {
+    latency = HEALTHY_LATENCY;
+    full = false;
+    writesUntilCrash = 0;
+  }
+
+  /** A copy as a snapshot of the volume would take it, also while the node runs. */
+  public DiskImage copy() {
+    return image.afterPowerLoss(random);
+  }
+
+  /** Crashes the node, and swaps its disk for an earlier copy. */
+  public void restore(DiskImage copy) {
+    cutPower.run();
+    image = copy.afterPowerLoss(random);
+  }
+
+  /** Crashes the node, and swaps its disk for an empty one. */
+  public void wipe() {
+    restore(new DiskImage());
+  }
+
+  /** The full name of every file, sorted. */
+  public List<String> files() {
+    return List.copyOf(image.files.keySet());
+  }
+
+  /** Flips a byte of a file, as a failing disk would. */
+  public void corrupt(String file, int offset) {
+    byte[] bytes = requireNonNull(image.files.get(file), file).read();
+    bytes[offset] = (byte) ~bytes[offset];
+    image.files.put(file, FileContent.of(bytes));
+  }
+
+  Disk mount() {
+    mounted = new MountedDisk(this, image);
+    return mounted;
+  }
+
+  void losePower() {
+    unmount();
+    image = image.afterPowerLoss(random);
+  }
+
+  void loseProcess() {
+    unmount();
+    image.files.values().forEach(FileContent::sync);
+    image.stores.replaceAll((_, store) -> store.afterCrash(random));
+  }
+
+  private void unmount() {
+    writesUntilCrash = 0;
+    if (mounted != null) {
+      mounted.unmount();
+    }
+  }
+
+  long drawLatencyNanos() {
+    return random.nextLong(latency.toNanos() / 10, latency.toNanos() + 1);
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  /** How much of an append fits on a full disk. */
+  int drawShortWrite(int wanted) {
+    return random.nextInt(Math.max(1, wanted));
+  }
+
+  void beforeWrite() {
+    if (writesUntilCrash > 0 && --writesUntilCrash == 0) {
+      cutPower.run();
+    }
+  }
+}

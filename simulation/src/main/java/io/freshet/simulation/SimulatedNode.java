@@ -1,0 +1,120 @@
+package io.freshet.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.rpc.TransportRpc;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk and a clock that last, and a process that comes and goes. */
+public final class SimulatedNode {
+  private static final long HEAP_BYTES = 256 << 20;
+  private static final Instant START_OF_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  private record Run(SimulatedLoop loop, Environment environment) {}
+
+  private final World world;
+  private final NodeId id;
+  private final SplittableRandom random;
+  private final SimulatedDisk disk;
+  private long wallOffsetMillis = START_OF_TIME.toEpochMilli();
+  private @Nullable Run latest;
+
+  SimulatedNode(World world, NodeId id, SplittableRandom random) {
+    this.world = world;
+    this.id = id;
+    this.random = random;
+    this.disk = new SimulatedDisk(random.split(), this::crash);
+  }
+
+  public NodeId id() {
+    return id;
+  }
+
+  /** What the present process was given, or the last one if the node is down. */
+  public Environment environment() {
+    return requireNonNull(latest).environment();
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** Whether its process exists, paused or not. */
+  public boolean isUp() {
+    return latest != null && latest.loop().isAlive();
+  }
+
+  public boolean isPaused() {
+    return isUp() && loop().isPaused();
+  }
+
+  /** Cuts the power: unsynced writes are lost or torn, and peers hear nothing until it is back. */
+  public void crash() {
+    loop().stop();
+    disk.losePower();
+    world.network().detach(id);
+  }
+
+  /** Kills the process: files keep what was appended, and peers see their connections close. */
+  public void kill() {
+    if (isUp()) {
+      loop().stop();
+      disk.loseProcess();
+      world.network().refuseConnections(id);
+    }
+  }
+
+  /** Starts a new process on the same disk. A node that is up crashes first. */
+  public Environment restart() {
+    if (isUp()) {
+      crash();
+    }
+    SimulatedLoop loop = new SimulatedLoop(world, this, random.split());
+    MeterRegistry meters = new SimpleMeterRegistry();
+    Environment environment =
+        new Environment(
+            loop,
+            new SimulatedWorkers(loop, disk, random.split()),
+            TransportRpc.over(world.network().attach(id, loop), loop, meters),
+            disk.mount(),
+            HEAP_BYTES,
+            meters,
+            world.defences());
+    latest = new Run(loop, environment);
+    return environment;
+  }
+
+  /** Freezes the process. Its clocks go on, and messages for it pile up. */
+  public void pause() {
+    loop().pause();
+  }
+
+  public void resume() {
+    loop().resume();
+  }
+
+  /** Moves the time of day, forward or back. */
+  public void jumpClock(Duration by) {
+    wallOffsetMillis += by.toMillis();
+  }
+
+  long wallMillis() {
+    return wallOffsetMillis + world.now().toMillis();
+  }
+
+  private SimulatedLoop loop() {
+    return requireNonNull(latest).loop();
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+}

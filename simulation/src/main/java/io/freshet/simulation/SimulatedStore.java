@@ -1,0 +1,95 @@
+package io.freshet.simulation;
+
+import io.freshet.runtime.KeyValueStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An open store on a simulated disk. */
+final class SimulatedStore implements KeyValueStore {
+  private final MountedDisk disk;
+  private final StoreContent content;
+  private final Runnable onClose;
+  private boolean closed;
+
+  SimulatedStore(MountedDisk disk, StoreContent content, Runnable onClose) {
+    this.disk = disk;
+    this.content = content;
+    this.onClose = onClose;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    checkOpen();
+    return content.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte @Nullable [] to, Visitor visitor) {
+    try (Snapshot snapshot = snapshot()) {
+      snapshot.scan(from, to, visitor);
+    }
+  }
+
+  @Override
+  public void write(List<Write> batch) {
+    checkOpen();
+    disk.beforeWriteThatNeedsSpace();
+    content.write(batch);
+  }
+
+  @Override
+  public void sync() {
+    checkOpen();
+    disk.beforeWriteThatNeedsSpace();
+    content.sync();
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    checkOpen();
+    return new Snapshot() {
+      private StoreContent.@Nullable Frozen frozen = content.freeze();
+
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return entries().get(key);
+      }
+
+      @Override
+      public void scan(byte[] from, byte @Nullable [] to, Visitor visitor) {
+        entries().scan(from, to, visitor);
+      }
+
+      @Override
+      public void close() {
+        if (frozen != null) {
+          frozen.release();
+          frozen = null;
+        }
+      }
+
+      private StoreContent.Frozen entries() {
+        checkOpen();
+        if (frozen == null) {
+          throw MountedDisk.failure("the snapshot is closed");
+        }
+        return frozen;
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      onClose.run();
+    }
+  }
+
+  private void checkOpen() {
+    disk.checkMounted();
+    if (closed) {
+      throw MountedDisk.failure("the store is closed");
+    }
+  }
+}
