@@ -1,0 +1,109 @@
+package io.freshet.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.UnavailableException;
+import java.io.IOException;
+import com.google.common.base.Throwables;
+import java.io.OutputStreamWriter;
+import java.util.List;
+import java.util.ArrayList;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION;
+import java.io.PrintWriter;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Gathers the subcommands, and gives all their errors one shape. */
+@Command(
+    name = "freshet",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.JarVersion.class,
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  /** The whole command tree. */
+  public static CommandLine commandLine() {
+    CommandLine freshet = new CommandLine(new Main());
+    ServiceLoader.load(Subcommand.class).forEach(freshet::addSubcommand);
+    // Set after the subcommands were added, which would otherwise inherit them.
+    freshet
+        .getCommandSpec()
+        .usageMessage()
+        .header("Example: freshet demo", "")
+        .description("Keeps one search index current with many sources.", "");
+    freshet.getSubcommands().values().forEach(Main::exampleFirst);
+    return freshet
+        .setOut(new PrintWriter(new OutputStreamWriter(System.out, UTF_8), true))
+        .setErr(new PrintWriter(new OutputStreamWriter(System.err, UTF_8), true))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((refusal, _) -> reportUsage(refusal))
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()));
+  }
+
+  /** A command's header is its line in the list of commands, and its description an example. */
+  private static void exampleFirst(CommandLine command) {
+    List<String> sections = new ArrayList<>(command.getHelpSectionKeys());
+    sections.remove(SECTION_KEY_DESCRIPTION);
+    sections.addFirst(SECTION_KEY_DESCRIPTION);
+    command.setHelpSectionKeys(sections);
+  }
+
+  private static int reportUsage(ParameterException refusal) {
+    CommandLine command = refusal.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (command.getParent() == null && command.getParseResult().originalArgs().isEmpty()) {
+      command.usage(err);
+      return ExitCode.USAGE;
+    }
+    err.println("freshet: " + refusal.getMessage());
+    UnmatchedArgumentException.printSuggestions(refusal, err);
+    err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return ExitCode.USAGE;
+  }
+
+  private static int report(Exception failure, PrintWriter err) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      switch (cause) {
+        case InvalidInputException _ -> {
+          err.println("freshet: " + cause.getMessage());
+          return ExitCode.USAGE;
+        }
+        case CommandException _, UnavailableException _ -> {
+          err.println("freshet: " + cause.getMessage());
+          return ExitCode.SOFTWARE;
+        }
+        case IOException _ -> {
+          // The message is often a bare path, and the class says what was wrong with it.
+          err.println("freshet: " + cause.getClass().getSimpleName() + ": " + cause.getMessage());
+          return ExitCode.SOFTWARE;
+        }
+        default -> {}
+      }
+    }
+    err.println("freshet: an unexpected error, which is a bug");
+    failure.printStackTrace(err);
+    return ExitCode.SOFTWARE;
+  }
+
+  static final class JarVersion implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"freshet " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,371 @@
+package io.freshet.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.Resources;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
+import io.freshet.cli.CommandException;
+import io.freshet.cli.Main;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
+
+/**
+ * A cluster of node processes on this machine, numbered from 0. Node {@code i} keeps its data in
+ * {@code dir/node<i>} and its log in {@code dir/node<i>.log}. Any thread may call it.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+  private static final long MAX_DEFAULT_HEAP_MIB = 3072;
+  static final String CONFIG = "config.yaml";
+  private static final String OPTIONS = "node.options";
+
+  private final Builder settings;
+  private final Path dir;
+  private final Ports ports;
+  private final int seeds;
+  private final List<String> flags;
+  private final int size;
+  private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
+  private final Thread killAtExit = new Thread(this::killAll);
+
+  /** What to start. A folder that holds a cluster keeps its port, flags and configuration. */
+  public static final class Builder {
+    private final Path dir;
+    private @Nullable Integer nodes;
+    private @Nullable Integer port;
+    private int fallbackPort;
+    private String yaml = Quillmarket.yaml();
+    private final List<String> nodeFlags = new ArrayList<>();
+    private final List<String> jvmOptions = new ArrayList<>();
+    private List<String> cpus = List.of();
+    private String classPath = System.getProperty("java.class.path");
+    private List<String> entry = List.of(Main.class.getName(), "node");
+    private boolean detached;
+
+    private Builder(Path dir) {
+      this.dir = dir;
+    }
+
+    /** By default, as many as the folder holds, or 3. A higher number adds nodes. */
+    public Builder nodes(int count) {
+      if (count < 1 || count > Ports.MAX_NODES) {
+        throw new InvalidInputException("a local cluster has 1 to 500 nodes, not " + count);
+      }
+      nodes = count;
+      return this;
+    }
+
+    /** The first HTTP port. By default, free ports are picked. */
+    public Builder port(int first) {
+      port = first;
+      return this;
+    }
+
+    public Builder config(Path file) throws IOException {
+      return yaml(Files.readString(file));
+    }
+
+    /** The first configuration. By default it is {@link Quillmarket}'s. */
+    public Builder yaml(String text) {
+      Configuration.parse(text);
+      yaml = text;
+      return this;
+    }
+
+    /** Adds flags of the {@code node} command. */
+    public Builder nodeFlags(String... more) {
+      nodeFlags.addAll(List.of(more));
+      return this;
+    }
+
+    /** Adds JVM options, in which {@code {node}} stands for the node's number. */
+    public Builder jvmOptions(String... more) {
+      jvmOptions.addAll(List.of(more));
+      return this;
+    }
+
+    /** Pins each node to its own list of CPUs, such as {@code 0-1}. It needs Linux's taskset. */
+    public Builder cpus(List<String> ofEachNode) {
+      cpus = List.copyOf(ofEachNode);
+      return this;
+    }
+
+    /** Runs the nodes from other jars than this program's. */
+    public Builder classPath(String path) {
+      classPath = path;
+      return this;
+    }
+
+    /** Runs another main class, which gets the flags of {@code node} after these arguments. */
+    public Builder mainClass(Class<?> main, String... arguments) {
+      entry = Stream.concat(Stream.of(main.getName()), Stream.of(arguments)).toList();
+      return this;
+    }
+
+    /** Lets the nodes outlive this program, on a port that people can remember. */
+    Builder detached(int defaultPort) {
+      detached = true;
+      fallbackPort = defaultPort;
+      return this;
+    }
+
+    /** Starts each node that is not running, and returns when all of them serve. */
+    public LocalCluster start() throws IOException {
+      Files.createDirectories(dir);
+      try (FileChannel _ = lock(dir)) {
+        LocalCluster cluster = new LocalCluster(this, ClusterFile.read(dir));
+        cluster.startMissing();
+        return cluster;
+      }
+    }
+  }
+
+  public static Builder builder(Path dir) {
+    return new Builder(dir);
+  }
+
+  /** Stops the cluster that a folder holds, and keeps its data. */
+  static void stop(Path dir) throws IOException {
+    if (ClusterFile.read(dir) == null) {
+      throw new InvalidInputException(dir + " holds no cluster: it has no cluster.json");
+    }
+    try (FileChannel _ = lock(dir)) {
+      new LocalCluster(builder(dir), ClusterFile.read(dir)).stop();
+    }
+  }
+
+  private LocalCluster(Builder settings, @Nullable ClusterFile known) throws IOException {
+    this.settings = settings;
+    dir = settings.dir.toRealPath();
+    if (known == null) {
+      size = Objects.requireNonNullElse(settings.nodes, 3);
+      int port = Objects.requireNonNullElse(settings.port, settings.fallbackPort);
+      ports = port == 0 && settings.port == null ? Ports.free(size) : new Ports(port);
+      seeds = Math.min(3, size);
+      flags = List.copyOf(settings.nodeFlags);
+      Files.writeString(dir.resolve(CONFIG), settings.yaml);
+      return;
+    }
+    size = Math.max(known.nodes().size(), Objects.requireNonNullElse(settings.nodes, 1));
+    ports = new Ports(known.port());
+    seeds = known.seeds();
+    flags = settings.nodeFlags.isEmpty() ? known.flags() : List.copyOf(settings.nodeFlags);
+    if (settings.port != null && settings.port != known.port()) {
+      throw new InvalidInputException(
+          "the cluster in %s was made with --port %d, and its nodes know each other by address"
+              .formatted(dir, known.port()));
+    }
+    for (int node = 0; node < known.nodes().size(); node++) {
+      processes.put(node, new NodeProcess(known.nodes().get(node).pid(), data(node)));
+    }
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public String url(int node) {
+    return "http://" + ports.http(node);
+  }
+
+  public List<String> urls() {
+    return IntStream.range(0, size).mapToObj(this::url).toList();
+  }
+
+  public Path data(int node) {
+    return dir.resolve("node" + node);
+  }
+
+  public Path log(int node) {
+    return NodeProcess.log(data(node));
+  }
+
+  public boolean isRunning(int node) {
+    return processes.containsKey(node) && process(node).isRunning();
+  }
+
+  /** The processes of the nodes that are running. */
+  public List<ProcessHandle> handles() {
+    return processes.values().stream().flatMap(process -> process.handle().stream()).toList();
+  }
+
+  /** Ends a node as {@code kill -9} does, and returns when it is gone. */
+  public void kill(int node) {
+    process(node).handle().ifPresent(ProcessHandle::destroyForcibly);
+    process(node).awaitExit(System.nanoTime() + STOP_LIMIT.toNanos());
+  }
+
+  /** Ends all nodes at the same moment. */
+  public void killAll() {
+    handles().forEach(ProcessHandle::destroyForcibly);
+    processes.keySet().forEach(this::kill);
+  }
+
+  /** Freezes a node. Its connections stay open. */
+  public void pause(int node) {
+    process(node).signal("STOP");
+  }
+
+  public void resume(int node) {
+    process(node).signal("CONT");
+  }
+
+  /** Starts a node on the data it has, killing it first if it runs. Does not wait until it serves. */
+  public void restart(int node) throws IOException {
+    kill(node);
+    launch(node);
+  }
+
+  /** Returns when every node serves, and fails if one exits or takes too long. */
+  public void awaitServing() {
+    long deadline = System.nanoTime() + START_LIMIT.toNanos();
+    try (Readiness readiness = new Readiness()) {
+      for (int node = 0; node < size; node++) {
+        for (Optional<String> why; (why = readiness.obstacle(url(node))).isPresent(); ) {
+          requireAllRunning();
+          if (System.nanoTime() - deadline > 0) {
+            throw new CommandException(
+                "node %d does not serve after %d s: %s. Its log is %s"
+                    .formatted(node, START_LIMIT.toSeconds(), why.get(), log(node)));
+          }
+          sleep(Duration.ofMillis(50));
+        }
+      }
+    }
+  }
+
+  /** Asks the nodes to stop, and kills those that have not done so in 30 seconds. */
+  public void stop() {
+    long deadline = System.nanoTime() + STOP_LIMIT.toNanos();
+    handles().forEach(ProcessHandle::destroy);
+    processes.values().forEach(process -> process.awaitExit(deadline));
+    killAll();
+  }
+
+  /** Kills the nodes, which loses nothing that they acknowledged, and keeps their data. */
+  @Override
+  public void close() {
+    killAll();
+    try {
+      Runtime.getRuntime().removeShutdownHook(killAtExit);
+    } catch (IllegalStateException exiting) {
+      // The hook is running, and has nothing left to do.
+    }
+  }
+
+  private void startMissing() throws IOException {
+    List<Integer> missing = IntStream.range(0, size).filter(n -> !isRunning(n)).boxed().toList();
+    for (int node : missing) {
+      Optional<Integer> taken = ports.taken(node);
+      if (taken.isPresent()) {
+        throw new CommandException("port " + taken.get() + " is in use by another program");
+      }
+    }
+    try (InputStream options = Resources.getResource(getClass(), OPTIONS).openStream()) {
+      Files.copy(options, dir.resolve(OPTIONS), REPLACE_EXISTING);
+    }
+    if (!settings.detached) {
+      Runtime.getRuntime().addShutdownHook(killAtExit);
+    }
+    try {
+      for (int node : missing) {
+        launch(node);
+      }
+      awaitServing();
+    } catch (IOException | RuntimeException e) {
+      missing.stream().filter(processes::containsKey).forEach(this::kill);
+      throw e;
+    }
+  }
+
+  private synchronized void launch(int node) throws IOException {
+    Files.createDirectories(data(node));
+    processes.put(node, NodeProcess.start(wrapper(node), data(node), javaArguments(node)));
+    List<ClusterFile.Node> nodes = new ArrayList<>();
+    for (int n = 0; n < size; n++) {
+      long pid = processes.containsKey(n) ? process(n).pid() : -1;
+      nodes.add(new ClusterFile.Node(url(n), pid, data(n).toString()));
+    }
+    new ClusterFile(ClusterFile.FORMAT, ports.first(), seeds, flags, nodes).write(dir);
+  }
+
+  private List<String> wrapper(int node) {
+    List<String> wrapper = new ArrayList<>();
+    // In a session of its own, a node survives the terminal that started it.
+    if (settings.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) {
+      wrapper.add("/usr/bin/setsid");
+    }
+    if (!settings.cpus.isEmpty()) {
+      wrapper.addAll(List.of("taskset", "-c", settings.cpus.get(node % settings.cpus.size())));
+    }
+    return wrapper;
+  }
+
+  private List<String> javaArguments(int node) {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long heapMib = Math.clamp((memory >> 20) * 2 / 5 / size, 256, MAX_DEFAULT_HEAP_MIB);
+    List<String> arguments = new ArrayList<>();
+    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib + "m"));
+    settings.jvmOptions.forEach(option -> arguments.add(option.replace("{node}", "" + node)));
+    arguments.addAll(List.of("-cp", settings.classPath));
+    arguments.addAll(settings.entry);
+    arguments.add("--data=" + data(node));
+    arguments.add("--config=" + dir.resolve(CONFIG));
+    arguments.add("--http=" + ports.http(node));
+    arguments.add("--address=" + ports.peer(node));
+    arguments.add(
+        IntStream.range(0, seeds)
+            .mapToObj(ports::peer)
+            .collect(Collectors.joining(",", "--seeds=", "")));
+    arguments.addAll(flags);
+    return arguments;
+  }
+
+  private void requireAllRunning() {
+    for (int node = 0; node < size; node++) {
+      if (!isRunning(node)) {
+        throw new CommandException(
+            "node %d has stopped. %s ends:\n%s"
+                .formatted(node, log(node), process(node).lastWords()));
+      }
+    }
+  }
+
+  private NodeProcess process(int node) {
+    return requireNonNull(processes.get(node), "no such node");
+  }
+
+  /** Keeps two commands from starting or stopping one folder's nodes at once. */
+  private static FileChannel lock(Path dir) throws IOException {
+    FileChannel channel = FileChannel.open(dir.resolve("cluster.lock"), CREATE, WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  static void sleep(Duration time) {
+    Uninterruptibles.sleepUninterruptibly(time);
+  }
+}

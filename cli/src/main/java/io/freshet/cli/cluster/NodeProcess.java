@@ -1,0 +1,92 @@
+package io.freshet.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import io.freshet.cli.CommandException;
+import java.io.File;
+import java.lang.ProcessBuilder.Redirect;
+
+/** A node's process, which may have been started by another program. */
+record NodeProcess(long pid, Path data) {
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  /**
+   * @param wrapper programs such as {@code taskset}, which replace themselves with the JVM
+   */
+  static NodeProcess start(List<String> wrapper, Path data, List<String> javaArguments)
+      throws IOException {
+    List<String> command = new ArrayList<>(wrapper);
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(mark(data));
+    command.addAll(javaArguments);
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log(data).toFile()))
+            .start();
+    NodeProcess node = new NodeProcess(process.pid(), data);
+    while (process.isAlive() && !node.isRunning()) {
+      LocalCluster.sleep(POLL);
+    }
+    return node;
+  }
+
+  static Path log(Path data) {
+    return data.resolveSibling(data.getFileName() + ".log");
+  }
+
+  private static String mark(Path data) {
+    return "-Dfreshet.local.node=" + data;
+  }
+
+  /** The process, unless it has ended. A process id alone may since have gone to a stranger. */
+  Optional<ProcessHandle> handle() {
+    return ProcessHandle.of(pid)
+        .filter(process -> process.info().commandLine().orElse("").contains(mark(data) + " "));
+  }
+
+  boolean isRunning() {
+    return handle().isPresent();
+  }
+
+  void signal(String name) {
+    if (!isRunning()) {
+      throw new CommandException("the node in " + data + " is not running");
+    }
+    try {
+      // Java can send only TERM and KILL.
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether the process was gone by the deadline, a reading of {@link System#nanoTime}. */
+  boolean awaitExit(long deadline) {
+    while (isRunning()) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      LocalCluster.sleep(POLL);
+    }
+    return true;
+  }
+
+  /** The end of the log, for an error message. */
+  String lastWords() {
+    try {
+      List<String> lines = new String(Files.readAllBytes(log(data)), UTF_8).lines().toList();
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - 8), lines.size()));
+    } catch (IOException e) {
+      return "(" + log(data) + " cannot be read)";
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.freshet.cli.cluster;
+
+import io.freshet.model.InvalidInputException;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import io.freshet.cli.CommandException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A local cluster's ports: HTTP from {@code first}, and node-to-node traffic from 500 above. */
+record Ports(int first) {
+  static final int MAX_NODES = 500;
+
+  Ports {
+    if (first < 1 || first > 65_536 - 2 * MAX_NODES) {
+      throw new InvalidInputException("the port must be from 1 to 64536, not " + first);
+    }
+  }
+
+  /** Ports that are free now, below the range that systems give to outgoing connections. */
+  static Ports free(int nodes) {
+    return ThreadLocalRandom.current()
+        .ints(100, 10_000, 19_000)
+        .mapToObj(Ports::new)
+        .filter(ports -> IntStream.range(0, nodes).allMatch(node -> ports.taken(node).isEmpty()))
+        .findFirst()
+        .orElseThrow(() -> new CommandException("no free ports were found from 10000 to 19999"));
+  }
+
+  String http(int node) {
+    return "127.0.0.1:" + (first + node);
+  }
+
+  String peer(int node) {
+    return "127.0.0.1:" + (first + MAX_NODES + node);
+  }
+
+  /** One of the node's ports that some process listens on. */
+  Optional<Integer> taken(int node) {
+    return Stream.of(first + node, first + MAX_NODES + node).filter(Ports::isTaken).findFirst();
+  }
+
+  private static boolean isTaken(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return false;
+    } catch (IOException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.freshet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.io.TempDir;
+
+class MainTest {
+  private final StringWriter out = new StringWriter();
+  private final StringWriter err = new StringWriter();
+
+  private int run(String... args) {
+    return Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(args);
+  }
+
+  @Test
+  void helpStartsWithAnExample() {
+    assertThat(run("--help")).isZero();
+    assertThat(out.toString()).startsWith("Example: freshet demo").contains("cluster");
+  }
+
+  @Test
+  void aSubcommandsHelpStartsWithItsOwnExample() {
+    assertThat(run("cluster", "stop", "--help")).isZero();
+    assertThat(out.toString().lines().limit(2)).contains("Example: freshet cluster stop --dir data");
+  }
+
+  @Test
+  void aMisspeltCommandGetsASuggestion() {
+    assertThat(run("clustre")).isEqualTo(2);
+    assertThat(err.toString()).startsWith("freshet: ").contains("Did you mean: freshet cluster");
+  }
+
+  @Test
+  void refusedInputIsNamedWithoutAStackTrace(@TempDir Path dir) {
+    assertThat(run("cluster", "stop", "--dir", dir.toString())).isEqualTo(2);
+    assertThat(err.toString().lines()).containsExactly("freshet: " + dir + " holds no cluster: it has no cluster.json");
+  }
+
+  @Test
+  void aClusterFileOfAnUnknownFormatIsRefused(@TempDir Path dir) throws IOException {
+    Files.writeString(dir.resolve("cluster.json"), "{\"format\": 9}");
+    assertThat(run("cluster", "stop", "--dir", dir.toString())).isEqualTo(2);
+    assertThat(err.toString()).contains("cluster.json is not in format 1");
+  }
+}
