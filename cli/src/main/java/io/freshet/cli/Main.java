@@ -1,15 +1,16 @@
 package io.freshet.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION;
+
+import com.google.common.base.Throwables;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
 import java.io.IOException;
-import com.google.common.base.Throwables;
 import java.io.OutputStreamWriter;
-import java.util.List;
-import java.util.ArrayList;
-import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

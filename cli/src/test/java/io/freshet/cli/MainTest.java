@@ -1,12 +1,13 @@
 package io.freshet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import org.junit.jupiter.api.io.TempDir;
 
 class MainTest {
@@ -14,7 +15,10 @@ class MainTest {
   private final StringWriter err = new StringWriter();
 
   private int run(String... args) {
-    return Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(args);
+    return Main.commandLine()
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(err))
+        .execute(args);
   }
 
   @Test
@@ -26,7 +30,8 @@ class MainTest {
   @Test
   void aSubcommandsHelpStartsWithItsOwnExample() {
     assertThat(run("cluster", "stop", "--help")).isZero();
-    assertThat(out.toString().lines().limit(2)).contains("Example: freshet cluster stop --dir data");
+    assertThat(out.toString().lines().limit(2))
+        .contains("Example: freshet cluster stop --dir data");
   }
 
   @Test
@@ -38,7 +43,8 @@ class MainTest {
   @Test
   void refusedInputIsNamedWithoutAStackTrace(@TempDir Path dir) {
     assertThat(run("cluster", "stop", "--dir", dir.toString())).isEqualTo(2);
-    assertThat(err.toString().lines()).containsExactly("freshet: " + dir + " holds no cluster: it has no cluster.json");
+    assertThat(err.toString().lines())
+        .containsExactly("freshet: " + dir + " holds no cluster: it has no cluster.json");
   }
 
   @Test

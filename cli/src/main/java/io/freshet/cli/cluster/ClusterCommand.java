@@ -1,10 +1,10 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import io.freshet.cli.Subcommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,7 +36,10 @@ public final class ClusterCommand implements Subcommand {
   static final class Start implements Subcommand {
     @Spec private CommandSpec spec;
 
-    @Option(names = "--dir", required = true, description = "Holds the data, logs and cluster.json.")
+    @Option(
+        names = "--dir",
+        required = true,
+        description = "Holds the data, logs and cluster.json.")
     private Path dir;
 
     @Option(
@@ -44,12 +47,15 @@ public final class ClusterCommand implements Subcommand {
         description = "A new cluster's configuration (default: Quillmarket's 12 groups).")
     private @Nullable Path config;
 
-    @Option(names = "--nodes", description = "How many nodes (default: 3). A higher number adds some.")
+    @Option(
+        names = "--nodes",
+        description = "How many nodes (default: 3). A higher number adds some.")
     private @Nullable Integer nodes;
 
     @Option(
         names = "--port",
-        description = "The first HTTP port (default: " + DEFAULT_PORT + "). The next 999 may be used.")
+        description =
+            "The first HTTP port (default: " + DEFAULT_PORT + "). The next 999 may be used.")
     private @Nullable Integer port;
 
     @Option(names = "--node-flag", description = "A flag for every node, such as --shards=8.")
@@ -63,7 +69,10 @@ public final class ClusterCommand implements Subcommand {
     @Override
     public Integer call() throws IOException {
       LocalCluster.Builder builder =
-          LocalCluster.builder(dir).detached(DEFAULT_PORT).nodeFlags(nodeFlags).jvmOptions(jvmOptions);
+          LocalCluster.builder(dir)
+              .detached(DEFAULT_PORT)
+              .nodeFlags(nodeFlags)
+              .jvmOptions(jvmOptions);
       if (config != null) {
         builder.config(config);
         noteIfUnused(config);

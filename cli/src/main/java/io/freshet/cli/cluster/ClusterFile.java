@@ -1,15 +1,15 @@
 package io.freshet.cli.cluster;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import io.freshet.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**

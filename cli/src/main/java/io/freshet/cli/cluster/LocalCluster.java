@@ -1,9 +1,21 @@
 package io.freshet.cli.cluster;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Resources;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
+import io.freshet.cli.CommandException;
+import io.freshet.cli.Main;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,18 +29,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import com.google.common.io.Resources;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.OperatingSystemMXBean;
-import io.freshet.cli.CommandException;
-import io.freshet.cli.Main;
-import java.io.InputStream;
-import java.lang.management.ManagementFactory;
-import java.nio.channels.FileChannel;
 
 /**
  * A cluster of node processes on this machine, numbered from 0. Node {@code i} keeps its data in
@@ -232,7 +232,9 @@ public final class LocalCluster implements AutoCloseable {
     process(node).signal("CONT");
   }
 
-  /** Starts a node on the data it has, killing it first if it runs. Does not wait until it serves. */
+  /**
+   * Starts a node on the data it has, killing it first if it runs. Does not wait until it serves.
+   */
   public void restart(int node) throws IOException {
     kill(node);
     launch(node);
@@ -243,7 +245,8 @@ public final class LocalCluster implements AutoCloseable {
     long deadline = System.nanoTime() + START_LIMIT.toNanos();
     try (Readiness readiness = new Readiness()) {
       for (int node = 0; node < size; node++) {
-        for (Optional<String> why; (why = readiness.obstacle(url(node))).isPresent(); ) {
+        Optional<String> why = readiness.obstacle(url(node));
+        while (why.isPresent()) {
           requireAllRunning();
           if (System.nanoTime() - deadline > 0) {
             throw new CommandException(
@@ -251,6 +254,7 @@ public final class LocalCluster implements AutoCloseable {
                     .formatted(node, START_LIMIT.toSeconds(), why.get(), log(node)));
           }
           sleep(Duration.ofMillis(50));
+          why = readiness.obstacle(url(node));
         }
       }
     }

@@ -1,17 +1,18 @@
 package io.freshet.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.cli.CommandException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import io.freshet.cli.CommandException;
-import java.io.File;
-import java.lang.ProcessBuilder.Redirect;
 
 /** A node's process, which may have been started by another program. */
 record NodeProcess(long pid, Path data) {

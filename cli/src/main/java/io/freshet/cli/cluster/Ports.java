@@ -1,14 +1,14 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.cli.CommandException;
 import io.freshet.model.InvalidInputException;
 import java.io.IOException;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.freshet.cli.CommandException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A local cluster's ports: HTTP from {@code first}, and node-to-node traffic from 500 above. */
 record Ports(int first) {

@@ -1,9 +1,10 @@
 package io.freshet.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import com.google.common.io.Resources;
 
 /** The configuration that a local cluster gets when it is given none. */
 public final class Quillmarket {
@@ -11,7 +12,8 @@ public final class Quillmarket {
 
   public static String yaml() {
     try {
-      return Resources.toString(Resources.getResource(Quillmarket.class, "quillmarket.yaml"), UTF_8);
+      return Resources.toString(
+          Resources.getResource(Quillmarket.class, "quillmarket.yaml"), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

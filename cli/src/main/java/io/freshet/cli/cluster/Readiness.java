@@ -1,13 +1,13 @@
 package io.freshet.cli.cluster;
 
-import java.time.Duration;
-import java.util.Optional;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Optional;
 
 /** Asks a node whether it serves. */
 final class Readiness implements AutoCloseable {

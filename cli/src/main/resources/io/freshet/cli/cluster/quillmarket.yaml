@@ -32,6 +32,6 @@ groups:
     fields: {regions: keyword}
   thumbnail:
     fields:
-      url: {type: keyword, indexed: false}
+      url: {type: keyword, index: false}
   monetization:
     fields: {enabled: boolean, price: double}

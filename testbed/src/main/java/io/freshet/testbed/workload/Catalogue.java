@@ -1,0 +1,178 @@
+package io.freshet.testbed.workload;
+
+import io.freshet.model.Fields;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** What each group of each item holds at each version. */
+public record Catalogue(long seed) {
+  public static final int DIMENSIONS = 128;
+  public static final int CATEGORIES = 20;
+  public static final String ALLOWED = "ok";
+  public static final String TAKEN_DOWN = "taken_down";
+
+  private static final int TOPICS = 1000;
+  private static final int CREATORS = 100_000;
+  private static final long FIRST_PUBLISHED =
+      Instant.parse("2016-01-01T00:00:00Z").getEpochSecond();
+  private static final int TEN_YEARS_IN_SECONDS = 315_360_000;
+  private static final List<String> REGIONS =
+      List.of("us", "ca", "mx", "br", "gb", "de", "fr", "es", "in", "jp", "kr", "au", "ng", "za");
+
+  /** Keys that keep the dice of one purpose apart from another's. Groups use their ids. */
+  private static final int ITEM_TRAITS = -1;
+
+  private static final int TOPIC_CENTRE = -2;
+
+  /** A word that only this version of this probe holds, in its group's first field. */
+  public static String marker(int probe, long version) {
+    return "z" + -probe + "w" + version;
+  }
+
+  public static String category(int number) {
+    return "cat" + number;
+  }
+
+  /** The group's values by field id, in the Java types of {@link Fields}. */
+  public List<Object> values(int item, Group group, long version) {
+    Dice dice = new Dice(seed, item, group.id(), version);
+    Dice traits = new Dice(seed, item, ITEM_TRAITS);
+    return switch (group) {
+      case CATALOG ->
+          List.of(
+              text(marked(title(dice), item, version)),
+              text(Vocabulary.words(dice, dice.nextInt(20, 41))),
+              "c" + traits.nextInt(CREATORS),
+              item < 0 ? "probe" : category(traits.nextInt(CATEGORIES)),
+              traits.nextLong(10, 3600),
+              Instant.ofEpochSecond(FIRST_PUBLISHED + traits.nextInt(TEN_YEARS_IN_SECONDS)));
+      case ENGAGEMENT -> {
+        long views = item < 0 ? version : heavyTailed(traits) + version / 100;
+        yield List.of(views, dice.nextLong(100 + views / 10));
+      }
+      case TOKENS -> {
+        List<String> title = title(new Dice(seed, item, Group.CATALOG.id(), version));
+        yield List.of(marked(title.stream().distinct().toList(), item, version));
+      }
+      case QUALITY -> List.of(dice.nextInt(1, 1_000_000) / 1e6);
+      case MODERATION -> List.of(state(item, version));
+      case EMBEDDING -> List.of(near(dice, traits.nextInt(TOPICS)));
+      case CREATOR ->
+          List.of(text(marked(Vocabulary.words(dice, 2), item, version)), heavyTailed(dice));
+      case TAGS -> {
+        List<String> tags = Vocabulary.words(dice, dice.nextInt(2, 7));
+        yield List.of(marked(tags.stream().distinct().toList(), item, version));
+      }
+      case TRANSCRIPT ->
+          List.of(text(marked(Vocabulary.words(dice, dice.nextInt(15, 26)), item, version)));
+      case RIGHTS -> {
+        int first = dice.nextInt(REGIONS.size() - 4);
+        yield List.of(marked(REGIONS.subList(first, first + dice.nextInt(2, 6)), item, version));
+      }
+      case THUMBNAIL -> List.of("https://img.example/" + Items.id(item) + "/" + version + ".jpg");
+      case MONETIZATION -> List.of(dice.percent(30), dice.nextInt(1, 1_000_000) / 100.0);
+    };
+  }
+
+  public Fields fields(int item, Group group, long version) {
+    return Fields.of(values(item, group, version).toArray());
+  }
+
+  /** Whether this version of the item's moderation group hides it. */
+  public boolean hides(int item, long version) {
+    return state(item, version).equals(TAKEN_DOWN);
+  }
+
+  /** Writes the group's fields as members of the open object. */
+  public void writeFields(JsonGenerator out, int item, Group group, long version) {
+    List<Object> values = values(item, group, version);
+    for (int field = 0; field < values.size(); field++) {
+      out.writeName(group.fields().get(field));
+      switch (values.get(field)) {
+        case Long number -> out.writeNumber(number);
+        case Double number -> out.writeNumber(number);
+        case Boolean flag -> out.writeBoolean(flag);
+        case float[] vector -> {
+          out.writeStartArray();
+          for (float component : vector) {
+            out.writeNumber(component);
+          }
+          out.writeEndArray();
+        }
+        case List<?> keywords ->
+            out.writeArray(keywords.toArray(new String[0]), 0, keywords.size());
+        case Object text -> out.writeString(text.toString());
+      }
+    }
+  }
+
+  /** Whether a served object holds this version's value for each of the group's fields. */
+  public boolean matches(JsonNode served, int item, Group group, long version) {
+    List<Object> values = values(item, group, version);
+    return IntStream.range(0, values.size())
+        .allMatch(field -> isSame(values.get(field), served.path(group.fields().get(field))));
+  }
+
+  private static boolean isSame(Object value, JsonNode served) {
+    return switch (value) {
+      case Long number -> served.isIntegralNumber() && served.longValue() == number;
+      case Double number -> served.isNumber() && served.doubleValue() == number;
+      case Boolean flag -> served.isBoolean() && served.booleanValue() == flag;
+      case float[] vector ->
+          served.size() == vector.length
+              && IntStream.range(0, vector.length)
+                  .allMatch(i -> (float) served.path(i).asDouble(Double.NaN) == vector[i]);
+      case List<?> keywords ->
+          keywords.equals(served.valueStream().map(each -> each.asString("")).toList());
+      case Object text -> served.isString() && served.stringValue().equals(text.toString());
+    };
+  }
+
+  /** A vector near one of the topics, as embeddings of real videos gather round their subjects. */
+  float[] nearAnyTopic(Dice dice) {
+    return near(dice, dice.nextInt(TOPICS));
+  }
+
+  private float[] near(Dice dice, int topic) {
+    Dice centre = new Dice(seed, topic, TOPIC_CENTRE);
+    float[] vector = new float[DIMENSIONS];
+    for (int i = 0; i < DIMENSIONS; i++) {
+      vector[i] = (centre.nextInt(-1200, 1201) + dice.nextInt(-900, 901)) / 10_000f;
+    }
+    return vector;
+  }
+
+  /** A probe is hidden at its odd versions. Other items start allowed. */
+  private String state(int item, long version) {
+    if (item < 0) {
+      return version % 2 == 1 ? TAKEN_DOWN : ALLOWED;
+    }
+    if (version == ChangeStream.FIRST_VERSION) {
+      return ALLOWED;
+    }
+    int roll = new Dice(seed, item, Group.MODERATION.id(), version).nextInt(100);
+    return roll < 3 ? TAKEN_DOWN : roll < 12 ? "limited" : ALLOWED;
+  }
+
+  private static List<String> title(Dice dice) {
+    return Vocabulary.words(dice, dice.nextInt(5, 12));
+  }
+
+  private static List<String> marked(List<String> words, int item, long version) {
+    return item >= 0
+        ? words
+        : Stream.concat(words.stream(), Stream.of(marker(item, version))).toList();
+  }
+
+  private static String text(List<String> words) {
+    return String.join(" ", words);
+  }
+
+  private static long heavyTailed(Dice dice) {
+    return 100_000_000L / dice.nextInt(1, 1_000_000);
+  }
+}
