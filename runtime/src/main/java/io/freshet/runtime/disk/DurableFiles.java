@@ -1,0 +1,43 @@
+package io.freshet.runtime.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** File operations that survive a power cut. */
+final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Fsyncs a file's content, or a folder's names. */
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  static Path parent(Path path) {
+    return requireNonNull(path.getParent());
+  }
+
+  static void createFolders(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolders(parent(folder));
+      Files.createDirectories(folder);
+      sync(parent(folder));
+    }
+  }
+
+  static void replace(Path file, byte[] content) throws IOException {
+    createFolders(parent(file));
+    Path draft = file.resolveSibling("." + file.getFileName() + ".new");
+    Files.write(draft, content);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(parent(file));
+  }
+}

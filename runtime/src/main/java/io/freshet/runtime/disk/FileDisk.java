@@ -1,0 +1,202 @@
+package io.freshet.runtime.disk;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.KeyValueStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A data folder on a real file system. Names that start with a dot are its own. */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final String TRASH = ".trash";
+
+  private final Path root;
+  private final FolderClaim claim;
+  private final RocksStores stores;
+
+  private FileDisk(Path root, FolderClaim claim, RocksStores stores) {
+    this.root = root;
+    this.claim = claim;
+    this.stores = stores;
+  }
+
+  /**
+   * Makes or takes over a folder. It refuses one that is in use, or of an unknown format.
+   *
+   * @param storeMemoryBytes what all its stores together may use for their cache and write buffers
+   */
+  public static FileDisk open(Path folder, long storeMemoryBytes) {
+    return Io.call(
+        "use the data folder",
+        folder,
+        () -> {
+          DurableFiles.createFolders(folder.toAbsolutePath());
+          Path root = folder.toRealPath();
+          FolderClaim claim = FolderClaim.take(root);
+          try {
+            removeAll(root.resolve(TRASH));
+            DurableFiles.createFolders(root.resolve(TRASH));
+            return new FileDisk(root, claim, new RocksStores(storeMemoryBytes));
+          } catch (IOException failure) {
+            claim.close();
+            throw failure;
+          }
+        });
+  }
+
+  @Override
+  public AppendFile create(String name) {
+    Path file = resolve(name);
+    return Io.call(
+        "create",
+        file,
+        () -> {
+          DurableFiles.createFolders(DurableFiles.parent(file));
+          return new Appender(
+              file,
+              FileChannel.open(
+                  file,
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.TRUNCATE_EXISTING));
+        });
+  }
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    Path file = resolve(name);
+    if (Files.notExists(file)) {
+      return null;
+    }
+    return Io.call(
+        "read",
+        file,
+        () -> {
+          // A killed process leaves bytes that can be read, but that a power cut would still take.
+          DurableFiles.sync(file);
+          DurableFiles.sync(DurableFiles.parent(file));
+          return Files.readAllBytes(file);
+        });
+  }
+
+  @Override
+  public void replace(String name, byte[] content) {
+    Path file = resolve(name);
+    Io.run("write", file, () -> DurableFiles.replace(file, content));
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    Path path = resolve(folder);
+    if (Files.notExists(path)) {
+      return List.of();
+    }
+    return Io.call("list", path, () -> MoreFiles.listFiles(path)).stream()
+        .filter(entry -> !entry.equals(root.resolve(FolderClaim.FORMAT_FILE)))
+        .map(entry -> entry.getFileName().toString())
+        .filter(name -> !name.startsWith("."))
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    Path path = resolve(name);
+    if (Files.notExists(path)) {
+      return;
+    }
+    Io.run(
+        "delete",
+        path,
+        () -> {
+          Path doomed = path;
+          if (Files.isDirectory(path)) {
+            // Moved away first, so that a crash never leaves half a store under its name.
+            doomed = root.resolve(TRASH).resolve(UUID.randomUUID().toString());
+            Files.move(path, doomed, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(DurableFiles.parent(path));
+          }
+          removeAll(doomed);
+          DurableFiles.sync(DurableFiles.parent(doomed));
+        });
+  }
+
+  @Override
+  public KeyValueStore openStore(String name) {
+    return stores.open(folder(name));
+  }
+
+  @Override
+  public Path folder(String name) {
+    Path folder = resolve(name);
+    Io.run("create", folder, () -> DurableFiles.createFolders(folder));
+    return folder;
+  }
+
+  @Override
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  /** Closes the stores that are still open, and frees the folder for another node. */
+  @Override
+  public void close() {
+    stores.close();
+    Io.run("unlock", root, claim::close);
+  }
+
+  private Path resolve(String name) {
+    Path path = root.resolve(name).normalize();
+    verify(path.startsWith(root), "%s lies outside the data folder", name);
+    return path;
+  }
+
+  static void removeAll(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static final class Appender implements AppendFile {
+    private final Path file;
+    private final FileChannel channel;
+    private boolean nameIsDurable;
+
+    Appender(Path file, FileChannel channel) {
+      this.file = file;
+      this.channel = channel;
+    }
+
+    @Override
+    public void append(ByteBuffer bytes) {
+      while (bytes.hasRemaining()) {
+        Io.call("append to", file, () -> channel.write(bytes));
+      }
+    }
+
+    @Override
+    public void sync() {
+      Io.run("sync", file, () -> channel.force(false));
+      if (!nameIsDurable) {
+        Io.run("sync the folder of", file, () -> DurableFiles.sync(DurableFiles.parent(file)));
+        nameIsDurable = true;
+      }
+    }
+
+    @Override
+    public void close() {
+      Io.run("close", file, channel::close);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.freshet.runtime.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.runtime.KeyValueStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A store in RocksDB, without its write-ahead log. Memtables hold whole batches and are flushed in
+ * order, so a crash leaves the batches up to some point.
+ */
+final class RocksStore implements KeyValueStore {
+  private final Path folder;
+  private final RocksDB database;
+  private final Consumer<RocksStore> onClose;
+  private final NativeGuard guard = new NativeGuard();
+  private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
+  private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+
+  RocksStore(Path folder, RocksDB database, Consumer<RocksStore> onClose) {
+    this.folder = folder;
+    this.database = database;
+    this.onClose = onClose;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>use("read", () -> database.get(key));
+  }
+
+  @Override
+  public void scan(byte[] from, byte @Nullable [] to, Visitor visitor) {
+    use("scan", () -> iterate(null, from, to, visitor));
+  }
+
+  @Override
+  public void write(List<Write> batch) {
+    use(
+        "write to",
+        () -> {
+          try (WriteBatch writes = new WriteBatch()) {
+            for (Write write : batch) {
+              byte[] value = write.value();
+              if (value == null) {
+                writes.delete(write.key());
+              } else {
+                writes.put(write.key(), value);
+              }
+            }
+            database.write(withoutLog, writes);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void sync() {
+    use(
+        "sync",
+        () -> {
+          try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(flush);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return use(
+        "take a snapshot of",
+        () -> {
+          RocksSnapshot snapshot = new RocksSnapshot(requireNonNull(database.getSnapshot()));
+          snapshots.add(snapshot);
+          return snapshot;
+        });
+  }
+
+  @Override
+  public void close() {
+    guard.close(() -> {
+      snapshots.forEach(RocksSnapshot::close);
+      database.close();
+      withoutLog.close();
+      onClose.accept(this);
+    });
+  }
+
+  private <T extends @Nullable Object> T use(String verb, Io.Call<T> work) {
+    return Io.<T>call(verb, folder, () -> guard.<T>use(work));
+  }
+
+  /** Says whether the range was visited to its end. */
+  private boolean iterate(
+      org.rocksdb.@Nullable Snapshot moment, byte[] from, byte @Nullable [] to, Visitor visitor)
+      throws IOException, RocksDBException {
+    try (Slice bound = to == null ? null : new Slice(to);
+        ReadOptions options = new ReadOptions().setSnapshot(moment).setFillCache(false)) {
+      if (bound != null) {
+        options.setIterateUpperBound(bound);
+      }
+      try (RocksIterator entries = database.newIterator(options)) {
+        for (entries.seek(from); entries.isValid(); entries.next()) {
+          guard.checkOpen();
+          if (!visitor.visit(entries.key(), entries.value())) {
+            return false;
+          }
+        }
+        entries.status();
+        return true;
+      }
+    }
+  }
+
+  private final class RocksSnapshot implements Snapshot {
+    private final org.rocksdb.Snapshot moment;
+    private final ReadOptions options;
+    private final NativeGuard own = new NativeGuard();
+
+    RocksSnapshot(org.rocksdb.Snapshot moment) {
+      this.moment = moment;
+      this.options = new ReadOptions().setSnapshot(moment);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return RocksStore.this.<byte @Nullable []>use(
+          "read a snapshot of", () -> own.<byte @Nullable []>use(() -> database.get(options, key)));
+    }
+
+    @Override
+    public void scan(byte[] from, byte @Nullable [] to, Visitor visitor) {
+      use("scan a snapshot of", () -> own.use(() -> iterate(moment, from, to, visitor)));
+    }
+
+    // It stays listed until it is freed, so the store's close waits for a close under way here.
+    @Override
+    public void close() {
+      own.close(() -> {
+        options.close();
+        database.releaseSnapshot(moment);
+        snapshots.remove(this);
+      });
+    }
+  }
+}

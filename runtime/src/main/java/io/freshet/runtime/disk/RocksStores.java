@@ -1,0 +1,105 @@
+package io.freshet.runtime.disk;
+
+import io.freshet.runtime.KeyValueStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+
+/** A node's stores, and the settings and memory that they share. */
+final class RocksStores implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
+  private final Cache cache;
+  private final WriteBufferManager writeBuffers;
+  private final BloomFilter filter;
+  private final Options options;
+  private boolean closed;
+
+  RocksStores(long memoryBytes) throws IOException {
+    loadLibrary();
+    cache = new LRUCache(memoryBytes);
+    writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
+    filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setFilterPolicy(filter)
+                    .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash))
+            .setWriteBufferManager(writeBuffers)
+            .setWriteBufferSize(64 * MIB)
+            .setMaxWriteBufferNumber(3)
+            .setMemtablePrefixBloomSizeRatio(0.01)
+            .setMemtableWholeKeyFiltering(true)
+            // A store has one writer, and a lone writer's sorted batch reuses its place in the
+            // list.
+            .setAllowConcurrentMemtableWrite(false)
+            .setCompactionStyle(CompactionStyle.LEVEL)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setMaxBackgroundJobs(2)
+            .setMaxFileOpeningThreads(1)
+            // Small steady writes keep a compaction from holding up the log's fsync.
+            .setBytesPerSync(MIB)
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setMaxLogFileSize(MIB)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0);
+  }
+
+  /** Left to itself, RocksDB leaves a copy of its library behind each time a node is killed. */
+  private static void loadLibrary() throws IOException {
+    Path scratch = Files.createTempDirectory("freshet-rocksdb");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(scratch.toString());
+      RocksDB.loadLibrary();
+    } finally {
+      FileDisk.removeAll(scratch);
+    }
+  }
+
+  synchronized KeyValueStore open(Path folder) {
+    RocksDB database =
+        Io.call(
+            "open the store",
+            folder,
+            () -> {
+              if (closed) {
+                throw new IOException("the disk is closed");
+              }
+              return RocksDB.open(options, folder.toString());
+            });
+    RocksStore store = new RocksStore(folder, database, open::remove);
+    open.add(store);
+    return store;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    open.forEach(RocksStore::close);
+    options.close();
+    filter.close();
+    writeBuffers.close();
+    cache.close();
+  }
+}

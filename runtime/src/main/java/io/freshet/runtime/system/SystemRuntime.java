@@ -1,0 +1,76 @@
+package io.freshet.runtime.system;
+
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.disk.FileDisk;
+import io.freshet.runtime.network.SocketTransport;
+import io.freshet.runtime.rpc.TransportRpc;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A real node's environment, and everything behind it that must be closed. */
+public final class SystemRuntime implements AutoCloseable {
+  /** The stores' cache and write buffers lie outside the heap, and take this part of its size. */
+  private static final int HEAP_TO_STORE_MEMORY = 3;
+
+  private final NettyLoop loop;
+  private final ThreadWorkers workers;
+  private final FileDisk disk;
+  private final Environment environment;
+
+  private SystemRuntime(
+      NettyLoop loop, ThreadWorkers workers, FileDisk disk, Environment environment) {
+    this.loop = loop;
+    this.workers = workers;
+    this.disk = disk;
+    this.environment = environment;
+  }
+
+  /**
+   * Locks the data folder and listens for peers.
+   *
+   * @param onFailure told once, on a thread of its own, if the node stops itself; by then the loop
+   *     runs nothing more
+   * @throws UncheckedIOException if the folder or the address cannot be used
+   */
+  public static SystemRuntime start(
+      RuntimeSettings settings,
+      MeterRegistry meters,
+      Set<Defence> defences,
+      Consumer<Throwable> onFailure) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    FileDisk disk = FileDisk.open(settings.data(), heapBytes / HEAP_TO_STORE_MEMORY);
+    NettyLoop loop = new NettyLoop(onFailure);
+    try {
+      SocketTransport transport =
+          new SocketTransport(settings.self(), loop, loop.eventLoop(), settings.tls(), meters);
+      Rpc rpc = loop.compute(() -> TransportRpc.over(transport, loop, meters));
+      transport.listen(settings.bind());
+      ThreadWorkers workers = new ThreadWorkers(loop);
+      Environment environment =
+          new Environment(loop, workers, rpc, disk, heapBytes, meters, defences);
+      return new SystemRuntime(loop, workers, disk, environment);
+    } catch (RuntimeException failure) {
+      loop.close();
+      disk.close();
+      throw failure;
+    }
+  }
+
+  public Environment environment() {
+    return environment;
+  }
+
+  /**
+   * Stops the loop and its sockets, lets the workers finish, and closes the stores. Call it from a
+   * thread that is none of theirs.
+   */
+  @Override
+  public void close() {
+    loop.close();
+    workers.close();
+    disk.close();
+  }
+}

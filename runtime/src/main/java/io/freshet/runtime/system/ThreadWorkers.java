@@ -1,0 +1,66 @@
+package io.freshet.runtime.system;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.Workers;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Workers on real threads. A serial executor holds a thread only while it has tasks. */
+final class ThreadWorkers implements Workers, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadWorkers.class);
+  private static final Duration CLOSE_WAIT = Duration.ofSeconds(20);
+
+  private final Loop loop;
+  private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
+  private final ExecutorService queries =
+      Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), threads("query"));
+
+  ThreadWorkers(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public Executor serial(String name) {
+    return guarded(name, MoreExecutors.newSequentialExecutor(blocking));
+  }
+
+  @Override
+  public Executor queries() {
+    return guarded("queries", queries);
+  }
+
+  @Override
+  public void close() {
+    MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
+    MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
+  }
+
+  private Executor guarded(String name, Executor executor) {
+    return task -> {
+      try {
+        executor.execute(() -> run(name, task));
+      } catch (RejectedExecutionException closed) {
+        LOG.trace("dropped a task for {}, because the workers are closed", name);
+      }
+    };
+  }
+
+  private void run(String name, Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      loop.fail(new IllegalStateException("the worker " + name + " failed: " + failure, failure));
+    }
+  }
+
+  private static ThreadFactory threads(String kind) {
+    return Thread.ofPlatform().name("freshet-" + kind + "-", 1).daemon().factory();
+  }
+}

@@ -1,0 +1,125 @@
+package io.freshet.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.KeyValueStore.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  private static final long MEMORY = 32 << 20;
+
+  @TempDir Path folder;
+  private FileDisk disk;
+
+  @BeforeEach
+  void open() {
+    disk = FileDisk.open(folder, MEMORY);
+  }
+
+  @AfterEach
+  void close() {
+    disk.close();
+  }
+
+  private static byte[] bytes(int value) {
+    return new byte[] {(byte) value};
+  }
+
+  private static Write put(int key, int value) {
+    return new Write(bytes(key), bytes(value));
+  }
+
+  @Test
+  void filesAndStoresOutliveTheNode() {
+    try (Disk.AppendFile file = disk.create("raft/log/1")) {
+      file.append(ByteBuffer.wrap(bytes(1)));
+      file.append(ByteBuffer.wrap(bytes(2)));
+      file.sync();
+    }
+    disk.replace("raft/id", bytes(3));
+    disk.replace("raft/id", bytes(4));
+    KeyValueStore store = disk.openStore("raft/rows");
+    store.write(List.of(put(5, 6)));
+    store.sync();
+    close();
+    open();
+    assertThat(disk.list("")).containsExactly("raft");
+    assertThat(disk.list("raft")).containsExactly("id", "log", "rows");
+    assertThat(disk.read("raft/log/1")).containsExactly(1, 2);
+    assertThat(disk.read("raft/id")).containsExactly(4);
+    assertThat(disk.openStore("raft/rows").get(bytes(5))).containsExactly(6);
+  }
+
+  @Test
+  void deletingAFolderTakesAllInIt() {
+    disk.replace("a/b/c", bytes(1));
+    disk.openStore("a/rows").close();
+    disk.delete("a");
+    disk.delete("a");
+    assertThat(disk.read("a/b/c")).isNull();
+    assertThat(disk.list("a")).isEmpty();
+  }
+
+  @Test
+  void aSecondNodeIsRefusedTheFolder() {
+    assertThatThrownBy(() -> FileDisk.open(folder, MEMORY))
+        .hasMessageContainingAll(folder.toString(), "another node is using it");
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedByName() throws IOException {
+    close();
+    Files.writeString(folder.resolve("FORMAT"), "freshet data 2\n");
+    assertThatThrownBy(this::open).hasMessageContaining("its format is 'freshet data 2'");
+  }
+
+  @Test
+  void scansKeepUnsignedOrderAndTheirBoundsAndSnapshotsTheirMoment() {
+    KeyValueStore store = disk.openStore("rows");
+    store.write(List.of(put(1, 1), put(2, 2), put(200, 3), put(201, 4)));
+    KeyValueStore.Snapshot snapshot = store.snapshot();
+    store.write(List.of(new Write(bytes(2), null), put(200, 9)));
+    List<Integer> then = new ArrayList<>();
+    List<Integer> now = new ArrayList<>();
+    snapshot.scan(bytes(2), bytes(201), (_, value) -> then.add((int) value[0]));
+    store.scan(bytes(2), null, (_, value) -> now.add((int) value[0]));
+    assertThat(then).containsExactly(2, 3);
+    assertThat(now).containsExactly(9, 4);
+    assertThat(snapshot.get(bytes(2))).containsExactly(2);
+  }
+
+  @Test
+  void closingAStoreUnderItsReadersFailsThemAndNotTheProcess() {
+    KeyValueStore store = disk.openStore("rows");
+    store.write(IntStream.range(0, 100).mapToObj(i -> put(i, i)).toList());
+    KeyValueStore.Snapshot snapshot = store.snapshot();
+    CompletableFuture<Boolean> reading = new CompletableFuture<>();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(() -> {
+          while (true) {
+            snapshot.scan(bytes(0), null, (_, _) -> true);
+            reading.complete(true);
+          }
+        });
+    reading.join();
+    store.close();
+    assertThatThrownBy(reader::join).hasCauseInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> store.get(bytes(1))).hasMessageContaining("closed");
+    snapshot.close();
+  }
+}
