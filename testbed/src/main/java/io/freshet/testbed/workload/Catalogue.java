@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 public record Catalogue(long seed) {
   public static final int DIMENSIONS = 128;
   public static final int CATEGORIES = 20;
+  public static final String PROBE_CATEGORY = "probe";
   public static final String ALLOWED = "ok";
   public static final String TAKEN_DOWN = "taken_down";
 
@@ -28,8 +29,29 @@ public record Catalogue(long seed) {
 
   private static final int TOPIC_CENTRE = -2;
 
-  /** A word that only this version of this probe holds, in its group's first field. */
-  public static String marker(int probe, long version) {
+  /** What to search for, to find one version of a probe and no earlier one. */
+  public sealed interface Clue {}
+
+  /** A word of a text field. */
+  public record Word(String field, String word) implements Clue {}
+
+  /** A keyword, a number or a vector. */
+  public record Value(String field, Object value) implements Clue {}
+
+  public Clue clue(Write probe) {
+    Group group = probe.group();
+    int index = group == Group.MONETIZATION ? 1 : 0;
+    String field = group.label() + "." + group.fields().get(index);
+    String marker = marker(probe.item(), probe.version());
+    return switch (group) {
+      case CATALOG, CREATOR, TRANSCRIPT -> new Word(field, marker);
+      case TOKENS, TAGS, RIGHTS -> new Value(field, marker);
+      default -> new Value(field, values(probe.item(), group, probe.version()).get(index));
+    };
+  }
+
+  /** A word that only this version of this probe holds. */
+  private static String marker(int probe, long version) {
     return "z" + -probe + "w" + version;
   }
 
@@ -47,7 +69,7 @@ public record Catalogue(long seed) {
               text(marked(title(dice), item, version)),
               text(Vocabulary.words(dice, dice.nextInt(20, 41))),
               "c" + traits.nextInt(CREATORS),
-              item < 0 ? "probe" : category(traits.nextInt(CATEGORIES)),
+              item < 0 ? PROBE_CATEGORY : category(traits.nextInt(CATEGORIES)),
               traits.nextLong(10, 3600),
               Instant.ofEpochSecond(FIRST_PUBLISHED + traits.nextInt(TEN_YEARS_IN_SECONDS)));
       case ENGAGEMENT -> {

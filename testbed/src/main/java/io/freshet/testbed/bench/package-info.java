@@ -1,0 +1,2 @@
+/** {@code freshet bench}: sets up a cluster, drives the workload, and reports. */
+package io.freshet.testbed.bench;

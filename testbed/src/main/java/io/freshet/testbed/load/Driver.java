@@ -1,0 +1,242 @@
+package io.freshet.testbed.load;
+
+import com.google.common.collect.Iterators;
+import io.freshet.testbed.load.Target.Lane;
+import io.freshet.testbed.workload.ChangeStream;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Mix;
+import io.freshet.testbed.workload.Write;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run against one cluster: {@link #load} or {@link #resume}, some phases, then {@link #verify}.
+ */
+public final class Driver {
+  /** Items -1 to -1000 are left to scenarios. No viewer's query finds them. */
+  public static final int SCENARIO_ITEMS = 1000;
+
+  /** For a bulk load: as many rows as the phase has time for. */
+  public static final long UNTIL_TIME_IS_UP = Long.MAX_VALUE;
+
+  private static final int ITEMS_IN_A_LOAD_BATCH = 500;
+
+  private final Plan plan;
+  private final Target target;
+  private final Supplier<double[]> cpuSeconds;
+  private final @Nullable ModerationSource moderation;
+  private final Findings findings = new Findings();
+  private final Ledger ledger;
+  private final Sender sender;
+  private final ReadChecker reads;
+  private final Probes probes;
+  private final AtomicLong position = new AtomicLong();
+  private final AtomicLong queries = new AtomicLong();
+  private Duration patience = Duration.ofSeconds(60);
+  private long resumedAt;
+
+  /**
+   * @param cpuSeconds what each node has used so far; NaN if that is unknown
+   * @param moderation if given, moderation is sent as events, and looked up there
+   */
+  public Driver(
+      Plan plan,
+      Target target,
+      Supplier<double[]> cpuSeconds,
+      @Nullable ModerationSource moderation) {
+    this.plan = plan;
+    this.target = target;
+    this.cpuSeconds = cpuSeconds;
+    this.moderation = moderation;
+    ledger = new Ledger(plan);
+    sender = new Sender(target, ledger, findings);
+    reads = new ReadChecker(plan.catalogue(), findings);
+    probes = new Probes(plan, target, reads, findings, moderation != null);
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public Target target() {
+    return target;
+  }
+
+  public Findings findings() {
+    return findings;
+  }
+
+  /** The number of the next live change. */
+  public long position() {
+    return position.get();
+  }
+
+  /** Sets how long a write may stay unsearchable before a check fails: a minute by default. */
+  public void setPatience(Duration limit) {
+    patience = limit;
+  }
+
+  /** Writes every group of this part's items, and returns how many items a second that was. */
+  public double load() {
+    long began = System.nanoTime();
+    try (Tasks requests = new Tasks(Math.ceilDiv(plan.connections(), 2))) {
+      Iterators.partition(plan.owned(0, plan.items()).iterator(), ITEMS_IN_A_LOAD_BATCH)
+          .forEachRemaining(
+              items -> requests.start(() -> sender.send(wholeRecords(items), Lane.INITIAL)));
+    }
+    return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
+  }
+
+  private static List<Write> wholeRecords(List<Integer> items) {
+    return items.stream()
+        .flatMap(item ->
+            Group.ALL.stream().map(group -> Write.put(item, group, ChangeStream.FIRST_VERSION)))
+        .toList();
+  }
+
+  /** Takes up a cluster that earlier runs with this plan and mix have brought to a change. */
+  public void resume(long nextChange, Mix mix) {
+    ChangeStream stream = new ChangeStream(plan.seed(), plan.items(), mix);
+    LongStream.range(0, nextChange)
+        .parallel()
+        .forEach(number -> ledger.acknowledged(stream.at(number)));
+    position.set(nextChange);
+    resumedAt = nextChange;
+  }
+
+  /** Makes the probes' items. Call it once, before the first phase. */
+  public void prepareProbes() {
+    probes.prepare(sender, Duration.ofMinutes(2));
+  }
+
+  public Measurement run(Phase phase) {
+    return run(phase, _ -> {});
+  }
+
+  /**
+   * @param beside runs from when the window opens, which stays open until it returns
+   */
+  public Measurement run(Phase phase, Consumer<Window> beside) {
+    Window window = new Window(phase);
+    Probes.Watch watch = probes.new Watch(phase, window);
+    LiveWriter writer = new LiveWriter(plan, phase, window, sender, moderation, position);
+    Viewers viewers = new Viewers(plan, phase, window, target, reads, findings);
+    try (Tasks tasks = new Tasks()) {
+      try {
+        tasks.start(() -> watch.poll(patience));
+        tasks.start(() -> write(writer, watch));
+        if (phase.queries() > 0) {
+          tasks.start(() -> viewers.query(queries));
+        }
+        if (phase.probes() > 0) {
+          tasks.start(() -> viewers.watchHotItems(position::get));
+        }
+        measure(window, beside, tasks);
+      } finally {
+        window.close();
+      }
+    }
+    window.measurement().figure(Measurement.OFFERED, phase.changes());
+    return window.measurement();
+  }
+
+  private static void write(LiveWriter writer, Probes.Watch watch) {
+    try {
+      writer.run(watch);
+    } finally {
+      watch.writerEnded();
+    }
+  }
+
+  private void measure(Window window, Consumer<Window> beside, Tasks load) {
+    Tasks.sleepUntil(window.opens());
+    long ownBefore = ownCpuNanos();
+    double[] before = cpuSeconds.get();
+    beside.accept(window);
+    while (!window.timeIsUp() && !load.hasFailed()) {
+      Tasks.sleep(Duration.ofMillis(10));
+    }
+    window.close();
+    double[] after = cpuSeconds.get();
+    double seconds = (window.closed() - window.opens()) / 1e9;
+    double used = 0;
+    for (int node = 0; node < after.length; node++) {
+      // A node that has restarted has lost count.
+      used +=
+          node < before.length && after[node] >= before[node]
+              ? after[node] - before[node]
+              : Double.NaN;
+    }
+    Measurement measurement = window.measurement();
+    measurement.figure(Measurement.SECONDS, seconds);
+    measurement.figure(Measurement.NODE_CORES, used / seconds);
+    measurement.figure(Measurement.LOAD_CORES, (ownCpuNanos() - ownBefore) / 1e9 / seconds);
+  }
+
+  private static long ownCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  /**
+   * Loads the nightly table of quality scores, as fast as the cluster admits it. Its rows carry the
+   * version at which the table was read, so live scores since then must win. If there are more rows
+   * than items, the table is read again.
+   *
+   * @param rows for all load machines together, or {@link #UNTIL_TIME_IS_UP}
+   */
+  public void bulkLoad(Window window, long rows, int connections) {
+    try (Tasks requests = new Tasks(connections)) {
+      for (long left = rows; left > 0; left -= plan.items()) {
+        long readAt = position.get();
+        int first = ChangeStream.oldestItem(readAt);
+        Iterator<List<Integer>> batches =
+            Iterators.partition(
+                plan.owned(first, first + (int) Math.min(left, plan.items())).iterator(),
+                Plan.BATCH);
+        do {
+          requests.awaitRoom();
+          if (rows == UNTIL_TIME_IS_UP && window.timeIsUp()) {
+            return;
+          }
+          List<Integer> items = Iterators.getNext(batches, List.of());
+          requests.start(() -> sendRows(items, ChangeStream.version(readAt), window));
+        } while (batches.hasNext());
+      }
+    }
+  }
+
+  private void sendRows(List<Integer> items, long version, Window window) {
+    List<Write> rows = items.stream().map(item -> Write.put(item, Group.QUALITY, version)).toList();
+    window.count("resent_bulk_rows", sender.send(rows, Lane.BULK));
+    window.count(Measurement.BULK_ROWS, rows.size());
+  }
+
+  /**
+   * Checks the final state.
+   *
+   * @param atMost how many of this part's items to read; they are spread evenly over all of them
+   */
+  public void verify(int atMost) {
+    int end = ChangeStream.oldestItem(position.get()) + plan.items() + 1;
+    int stride = Math.ceilDiv(Math.ceilDiv(end, plan.parts()), atMost);
+    long earlierBulk = resumedAt == 0 ? Ledger.NONE : ChangeStream.version(resumedAt);
+    new FinalState(plan, target, ledger, reads, findings, earlierBulk)
+        .check(plan.owned(0, end).filter(item -> item / plan.parts() % stride == 0), patience);
+  }
+
+  /** The checks that failed, of those that the target promises to pass. */
+  public Set<Findings.Check> failedChecks() {
+    Set<Findings.Check> failed = findings.failed();
+    if (!target.promisesMonotonicReads()) {
+      failed.remove(Findings.Check.READS_NEVER_GO_BACKWARDS);
+    }
+    return failed;
+  }
+}

@@ -1,0 +1,177 @@
+package io.freshet.testbed.load;
+
+import io.freshet.model.Outcome;
+import io.freshet.runtime.rpc.Lane;
+import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.Search;
+import io.freshet.testbed.workload.Write;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Freshet, through its public HTTP interface alone, so that it can drive other builds too.
+ *
+ * @param vectors whether the cluster indexes embeddings
+ */
+public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) implements Target {
+  private static final String SEARCH = "/v1/search";
+  private static final double SAME_VECTOR = 0.99;
+  private static final Map<String, Outcome> OUTCOMES =
+      Stream.of(Outcome.values()).collect(Collectors.toMap(Outcome::label, outcome -> outcome));
+
+  @Override
+  public boolean promisesMonotonicReads() {
+    return true;
+  }
+
+  @Override
+  public Written write(int node, List<Write> writes, Lane lane) {
+    String path = lane == Lane.LIVE ? "/v1/changes" : "/v1/changes?bulk=bench";
+    Http.Reply reply = http.call(node, "POST", path, JsonLines.of(writes, this::writeLine));
+    Written written = reply.status() == 0 ? null : readOutcomes(reply.body());
+    if (written != null && written.outcomes().size() == writes.size()) {
+      return written;
+    }
+    boolean passing = reply.status() == 0 || reply.status() == 429 || reply.status() >= 500;
+    return Written.all(
+        writes.size(), passing ? Outcome.UNAVAILABLE : Outcome.INVALID, reply.toString());
+  }
+
+  private void writeLine(JsonGenerator out, Write write) {
+    out.writeStartObject().writeStringProperty("id", Items.id(write.item()));
+    switch (write.kind()) {
+      case DELETE ->
+          out.writeBooleanProperty("delete", true).writeNumberProperty("version", write.version());
+      case ANNOUNCE ->
+          out.writeStringProperty("group", write.group().label())
+              .writeNumberProperty("announce", write.version());
+      case PUT -> {
+        out.writeStringProperty("group", write.group().label());
+        out.writeNumberProperty("version", write.version()).writeObjectPropertyStart("fields");
+        catalogue.writeFields(out, write.item(), write.group(), write.version());
+        out.writeEndObject();
+      }
+    }
+    out.writeEndObject();
+  }
+
+  private static Written readOutcomes(byte[] lines) {
+    List<Outcome> outcomes = new ArrayList<>();
+    String reason = "";
+    try (JsonParser in = JsonMapper.shared().createParser(lines)) {
+      while (in.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = in.nextName(); name != null; name = in.nextName()) {
+          in.nextToken();
+          switch (name) {
+            case "outcome" -> outcomes.add(OUTCOMES.getOrDefault(in.getString(), Outcome.INVALID));
+            case "reason" -> reason = in.getString();
+            default -> in.skipChildren();
+          }
+        }
+      }
+    }
+    return new Written(outcomes, reason);
+  }
+
+  @Override
+  public Http.Reply search(int node, Search search) {
+    ObjectNode body = search.toJson();
+    body.putArray("fields").add(Group.CATALOG.label());
+    return http.post(node, SEARCH, body);
+  }
+
+  @Override
+  public Http.Reply search(int node, List<Integer> items, Set<Group> groups) {
+    ObjectNode body = JsonMapper.shared().createObjectNode().put("limit", items.size());
+    ArrayNode ids = body.putObject("filter").putArray("id");
+    items.forEach(item -> ids.add(Items.id(item)));
+    ArrayNode fields = body.putArray("fields");
+    groups.forEach(group -> fields.add(group.label()));
+    return http.post(node, SEARCH, body);
+  }
+
+  @Override
+  public List<Served> hits(Http.Reply reply) {
+    return reply.json().path("hits").valueStream().map(FreshetTarget::served).toList();
+  }
+
+  private static Served served(JsonNode hit) {
+    Map<Group, Shown> groups = new EnumMap<>(Group.class);
+    for (Group group : Group.ALL) {
+      JsonNode shown = hit.path("groups").path(group.label());
+      if (shown.has("version")) {
+        groups.put(group, new Shown(shown.path("version").asLong(), shown.path("fields")));
+      } else if (shown.has("pending")) {
+        groups.put(group, new Shown(shown.path("pending").asLong(), null));
+      }
+    }
+    return new Served(hit.path("id").asString(), groups);
+  }
+
+  @Override
+  public boolean confirms(int node, Write probe) {
+    String id = Items.id(probe.item());
+    Group group = probe.group();
+    if (group == Group.MODERATION && catalogue.hides(probe.item(), probe.version())) {
+      return probe.kind() != Write.Kind.ANNOUNCE || isLookedUp(node, probe);
+    }
+    if (group == Group.THUMBNAIL || (group == Group.EMBEDDING && !vectors)) {
+      return true;
+    }
+    ObjectNode body = JsonMapper.shared().createObjectNode();
+    body.putArray("fields");
+    switch (catalogue.clue(probe)) {
+      case Catalogue.Word(String field, String word) ->
+          body.put("q", word).putArray("search_in").add(field);
+      case Catalogue.Value(String field, float[] vector) -> {
+        body.putObject("filter").put("catalog.category", Catalogue.PROBE_CATEGORY);
+        body.putObject("vector").put("field", field).putPOJO("values", vector);
+      }
+      case Catalogue.Value(String field, Object value) ->
+          body.putObject("filter").put("id", id).putPOJO(field, value);
+    }
+    Http.Reply reply = http.post(node, SEARCH, body);
+    return reply.isOk()
+        && reply
+            .json()
+            .path("hits")
+            .valueStream()
+            .filter(hit -> hit.path("id").asString().equals(id))
+            .anyMatch(
+                hit -> group != Group.EMBEDDING || hit.path("score").asDouble() > SAME_VECTOR);
+  }
+
+  private boolean isLookedUp(int node, Write probe) {
+    Http.Reply row = http.get(node, "/v1/staging/" + Items.id(probe.item()));
+    return row.isOk() && row.json().at("/groups/moderation/version").asLong(0) >= probe.version();
+  }
+
+  /** The CPU seconds that each node's process has used; NaN for one that does not answer. */
+  public double[] cpuSeconds() {
+    double[] seconds = new double[http.nodes()];
+    try (Tasks tasks = new Tasks()) {
+      for (int each = 0; each < seconds.length; each++) {
+        int node = each;
+        tasks.start(() -> {
+          Http.Reply reply = http.get(node, "/v1/node");
+          seconds[node] = reply.isOk() ? reply.json().path("cpu_seconds").asDouble() : Double.NaN;
+        });
+      }
+    }
+    return seconds;
+  }
+}

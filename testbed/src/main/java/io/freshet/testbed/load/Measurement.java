@@ -1,0 +1,195 @@
+package io.freshet.testbed.load;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The counts and times of one phase. Those of several load machines can be added up. */
+public final class Measurement {
+  /** Counter: live changes that were acknowledged. */
+  public static final String CHANGES = "changes";
+
+  public static final String BULK_ROWS = "bulk_rows";
+  public static final String QUERIES = "queries";
+  public static final String FAILED_QUERIES = "failed_queries";
+  public static final String CHECKED_QUERIES = "checked_queries";
+  public static final String CHECKED_HITS = "checked_hits";
+  public static final String PROBE_SEARCHES = "probe_searches";
+
+  /** Counter: changes that were due, and that the cluster was too far behind to be offered. */
+  public static final String UNSENT = "unsent_changes";
+
+  /** Figure: how long the window was open. */
+  public static final String SECONDS = "seconds";
+
+  public static final String OFFERED = "offered_changes_per_second";
+
+  /** Figure: the cores that all nodes together kept busy. */
+  public static final String NODE_CORES = "node_cores_busy";
+
+  public static final String LOAD_CORES = "load_cores_busy";
+
+  /** Time: from when a batch's oldest change was due until the whole batch was acknowledged. */
+  public static final String ACKNOWLEDGEMENT = "acknowledgement";
+
+  public static final String QUERY = "query";
+
+  /** The start of the name of each source's time. */
+  public static final String FRESHNESS = "freshness.";
+
+  /** A summary of times, in milliseconds. */
+  public record Times(long count, double p50, double p99, double max) {}
+
+  private final SortedMap<String, Long> counters = new ConcurrentSkipListMap<>();
+  private final SortedMap<String, Double> figures = new ConcurrentSkipListMap<>();
+  private final SortedMap<String, Histogram> microseconds = new ConcurrentSkipListMap<>();
+
+  /** For each kind of time, the worst milliseconds of what was due in each second. */
+  private final SortedMap<String, SortedMap<Integer, Double>> timeline =
+      new ConcurrentSkipListMap<>();
+
+  public void count(String name, long amount) {
+    counters.merge(name, amount, Long::sum);
+  }
+
+  /** Notes a figure. Of several with one name, the highest is kept. */
+  public void figure(String name, double value) {
+    figures.merge(name, value, Math::max);
+  }
+
+  void time(String name, int second, long nanos) {
+    histogram(name).recordValue(Math.max(0, nanos / 1000));
+    worst(name.startsWith(FRESHNESS) ? "freshness" : name, second, nanos / 1e6);
+  }
+
+  public long count(String name) {
+    return counters.getOrDefault(name, 0L);
+  }
+
+  public double figure(String name) {
+    return figures.getOrDefault(name, Double.NaN);
+  }
+
+  public double perSecond(String counter) {
+    return count(counter) / figure(SECONDS);
+  }
+
+  public SortedMap<String, Long> counters() {
+    return Collections.unmodifiableSortedMap(counters);
+  }
+
+  public SortedMap<String, Double> figures() {
+    return Collections.unmodifiableSortedMap(figures);
+  }
+
+  public SortedMap<String, Times> times() {
+    SortedMap<String, Times> times = new TreeMap<>();
+    microseconds.forEach((name, all) ->
+        times.put(
+            name,
+            new Times(
+                all.getTotalCount(),
+                all.getValueAtPercentile(50) / 1e3,
+                all.getValueAtPercentile(99) / 1e3,
+                all.getMaxValue() / 1e3)));
+    return times;
+  }
+
+  /** For each of the three, the worst source's. Sources are never pooled. Null without probes. */
+  public @Nullable Times freshness() {
+    return times().entrySet().stream()
+        .filter(named -> named.getKey().startsWith(FRESHNESS))
+        .map(Map.Entry::getValue)
+        .reduce((a, b) ->
+            new Times(
+                Math.min(a.count(), b.count()),
+                Math.max(a.p50(), b.p50()),
+                Math.max(a.p99(), b.p99()),
+                Math.max(a.max(), b.max())))
+        .orElse(null);
+  }
+
+  /** The CPU time of all nodes, whatever they spent it on, over the changes and bulk rows. */
+  public double cpuMicrosPerChange() {
+    return figure(NODE_CORES) * 1e6 / (perSecond(CHANGES) + perSecond(BULK_ROWS));
+  }
+
+  /** The headline figures, then every counter and time. */
+  public ObjectNode toJson() {
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    put(json, "changes_per_second", perSecond(CHANGES));
+    put(json, "bulk_rows_per_second", perSecond(BULK_ROWS));
+    put(json, "queries_per_second", perSecond(QUERIES));
+    put(json, "cpu_us_per_change", cpuMicrosPerChange());
+    Times worst = freshness();
+    if (worst != null) {
+      put(json, "freshness_p99_ms", worst.p99());
+      put(json, "freshness_max_ms", worst.max());
+    }
+    figures.forEach((name, value) -> put(json.withObjectProperty("figures"), name, value));
+    json.putPOJO("counters", counters);
+    json.putPOJO("times_ms", times());
+    return json;
+  }
+
+  /** The same with the histograms and the timeline, which {@link #add} needs. */
+  public ObjectNode toDetailedJson() {
+    ObjectNode json = toJson();
+    microseconds.forEach((name, all) -> {
+      ByteBuffer bytes = ByteBuffer.allocate(all.getNeededByteBufferCapacity());
+      int length = all.encodeIntoCompressedByteBuffer(bytes);
+      json.withObjectProperty("histograms").put(name, Arrays.copyOf(bytes.array(), length));
+    });
+    timeline.forEach((name, seconds) -> {
+      ArrayNode worst = json.withObjectProperty("worst_ms_each_second").putArray(name);
+      IntStream.rangeClosed(0, seconds.lastKey())
+          .forEach(second -> worst.add(Math.round(seconds.getOrDefault(second, 0.0))));
+    });
+    return json;
+  }
+
+  /** Adds another load machine's part of the same phase. */
+  public void add(JsonNode detailed) throws DataFormatException {
+    detailed.path("counters").forEachEntry((name, value) -> count(name, value.asLong()));
+    detailed.path("figures").forEachEntry((name, value) -> figure(name, value.asDouble()));
+    for (Map.Entry<String, JsonNode> named : detailed.path("histograms").properties()) {
+      ByteBuffer bytes = ByteBuffer.wrap(named.getValue().binaryValue());
+      histogram(named.getKey()).add(Histogram.decodeFromCompressedByteBuffer(bytes, 0));
+    }
+    detailed
+        .path("worst_ms_each_second")
+        .forEachEntry((name, seconds) ->
+            IntStream.range(0, seconds.size())
+                .forEach(at -> worst(name, at, seconds.path(at).asDouble())));
+  }
+
+  /** Writes a figure to three decimals, unless it is unknown. */
+  public static void put(ObjectNode json, String name, double value) {
+    if (Double.isFinite(value)) {
+      json.put(name, Math.round(value * 1000) / 1000.0);
+    }
+  }
+
+  private Histogram histogram(String name) {
+    return microseconds.computeIfAbsent(name, _ -> new SynchronizedHistogram(3));
+  }
+
+  private void worst(String name, int second, double millis) {
+    timeline
+        .computeIfAbsent(name, _ -> new ConcurrentSkipListMap<>())
+        .merge(second, millis, Math::max);
+  }
+}

@@ -1,0 +1,50 @@
+package io.freshet.testbed.load;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.testbed.workload.Mix;
+import java.time.Duration;
+
+/**
+ * One stretch of steady load. Rates are for each second, and for all load machines together.
+ *
+ * @param probes for each source
+ * @param vectors whether a tenth of the queries are vector queries
+ */
+public record Phase(
+    Mix mix,
+    double changes,
+    double queries,
+    double probes,
+    boolean vectors,
+    Duration warmUp,
+    Duration length) {
+  /**
+   * As a rate: as much as the cluster takes. Nothing is then due, so nothing can be timed from it.
+   */
+  public static final double FLAT_OUT = Double.POSITIVE_INFINITY;
+
+  public static final double DEFAULT_PROBES = 10;
+
+  public Phase {
+    if (!(changes >= 0 && queries >= 0 && probes >= 0)
+        || warmUp.isNegative()
+        || !length.isPositive()) {
+      throw new InvalidInputException(
+          "rates and times cannot be negative, nor can a run last 0 seconds");
+    }
+    probes = changes == FLAT_OUT ? 0 : probes;
+  }
+
+  /** Live changes and their probes, and no queries. */
+  public static Phase of(Mix mix, double changes, Duration warmUp, Duration length) {
+    return new Phase(mix, changes, 0, changes == 0 ? 0 : DEFAULT_PROBES, false, warmUp, length);
+  }
+
+  public Phase withQueries(double rate) {
+    return new Phase(mix, changes, rate, probes, vectors, warmUp, length);
+  }
+
+  public Phase withoutProbes() {
+    return new Phase(mix, changes, queries, 0, vectors, warmUp, length);
+  }
+}

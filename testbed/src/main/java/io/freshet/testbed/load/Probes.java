@@ -1,0 +1,227 @@
+package io.freshet.testbed.load;
+
+import io.freshet.cli.CommandException;
+import io.freshet.testbed.load.Findings.Check;
+import io.freshet.testbed.load.ProbeItems.Source;
+import io.freshet.testbed.load.Target.Served;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures freshness: from when a probe was due until a search matches its value.
+ *
+ * <p>Searching for each probe's value over and over would be a load of its own. So one search by id
+ * every 5 ms watches all acknowledged probes, and only a probe that it shows is searched for by
+ * value. The clock stops at that second reply, so every error is against the cluster: up to 5 ms or
+ * a tenth of the probe's age, and the time of two searches.
+ */
+final class Probes {
+  private static final Duration POLL = Duration.ofMillis(5);
+  private static final int AGE_PER_POLL = 10;
+  private static final int POLLS_AT_ONCE = 16;
+  private static final int IDS_IN_A_POLL = 1000;
+
+  record Probe(Source source, Write write, long due) {}
+
+  private final Plan plan;
+  private final Target target;
+  private final ReadChecker reads;
+  private final Findings findings;
+  private final ProbeItems items;
+  private final boolean announced;
+
+  /**
+   * @param announced whether moderation goes as events that are looked up
+   */
+  Probes(Plan plan, Target target, ReadChecker reads, Findings findings, boolean announced) {
+    this.plan = plan;
+    this.target = target;
+    this.reads = reads;
+    this.findings = findings;
+    this.announced = announced;
+    items = new ProbeItems(plan);
+  }
+
+  /** Makes the probes' items, and returns when searches show them. */
+  void prepare(Sender sender, Duration patience) {
+    List<Write> creations = items.creations();
+    sender.send(creations, Target.Lane.LIVE);
+    long version = creations.getFirst().version();
+    long deadline = System.nanoTime() + patience.toNanos();
+    List<Integer> visible = items.toTakeDown();
+    // A takedown would look instant on a node that does not show its item yet.
+    for (int node = 0; node < target.http().nodes(); node++) {
+      Http.Reply reply = target.search(node, visible, Set.of(Group.MODERATION));
+      while (!reply.isOk()
+          || target.hits(reply).stream()
+                  .filter(hit -> shows(hit, Group.MODERATION, version))
+                  .count()
+              < visible.size()) {
+        if (System.nanoTime() > deadline) {
+          throw new CommandException(
+              "the probes' items are not searchable after "
+                  + patience.toSeconds()
+                  + " s: "
+                  + reply);
+        }
+        Tasks.sleep(Duration.ofMillis(100));
+        reply = target.search(node, visible, Set.of(Group.MODERATION));
+      }
+    }
+  }
+
+  private static boolean shows(@Nullable Served hit, Group group, long version) {
+    Target.Shown shown = hit == null ? null : hit.groups().get(group);
+    return shown != null && shown.fields() != null && shown.version() >= version;
+  }
+
+  /** The probes of one phase. */
+  final class Watch {
+    private final Window window;
+    private final double gapNanos;
+    private final Random random = new Random(plan.seed() + plan.part());
+    private final List<Source> round = new ArrayList<>(Source.ALL);
+
+    /** Each acknowledged probe that no search has matched yet, with when to look for it next. */
+    private final Map<Probe, Long> waiting = new ConcurrentHashMap<>();
+
+    private long issued;
+    private volatile boolean allSent;
+
+    Watch(Phase phase, Window window) {
+      this.window = window;
+      gapNanos = 1e9 * plan.parts() / phase.probes() / round.size();
+    }
+
+    /** The probes that have fallen due since the last call. For the writer's thread. */
+    List<Probe> dueBy(long time) {
+      List<Probe> due = new ArrayList<>();
+      while (isDueBy(time)) {
+        long at = nextDue();
+        Source source = nextSource();
+        Write write = items.take(source);
+        if (write == null) {
+          window.measurement().count("probes_skipped", 1);
+        } else {
+          due.add(
+              new Probe(
+                  source,
+                  announced && source.group() == Group.MODERATION ? write.announced() : write,
+                  at));
+        }
+      }
+      return due;
+    }
+
+    void acknowledged(List<Probe> probes) {
+      probes.forEach(probe -> waiting.put(probe, 0L));
+    }
+
+    /** Counts the probes that the writer never got to at their age now, which is a lower bound. */
+    void writerEnded() {
+      while (window.isClosed() && isDueBy(window.closed())) {
+        long at = nextDue();
+        window.timeSince(Measurement.FRESHNESS + nextSource().name(), at);
+      }
+      allSent = true;
+    }
+
+    /** Polls until every probe has been seen, or for so long after the last was sent. */
+    void poll(Duration patience) {
+      long deadline = Long.MAX_VALUE;
+      try (Tasks searches = new Tasks(POLLS_AT_ONCE)) {
+        while (!(allSent && waiting.isEmpty()) && System.nanoTime() < deadline) {
+          searches.awaitRoom();
+          long now = System.nanoTime();
+          deadline = allSent ? Math.min(deadline, now + patience.toNanos()) : deadline;
+          List<Probe> ripe =
+              waiting.entrySet().stream()
+                  .filter(next -> next.getValue() <= now)
+                  .limit(IDS_IN_A_POLL)
+                  .map(Map.Entry::getKey)
+                  .toList();
+          if (!ripe.isEmpty()) {
+            ripe.forEach(probe ->
+                waiting.replace(probe, now + (now - probe.due()) / AGE_PER_POLL - POLL.toNanos()));
+            searches.start(() -> look(ripe));
+          }
+          Tasks.sleepUntil(now + POLL.toNanos());
+        }
+      }
+      for (Probe lost : waiting.keySet()) {
+        window.timeSince(Measurement.FRESHNESS + lost.source().name(), lost.due());
+        findings.fail(
+            Check.PROBES_BECOME_SEARCHABLE,
+            "no search matched %s of %s at version %d within %d s"
+                .formatted(
+                    lost.source().name(),
+                    Items.id(lost.write().item()),
+                    lost.write().version(),
+                    patience.toSeconds()));
+      }
+    }
+
+    private void look(List<Probe> probes) {
+      int node = target.http().pick();
+      long began = System.nanoTime();
+      Set<Group> groups =
+          probes.stream().map(probe -> probe.source().group()).collect(Collectors.toSet());
+      Http.Reply reply =
+          target.search(node, probes.stream().map(probe -> probe.write().item()).toList(), groups);
+      window.count(Measurement.PROBE_SEARCHES, 1);
+      if (!reply.isOk()) {
+        return;
+      }
+      Map<Integer, Served> hits = reads.check(target.hits(reply), began);
+      try (Tasks confirmations = new Tasks(POLLS_AT_ONCE)) {
+        for (Probe probe : probes) {
+          Write write = probe.write();
+          Served hit = hits.get(write.item());
+          boolean shown =
+              probe.source().equals(Source.TAKEDOWN)
+                  ? hit == null
+                  : shows(hit, write.group(), write.version());
+          if (shown && waiting.containsKey(probe)) {
+            confirmations.start(() -> confirm(node, probe));
+          }
+        }
+      }
+    }
+
+    private void confirm(int node, Probe probe) {
+      window.count(Measurement.PROBE_SEARCHES, 1);
+      if (target.confirms(node, probe.write()) && waiting.remove(probe) != null) {
+        window.timeSince(Measurement.FRESHNESS + probe.source().name(), probe.due());
+        findings.pass(Check.PROBES_BECOME_SEARCHABLE, 1);
+        items.giveBack(probe.source(), probe.write().item());
+      }
+    }
+
+    private boolean isDueBy(long time) {
+      return Double.isFinite(gapNanos) && nextDue() <= time;
+    }
+
+    private long nextDue() {
+      return window.start() + (long) ((issued + 1) * gapNanos);
+    }
+
+    /** Each source once a round, shuffled so that none keeps step with a timer in the cluster. */
+    private Source nextSource() {
+      if (issued % round.size() == 0) {
+        Collections.shuffle(round, random);
+      }
+      return round.get((int) (issued++ % round.size()));
+    }
+  }
+}

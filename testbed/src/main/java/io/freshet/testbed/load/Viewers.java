@@ -1,0 +1,107 @@
+package io.freshet.testbed.load;
+
+import io.freshet.testbed.load.Findings.Check;
+import io.freshet.testbed.load.Target.Served;
+import io.freshet.testbed.workload.ChangeStream;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.QueryStream;
+import io.freshet.testbed.workload.Search;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** The reads of one phase. */
+record Viewers(
+    Plan plan, Phase phase, Window window, Target target, ReadChecker reads, Findings findings) {
+  private static final int OPEN_QUERIES = 1000;
+  private static final int FLAT_OUT_QUERIES_TO_EACH_NODE = 8;
+
+  /** Checking a reply costs more than making it, so only so many are checked in a second. */
+  private static final int CHECKS_A_SECOND = 200;
+
+  private static final Duration HOT_READ_GAP = Duration.ofMillis(20);
+  private static final int HOT_ITEMS = 4;
+  private static final Set<Group> HOT_GROUPS =
+      Set.of(Group.CATALOG, Group.ENGAGEMENT, Group.QUALITY, Group.MODERATION);
+
+  /**
+   * Offers viewers' queries until the window closes.
+   *
+   * @param issued how many this part has made in all phases, so that no phase repeats another's
+   */
+  void query(AtomicLong issued) {
+    QueryStream stream = new QueryStream(plan.seed(), phase.vectors());
+    boolean flatOut = phase.queries() == Phase.FLAT_OUT;
+    long nextCheck = 0;
+    try (Tasks open =
+        new Tasks(flatOut ? FLAT_OUT_QUERIES_TO_EACH_NODE * target.http().nodes() : OPEN_QUERIES)) {
+      for (long count = 0; !window.isClosed(); count++) {
+        open.awaitRoom();
+        long due =
+            flatOut
+                ? System.nanoTime()
+                : window.start() + (long) (count * 1e9 * plan.parts() / phase.queries());
+        Tasks.sleepUntil(due);
+        boolean check = due >= nextCheck;
+        nextCheck = check ? due + 1_000_000_000 / CHECKS_A_SECOND : nextCheck;
+        long number = issued.getAndIncrement() * plan.parts() + plan.part();
+        open.start(() -> ask(stream.at(number), due, check));
+      }
+    }
+  }
+
+  private void ask(Search search, long due, boolean check) {
+    long began = System.nanoTime();
+    Http.Reply reply = target.search(target.http().pick(), search);
+    if (reply.status() == 0) {
+      // As a load balancer would when a node is gone. The first try's time counts.
+      reply = target.search(target.http().pick(), search);
+    }
+    window.timeSince(Measurement.QUERY, due);
+    window.count(reply.isOk() ? Measurement.QUERIES : Measurement.FAILED_QUERIES, 1);
+    if (reply.status() == 400) {
+      findings.fail(Check.HITS_MATCH_THEIR_QUERY, search.toJson() + " was refused: " + reply);
+    }
+    if (check && reply.isOk()) {
+      Collection<Served> hits = reads.check(target.hits(reply), began).values();
+      window.count(Measurement.CHECKED_QUERIES, 1);
+      window.count(Measurement.CHECKED_HITS, hits.size());
+      for (Served hit : hits) {
+        findings.require(
+            Check.HITS_MATCH_THEIR_QUERY,
+            passesFilters(hit, search),
+            () -> hit + " is no answer to " + search.toJson());
+      }
+    }
+  }
+
+  private static boolean passesFilters(Served hit, Search search) {
+    Target.Shown catalog = hit.groups().get(Group.CATALOG);
+    JsonNode fields = catalog == null ? null : catalog.fields();
+    return fields != null
+        && fields.path("category").asString("").equals(search.category())
+        && (search.longestSeconds() == null
+            || fields.path("duration").asLong(Long.MAX_VALUE) <= search.longestSeconds());
+  }
+
+  /** Reads the hottest items from one node after another, where a step back is likeliest. */
+  void watchHotItems(LongSupplier position) {
+    ChangeStream stream = new ChangeStream(plan.seed(), plan.items(), phase.mix());
+    for (int turn = 0; !window.isClosed(); turn++) {
+      long number = position.getAsLong();
+      List<Integer> hot =
+          IntStream.range(0, HOT_ITEMS).mapToObj(rank -> stream.hotItem(number, rank)).toList();
+      long began = System.nanoTime();
+      Http.Reply reply = target.search(turn % target.http().nodes(), hot, HOT_GROUPS);
+      if (reply.isOk()) {
+        reads.check(target.hits(reply), began);
+      }
+      Tasks.sleepUntil(began + HOT_READ_GAP.toNanos() * plan.parts());
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.freshet.testbed.load;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The times of one phase, as readings of {@link System#nanoTime}: load starts, the window opens
+ * after the warm-up, and it closes once its time is up and whatever runs beside the load is done.
+ * Only what was due while it was open is measured.
+ */
+public final class Window {
+  private final long start = System.nanoTime();
+  private final long opens;
+  private final long plannedEnd;
+  private final Measurement measurement = new Measurement();
+  private volatile long closed = Long.MAX_VALUE;
+
+  Window(Phase phase) {
+    opens = start + phase.warmUp().toNanos();
+    plannedEnd = opens + phase.length().toNanos();
+  }
+
+  public Measurement measurement() {
+    return measurement;
+  }
+
+  /** Whether the planned time has passed. */
+  public boolean timeIsUp() {
+    return System.nanoTime() >= plannedEnd;
+  }
+
+  /** Adds to a counter, if the window is open. */
+  public void count(String name, long amount) {
+    long now = System.nanoTime();
+    if (holds(now)) {
+      measurement.count(name, amount);
+    }
+  }
+
+  /** Records how long ago something was due, if that was while the window was open. */
+  public void timeSince(String name, long due) {
+    if (holds(due)) {
+      measurement.time(
+          name, (int) TimeUnit.NANOSECONDS.toSeconds(due - opens), System.nanoTime() - due);
+    }
+  }
+
+  private boolean holds(long time) {
+    return time >= opens && time < closed;
+  }
+
+  long start() {
+    return start;
+  }
+
+  long opens() {
+    return opens;
+  }
+
+  /** When it closed; far in the future until then. */
+  long closed() {
+    return closed;
+  }
+
+  boolean isClosed() {
+    return closed != Long.MAX_VALUE;
+  }
+
+  synchronized void close() {
+    closed = Math.min(closed, System.nanoTime());
+  }
+}
