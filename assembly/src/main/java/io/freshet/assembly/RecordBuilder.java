@@ -1,0 +1,69 @@
+package io.freshet.assembly;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the record that is served from the row that is staged. */
+public final class RecordBuilder {
+  private final Configuration configuration;
+  private final List<GroupSpec> deciding;
+
+  public RecordBuilder(Configuration configuration) {
+    this.configuration = configuration;
+    this.deciding =
+        configuration.groups().stream()
+            .filter(group -> isNeeded(group) || group.canHide())
+            .toList();
+  }
+
+  /**
+   * @param row with the value of every group that can hide the item
+   */
+  public ItemRecord build(ItemId id, Row row) {
+    if (row.isDeleted()) {
+      return new ItemRecord(id, Visibility.DELETED, row);
+    }
+    Row served = row;
+    for (Cell cell : row.owedCells()) {
+      // A value older than the one announced never leaves the assembler.
+      GroupSpec group = configuration.group(cell.group());
+      if (group == null || !group.serveStale()) {
+        served =
+            served.with(
+                new Cell(cell.group(), cell.changedAt(), null, cell.owed(), false, 0, null));
+      }
+    }
+    return new ItemRecord(
+        id, whyHidden(row) == null ? Visibility.VISIBLE : Visibility.HIDDEN, served);
+  }
+
+  /** Why queries do not see an item that is not deleted, or null if they do. */
+  public @Nullable String whyHidden(Row row) {
+    for (GroupSpec group : deciding) {
+      Cell cell = row.cell(group.id());
+      if (cell.version() == null && isNeeded(group)) {
+        return "it has no value for " + group.name() + " yet";
+      }
+      if (group.canHide() && cell.owed() != null && !group.serveStale()) {
+        return "a newer value of " + group.name() + ", which could hide it, is owed";
+      }
+      if (group.canHide() && cell.version() != null && group.hides(requireNonNull(cell.fields()))) {
+        return "it matches the hide_when of " + group.name();
+      }
+    }
+    return null;
+  }
+
+  private boolean isNeeded(GroupSpec group) {
+    return group.required() || group.id() == configuration.owner();
+  }
+}

@@ -1,0 +1,209 @@
+package io.freshet.assembly;
+
+import com.google.protobuf.ByteString;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.search.replica.ReplicaMethods;
+import io.freshet.search.replica.wire.Generation;
+import io.freshet.search.replica.wire.Publication;
+import io.freshet.search.replica.wire.ReplicaState;
+import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.FetchRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An assembler's dealings with one search replica. A replica that is in step takes the shared
+ * generations. One that is not is brought up on its own, by notices if staging still has them and
+ * else by a scan, and nobody waits for it.
+ */
+final class ReplicaLink {
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration OVERDUE = Duration.ofMillis(800);
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
+  private static final int MAX_IN_FLIGHT = 32;
+  private static final long MAX_BYTES_IN_FLIGHT = 16 << 20;
+  private static final long OUT_OF_STEP = -1;
+
+  private record Sent(long number, long atNanos, int bytes) {}
+
+  /**
+   * A scan for the rows changed after a sequence.
+   *
+   * @param through the oldest sequence that any of its pages so far reflects
+   */
+  private record Scan(long incarnation, long after, long through, ByteString next) {}
+
+  private final Environment env;
+  private final NodeId node;
+  private final GenerationSource source;
+  private final Supplier<Publication.Builder> publications;
+  private final Runnable changed;
+  private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private @Nullable ReplicaState state;
+  private @Nullable Scan scan;
+
+  /** The replica will hold everything up to here once it has taken what is in flight. */
+  private long promised = OUT_OF_STEP;
+
+  private long sentCount;
+  private long answeredNumber;
+  private long lastSentNanos;
+  private long pausedUntilNanos;
+  private boolean fetching;
+
+  /**
+   * @param publications starts a publication, with the shard and its cut
+   * @param changed runs after each reply
+   */
+  ReplicaLink(
+      Environment env,
+      NodeId node,
+      GenerationSource source,
+      Supplier<Publication.Builder> publications,
+      Runnable changed) {
+    this.env = env;
+    this.node = node;
+    this.source = source;
+    this.publications = publications;
+    this.changed = changed;
+    this.pausedUntilNanos = env.loop().nanoTime();
+  }
+
+  long promised() {
+    return promised;
+  }
+
+  /** Whether it can be sent a generation that starts at {@code front}. */
+  boolean follows(long front) {
+    return promised >= front
+        && inFlight.size() < MAX_IN_FLIGHT
+        && inFlight.stream().mapToLong(Sent::bytes).sum() < MAX_BYTES_IN_FLIGHT;
+  }
+
+  /** Whether it follows and answers in good time, so that it is worth waiting for. */
+  boolean isPrompt(long front) {
+    return follows(front)
+        && (inFlight.isEmpty()
+            || env.loop().nanoTime() - inFlight.element().atNanos() < OVERDUE.toNanos());
+  }
+
+  boolean hasApplied(long sequence) {
+    return state != null && state.getOldest() >= sequence;
+  }
+
+  /** The views that it held when it last answered. */
+  List<Long> views() {
+    return state == null ? List.of() : state.getViewsList();
+  }
+
+  void publish(Generation generation) {
+    promised = Math.max(promised, generation.getThrough());
+    send(ReplicaMethods.PUBLISH, publications.get().setGeneration(generation).build());
+  }
+
+  /**
+   * When the link is idle: catches the replica up if it is behind the front, and else checks on it
+   * now and then.
+   */
+  void step(long front) {
+    long now = env.loop().nanoTime();
+    if (fetching || !inFlight.isEmpty() || now - pausedUntilNanos < 0) {
+      return;
+    }
+    ReplicaState known = state;
+    if (known != null && promised < front) {
+      catchUp(known, front);
+    } else if (known == null || now - lastSentNanos > PROBE_PERIOD.toNanos()) {
+      send(ReplicaMethods.PUBLISH, publications.get().build());
+    }
+  }
+
+  private void catchUp(ReplicaState known, long front) {
+    Scan running = scan;
+    long after = running != null ? running.after() : known.getOldest();
+    FetchRequest.Builder request =
+        FetchRequest.newBuilder().setAfter(after).setFence(Math.max(front, known.getNewest()));
+    if (running != null) {
+      request.setScan(true).setFrom(running.next());
+    }
+    fetching = true;
+    Futures.guard(
+        env.loop(),
+        source
+            .catchUp(request)
+            .handle((reply, failure) -> {
+              fetching = false;
+              if (failure != null) {
+                pause();
+              } else if (running != null) {
+                publishPage(running, reply);
+              } else if (reply.getTooOld()) {
+                scan = new Scan(known.getIncarnation(), after, Long.MAX_VALUE, ByteString.EMPTY);
+              } else if (reply.getThrough() == reply.getAsOf()) {
+                publish(source.build(after, reply).build());
+              } else {
+                publishPiece(source.build(after, reply));
+              }
+              changed.run();
+              return true;
+            }));
+  }
+
+  /** Only the last page moves the replica on, since only all of them together cover the range. */
+  private void publishPage(Scan running, FetchReply page) {
+    long through = Math.min(running.through(), page.getAsOf());
+    boolean last = page.getNext().isEmpty();
+    scan = last ? null : new Scan(running.incarnation(), running.after(), through, page.getNext());
+    publishPiece(
+        source
+            .build(running.after(), page)
+            .setIncarnation(running.incarnation())
+            .setThrough(last ? through : running.after()));
+  }
+
+  private void publishPiece(Generation.Builder piece) {
+    promised = OUT_OF_STEP;
+    send(ReplicaMethods.PUBLISH_PIECE, publications.get().setGeneration(piece).build());
+  }
+
+  private void send(Rpc.Method<Publication, ReplicaState> method, Publication publication) {
+    lastSentNanos = env.loop().nanoTime();
+    Sent sent =
+        new Sent(++sentCount, lastSentNanos, publication.getGeneration().getRecords().size());
+    inFlight.add(sent);
+    Futures.guard(
+        env.loop(),
+        env.rpc()
+            .call(node, method, publication, PUBLISH_TIMEOUT)
+            .handle((reply, failure) -> {
+              inFlight.remove(sent);
+              if (sent.number() > answeredNumber) {
+                answeredNumber = sent.number();
+                state = reply;
+              }
+              if (failure != null || (publication.hasGeneration() && !reply.getAccepted())) {
+                // A scan with a page missing would skip rows, so it starts again.
+                scan = null;
+                promised = OUT_OF_STEP;
+                pause();
+              }
+              if (inFlight.isEmpty() && state != null && scan == null) {
+                promised = state.getOldest();
+              }
+              changed.run();
+              return true;
+            }));
+  }
+
+  private void pause() {
+    pausedUntilNanos = env.loop().nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+  }
+}

@@ -1,0 +1,252 @@
+package io.freshet.assembly;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.control.ClusterView;
+import io.freshet.control.Cuts;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.search.replica.wire.Generation;
+import io.freshet.search.replica.wire.Publication;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.Noticed;
+import io.freshet.staging.wire.Released;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assembles one shard. The replicas that are in step all get the same generations, so they open the
+ * same views and any of them can serve the cut. The next generation closes once two have applied
+ * the last: under load generations grow, and their fixed costs are shared by more changes.
+ */
+final class ShardAssembler {
+  private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration URGENT_PERIOD = Duration.ofMillis(20);
+  private static final int MAX_UNRELEASED_GENERATIONS = 16;
+  private static final int COPIES_BEFORE_RELEASE = 2;
+
+  /** Without notices for this long, it stops as soon as it sees another assembler's work. */
+  private static final Duration SILENCE = Duration.ofMillis(600);
+
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final Cuts cuts;
+  private final int shard;
+  private final GenerationSource source;
+  private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
+  private final Deque<Long> unreleased = new ArrayDeque<>();
+  private NodeId leader;
+  private long noticed;
+  private long noticedAtNanos;
+  private boolean urgent;
+
+  /** Where the next shared generation starts. */
+  private long front;
+
+  private long closedAtNanos;
+  private long cut;
+  private boolean fetching;
+  private boolean releasing;
+  private long wakeAtNanos;
+  private Loop.@Nullable Timer wake;
+  private boolean stopped;
+
+  ShardAssembler(Environment env, ClusterView cluster, Cuts cuts, NodeId leader, Noticed first) {
+    this.env = env;
+    this.cluster = cluster;
+    this.cuts = cuts;
+    this.shard = first.getShard();
+    this.leader = leader;
+    this.source = new GenerationSource(env, cluster, shard, leader);
+    this.front = first.getSequence();
+    this.closedAtNanos = env.loop().nanoTime() - PERIOD.toNanos();
+    followPlacement();
+  }
+
+  void notice(NodeId from, Noticed notices) {
+    noticedAtNanos = env.loop().nanoTime();
+    if (notices.getSequence() >= noticed) {
+      boolean repeated = notices.getSequence() == noticed || !from.equals(leader);
+      noticed = notices.getSequence();
+      leader = from;
+      source.prefer(from);
+      urgent |= notices.getUrgent();
+      if (repeated) {
+        tellLeader();
+      }
+    }
+    step();
+  }
+
+  /**
+   * Keeps things moving when no notice or reply comes. Returns false once it has stopped for good.
+   */
+  boolean tick() {
+    long silence = env.loop().nanoTime() - noticedAtNanos;
+    long ownWork = Math.max(noticed, source.highestFetched());
+    stopped =
+        silence > LONGEST_SILENCE.toNanos()
+            || (silence > SILENCE.toNanos()
+                && links.values().stream().anyMatch(link -> link.hasApplied(ownWork + 1)));
+    followPlacement();
+    step();
+    return !stopped;
+  }
+
+  private void followPlacement() {
+    List<NodeId> replicas = requireNonNull(cluster.map()).placement(shard).search();
+    links.keySet().retainAll(replicas);
+    for (NodeId node : replicas) {
+      links.computeIfAbsent(
+          node,
+          _ ->
+              new ReplicaLink(
+                  env,
+                  node,
+                  source,
+                  () -> Publication.newBuilder().setShard(shard).setCut(cut),
+                  this::step));
+    }
+  }
+
+  private void step() {
+    if (stopped) {
+      return;
+    }
+    if (!fetching) {
+      // What every follower already has need not be fetched.
+      front = followers().stream().mapToLong(ReplicaLink::promised).min().orElse(front);
+    }
+    release();
+    closeGeneration();
+    links.values().forEach(link -> link.step(front));
+  }
+
+  private List<ReplicaLink> followers() {
+    return links.values().stream().filter(link -> link.follows(front)).toList();
+  }
+
+  /** Two, unless only one replica is alive and in step. */
+  private long copiesNeeded() {
+    return Math.clamp(
+        links.values().stream().filter(link -> link.isPrompt(front)).count(),
+        1,
+        COPIES_BEFORE_RELEASE);
+  }
+
+  private void closeGeneration() {
+    if (fetching
+        || noticed <= front
+        || (releasing && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)
+        || followers().stream().filter(link -> link.hasApplied(front)).count() < copiesNeeded()) {
+      return;
+    }
+    long now = env.loop().nanoTime();
+    long due = closedAtNanos + (urgent ? URGENT_PERIOD : PERIOD).toNanos();
+    if (due - now > 0) {
+      wakeAt(due);
+      return;
+    }
+    closedAtNanos = now;
+    urgent = false;
+    fetching = true;
+    Futures.guard(
+        env.loop(),
+        source
+            .fetch(front, noticed)
+            .handle((reply, failure) -> {
+              fetching = false;
+              if (failure == null && !stopped) {
+                publish(reply);
+              }
+              step();
+              return true;
+            }));
+  }
+
+  private void publish(FetchReply reply) {
+    if (reply.getTooOld()) {
+      // Now no replica follows, so each catches up by a scan.
+      front = reply.getAsOf();
+      return;
+    }
+    Generation generation = source.build(front, reply).build();
+    followers().forEach(link -> link.publish(generation));
+    front = generation.getThrough();
+    if (generation.getThrough() == generation.getAsOf() && front > cut) {
+      unreleased.add(front);
+    }
+  }
+
+  private void wakeAt(long dueNanos) {
+    if (wake != null && wakeAtNanos - dueNanos <= 0) {
+      return;
+    }
+    if (wake != null) {
+      wake.cancel();
+    }
+    wakeAtNanos = dueNanos;
+    wake =
+        env.loop()
+            .schedule(
+                Duration.ofNanos(dueNanos - env.loop().nanoTime()),
+                () -> {
+                  wake = null;
+                  step();
+                });
+  }
+
+  /** Releases the highest view that enough replicas hold. */
+  private void release() {
+    if (releasing) {
+      return;
+    }
+    long copies = copiesNeeded();
+    long highest = cut;
+    for (ReplicaLink link : links.values()) {
+      for (long view : link.views()) {
+        if (view > highest
+            && links.values().stream().filter(other -> other.views().contains(view)).count()
+                >= copies) {
+          highest = view;
+        }
+      }
+    }
+    if (highest == cut) {
+      return;
+    }
+    releasing = true;
+    Futures.guard(
+        env.loop(),
+        cuts.release(shard, highest)
+            .handle((released, failure) -> {
+              releasing = false;
+              // After a failure, the next tick or reply tries again.
+              if (failure == null) {
+                cut = Math.max(cut, released);
+                unreleased.removeIf(sequence -> sequence <= cut);
+                tellLeader();
+                step();
+              }
+              return true;
+            }));
+  }
+
+  private void tellLeader() {
+    env.rpc()
+        .send(
+            leader,
+            StagingMethods.RELEASED,
+            Released.newBuilder().setShard(shard).setSequence(cut).build());
+  }
+}

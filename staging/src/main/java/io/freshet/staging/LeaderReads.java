@@ -1,0 +1,170 @@
+package io.freshet.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.Standing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of {@link Staging}, as a shard's leader answers them and as the client decodes them.
+ */
+final class LeaderReads {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  private LeaderReads() {}
+
+  static CompletableFuture<ReadReply> row(ShardLeader leader, ReadRequest request) {
+    ItemId id = ItemId.fromUtf8(request.getId().toByteArray());
+    return leader
+        .readBarrier()
+        .thenApply(_ ->
+            reply(leader.shard())
+                .setPayload(ByteString.copyFrom(leader.shard().wholeRow(id).bytes()))
+                .build());
+  }
+
+  static CompletableFuture<ReadReply> head(ShardLeader leader) {
+    return leader.readBarrier().thenApply(_ -> reply(leader.shard()).build());
+  }
+
+  static CompletableFuture<ReadReply> scan(RowFetcher fetcher, Shard shard, ReadRequest request) {
+    return fetcher
+        .scan(shard, request.getAfter(), request.getId(), Math.max(1, request.getLimit()), true)
+        .thenApply(page ->
+            ReadReply.newBuilder()
+                .setSequence(page.getAsOf())
+                .setPayload(page.getRows())
+                .setNext(page.getNext())
+                .build());
+  }
+
+  static Staging.Page toPage(ReadReply reply) {
+    List<Staging.Item> items = new ArrayList<>();
+    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+      items.add(new Staging.Item(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized())));
+    }
+    return new Staging.Page(items, reply.getSequence(), optionalId(reply.getNext()));
+  }
+
+  static ReadReply debts(Shard shard, ReadRequest request) {
+    int input =
+        shard.groups().stream()
+            .filter(group -> group.id() == request.getGroup())
+            .map(GroupSpec::derive)
+            .filter(Objects::nonNull)
+            .mapToInt(GroupSpec.Derivation::inputGroup)
+            .findAny()
+            .orElse(-1);
+    ByteWriter out = new ByteWriter(256);
+    for (ItemId id :
+        shard.debts.owing(
+            request.getGroup(),
+            request.getBulk(),
+            optionalId(request.getId()),
+            request.getLimit())) {
+      Row row = shard.rows.get(id);
+      requireNonNull(row.cell(request.getGroup()).owed()).writeTo(out.sized(id.utf8()));
+      out.varint(input < 0 ? 0 : 1);
+      if (input >= 0) {
+        Fields carried = row.cell(input).fields();
+        out.sized((carried != null ? carried : shard.rows.largeValue(id, input)).bytes());
+      }
+      if (out.size() > MAX_REPLY_BYTES) {
+        break;
+      }
+    }
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  static List<Staging.Debt> toDebts(ReadReply reply) {
+    List<Staging.Debt> debts = new ArrayList<>();
+    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+      debts.add(
+          new Staging.Debt(
+              ItemId.fromUtf8(in.sized()),
+              Version.readFrom(in),
+              in.varint() == 1 ? Fields.wrap(in.sized()) : null));
+    }
+    return debts;
+  }
+
+  static ReadReply notices(Shard shard, ReadRequest request) {
+    NoticeRing ring = shard.notices;
+    if (request.getAfter() < ring.tail()) {
+      return reply(shard).setTooOld(true).build();
+    }
+    ByteWriter out = new ByteWriter(256);
+    int room = request.getLimit();
+    for (long sequence = request.getAfter() + 1;
+        sequence <= ring.head() && room > 0 && out.size() < MAX_REPLY_BYTES;
+        sequence++) {
+      ItemId id = ring.item(sequence);
+      if (id != null) {
+        requireNonNull(ring.version(sequence))
+            .writeTo(out.varint(sequence).sized(id.utf8()).varint(ring.group(sequence)));
+        room--;
+      }
+    }
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  static Optional<List<Notice>> toNotices(ReadReply reply) {
+    List<Notice> notices = new ArrayList<>();
+    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+      notices.add(
+          new Notice(
+              in.varint(), ItemId.fromUtf8(in.sized()), in.varint32(), Version.readFrom(in)));
+    }
+    return reply.getTooOld() ? Optional.empty() : Optional.of(notices);
+  }
+
+  static ReadReply status(ShardLeader leader) {
+    return reply(leader.shard()).setStanding(leader.standing()).build();
+  }
+
+  static Staging.ShardStatus toStatus(int shard, ReadReply reply) {
+    Standing standing = reply.getStanding();
+    return new Staging.ShardStatus(
+        shard,
+        new NodeId(standing.getLeader()),
+        reply.getSequence(),
+        standing.getReleased(),
+        standing.getItems(),
+        standing.getConfiguration(),
+        durations(standing.getUnservedNanosMap()),
+        standing.getOwedMap(),
+        durations(standing.getOwedNanosMap()));
+  }
+
+  private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {
+    return new TreeMap<>(com.google.common.collect.Maps.transformValues(nanos, Duration::ofNanos));
+  }
+
+  private static @Nullable ItemId optionalId(ByteString id) {
+    return id.isEmpty() ? null : ItemId.fromUtf8(id.toByteArray());
+  }
+
+  private static ReadReply.Builder reply(Shard shard) {
+    return ReadReply.newBuilder().setSequence(shard.sequence());
+  }
+}

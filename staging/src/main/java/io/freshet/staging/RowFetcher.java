@@ -1,0 +1,152 @@
+package io.freshet.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.RowKeys;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.staging.wire.FetchReply;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+
+/** Reads the rows that changed after a sequence, as one fenced snapshot. */
+final class RowFetcher {
+  private static final int MAX_NOTICES = 65_536;
+  private static final int MAX_ROWS_SEEN_BY_A_PAGE = 100_000;
+  private static final long HEAP_BYTES_PER_REPLY_BYTE = 128;
+
+  private final Environment env;
+  private final Executor scanner;
+  private final int maxReplyBytes;
+
+  RowFetcher(Environment env) {
+    this.env = env;
+    this.scanner = env.workers().serial("staging-scan");
+    this.maxReplyBytes = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_REPLY_BYTE, 1024, 8 << 20);
+  }
+
+  /** Follows the notices. It runs in one task of the loop, so every row is as of one sequence. */
+  FetchReply noticedAfter(Shard shard, long after) {
+    FetchReply.Builder reply =
+        FetchReply.newBuilder()
+            .setAsOf(shard.sequence())
+            .setConfiguration(shard.configurationVersion());
+    if (after < shard.notices.tail()) {
+      return reply.setTooOld(true).build();
+    }
+    long last = Math.min(shard.sequence(), after + MAX_NOTICES);
+    int expected = Math.clamp(last - after, 1, 8192);
+    int[] hiding = hidingGroups(shard);
+    Set<ItemId> seen = HashSet.newHashSet(expected);
+    ByteWriter out = new ByteWriter(300 * expected);
+    long through = after;
+    while (through < last && out.size() < maxReplyBytes) {
+      ItemId id = shard.notices.item(++through);
+      if (id != null && seen.add(id)) {
+        write(
+            out, id, shard.rows.get(id), after, hiding, group -> shard.rows.largeValue(id, group));
+      }
+    }
+    return reply.setThrough(through).setRows(out.toByteString()).build();
+  }
+
+  /**
+   * One page of a scan, from a snapshot of the store that is at least as new as the shard is now.
+   *
+   * @param wholeRows whether to send the large values that did not change, too
+   */
+  CompletableFuture<FetchReply> scan(
+      Shard shard, long after, ByteString from, int limit, boolean wholeRows) {
+    return shard
+        .writeBack()
+        .thenCompose(_ -> {
+          int[] hiding = hidingGroups(shard);
+          Page page = new Page(after, wholeRows ? -1 : after, hiding, limit);
+          KeyValueStore.Snapshot snapshot = shard.store.snapshot();
+          return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from));
+        })
+        .thenApply(page -> page.setConfiguration(shard.configurationVersion()).build());
+  }
+
+  private static int[] hidingGroups(Shard shard) {
+    return shard.groups().stream().filter(GroupSpec::canHide).mapToInt(GroupSpec::id).toArray();
+  }
+
+  private static void write(
+      ByteWriter out,
+      ItemId id,
+      Row held,
+      long after,
+      int[] hiding,
+      IntFunction<Fields> largeValues) {
+    Row row = held.withoutLargeValuesThrough(after).withValuesAfter(after, largeValues);
+    for (int group : hiding) {
+      Cell cell = row.cell(group);
+      if (cell.isLeftOut()) {
+        Fields unstored = held.cell(group).fields();
+        row = row.with(cell.withFields(unstored != null ? unstored : largeValues.apply(group)));
+      }
+    }
+    out.sized(id.utf8()).sized(row.bytes());
+  }
+
+  /** Fills one page, on the scanning worker. */
+  private final class Page {
+    private final FetchReply.Builder reply = FetchReply.newBuilder();
+    private final ByteWriter out = new ByteWriter(1 << 12);
+    private final long after;
+    private final long valuesAfter;
+    private final int[] hiding;
+    private int room;
+    private int seen;
+
+    Page(long after, long valuesAfter, int[] hiding, int limit) {
+      this.after = after;
+      this.valuesAfter = valuesAfter;
+      this.hiding = hiding;
+      this.room = limit;
+    }
+
+    FetchReply.Builder read(KeyValueStore.Snapshot opened, ByteString from) {
+      try (KeyValueStore.Snapshot snapshot = opened) {
+        byte[] first =
+            from.isEmpty() ? RowKeys.firstRow() : RowKeys.row(ItemId.fromUtf8(from.toByteArray()));
+        snapshot.scan(
+            first, RowKeys.pastLastRow(), (key, value) -> visit(snapshot, key, Row.wrap(value)));
+        return reply
+            .setAsOf(Shard.stateOf(snapshot.get(Shard.STATE_KEY)).getSequence())
+            .setRows(out.toByteString());
+      }
+    }
+
+    private boolean visit(KeyValueStore.Snapshot snapshot, byte[] key, Row row) {
+      if (room == 0 || seen++ == MAX_ROWS_SEEN_BY_A_PAGE || out.size() > maxReplyBytes / 4) {
+        reply.setNext(ByteString.copyFrom(RowKeys.idOfRow(key).utf8()));
+        return false;
+      }
+      if (row.sequence() > after) {
+        ItemId id = RowKeys.idOfRow(key);
+        write(
+            out,
+            id,
+            row,
+            valuesAfter,
+            hiding,
+            group -> Fields.wrap(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
+        room--;
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package io.freshet.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.consensus.StateMachine;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.RowKeys;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.staging.WriteRules.Decision;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.LogEntry;
+import io.freshet.staging.wire.ShardState;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: the state machine that applies {@link WriteRules} to its rows. The step
+ * that applies a write also makes its notice and indexes its debts, so no crash falls between them.
+ */
+final class Shard implements StateMachine<List<ByteString>> {
+  /** The version of the log's entries and of the store's keys. */
+  static final int FORMAT = 1;
+
+  static final byte[] STATE_KEY = {'s'};
+
+  private static final long HEAP_BYTES_PER_NOTICE = 8192;
+
+  final RowCache rows;
+  final NoticeRing notices;
+  final DebtIndex debts;
+  final KeyValueStore store;
+
+  private final Environment env;
+  private final SideKeys sideKeys;
+  private final WriterWindows writers;
+  private final WriteBack writeBack;
+  private final LongSupplier cacheBytes;
+  private @Nullable Configuration configuration;
+  private long appliedIndex;
+  private long items;
+
+  /**
+   * @param cacheBytes this shard's share of the heap for rows
+   */
+  Shard(Environment env, KeyValueStore store, Executor worker, LongSupplier cacheBytes) {
+    ShardState state = stateOf(store.get(STATE_KEY));
+    byte[] index = store.get(StateMachine.appliedIndexKey());
+    this.env = env;
+    this.store = store;
+    this.cacheBytes = cacheBytes;
+    this.appliedIndex = index == null ? 0 : Longs.fromByteArray(index);
+    this.items = state.getItems();
+    this.configuration =
+        state.getConfiguration().isEmpty() ? null : Configuration.decode(state.getConfiguration());
+    this.rows = new RowCache(store, state.getSequence());
+    this.sideKeys = new SideKeys(store);
+    this.writers = new WriterWindows(sideKeys);
+    this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
+    int capacity = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_NOTICE, 64, 1 << 19);
+    this.notices = new NoticeRing(Integer.highestOneBit(capacity), state.getSequence());
+    this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
+  }
+
+  static ShardState stateOf(byte @Nullable [] stored) {
+    try {
+      ShardState state =
+          stored == null
+              ? ShardState.newBuilder().setFormat(FORMAT).build()
+              : ShardState.parseFrom(stored);
+      requireKnown(state.getFormat());
+      return state;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  long sequence() {
+    return notices.head();
+  }
+
+  long items() {
+    return items;
+  }
+
+  long configurationVersion() {
+    return configuration == null ? 0 : configuration.version();
+  }
+
+  List<GroupSpec> groups() {
+    return configuration == null ? List.of() : configuration.groups();
+  }
+
+  /** The row with every value; {@link Row#EMPTY} if there is none. */
+  Row wholeRow(ItemId id) {
+    return rows.get(id).withValuesAfter(-1, group -> rows.largeValue(id, group));
+  }
+
+  /** Whether rows change faster than the store takes them, so that writers must wait. */
+  boolean isBehindOnWriteBack() {
+    return rows.changedBytes() > cacheBytes.getAsLong();
+  }
+
+  /** Gives each batch's decisions, encoded. */
+  @Override
+  public List<ByteString> apply(long index, ByteString encoded) {
+    LogEntry entry = parse(encoded);
+    long now = env.loop().nanoTime();
+    if (!entry.getConfiguration().isEmpty()) {
+      configure(Configuration.decode(entry.getConfiguration()), now);
+    }
+    List<ByteString> decisions = new ArrayList<>(entry.getBatchesCount());
+    for (Batch batch : entry.getBatchesList()) {
+      ByteWriter out = new ByteWriter(8 * batch.getCount());
+      for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
+        ChangeCodec.write(out, apply(ChangeCodec.read(in), batch.getBulk(), now));
+      }
+      decisions.add(out.toByteString());
+    }
+    appliedIndex = index;
+    long budget = cacheBytes.getAsLong();
+    if (rows.changedBytes() > budget / 4) {
+      writeBack.request();
+    }
+    if (writeBack.isIdle()) {
+      rows.shrinkTo(budget);
+    }
+    return decisions;
+  }
+
+  @Override
+  public CompletableFuture<Void> writeBack() {
+    return writeBack.request();
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return writeBack.close();
+  }
+
+  private void configure(Configuration next, long now) {
+    if (next.version() > configurationVersion()) {
+      configuration = next;
+      notices.add(null, -1, null, now);
+    }
+  }
+
+  private Decision apply(Change change, boolean bulk, long now) {
+    Configuration current =
+        requireNonNull(configuration, "a leader logs the configuration before any change");
+    RowCache.Slot slot = rows.slot(change.id());
+    Row row =
+        slot.row().isDeleted() && !env.has(Defence.PERMANENT_TOMBSTONES) ? Row.EMPTY : slot.row();
+    Change.WriterSeq once = writerSeqOf(change);
+    WriterWindows.Standing standing =
+        once == null ? WriterWindows.Standing.NEW : writers.standing(once);
+    if (standing == WriterWindows.Standing.APPLIED) {
+      return Decision.unchanged(Outcome.DUPLICATE, row.cell(change.group()).version());
+    }
+    if (standing == WriterWindows.Standing.FORGOTTEN) {
+      return Decision.invalid(
+          "this seq is older than the writer's last "
+              + WriterWindows.REMEMBERED
+              + ", so it is not known whether it was applied");
+    }
+    // Without that defence a bulk row sees an empty group, and so replaces whatever is there.
+    Row seen =
+        bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
+            ? row.with(Cell.absent(change.group()))
+            : row;
+    Decision decision =
+        new WriteRules(
+                current, seen, group -> rows.largeValue(slot.id, group), bulk, sequence() + 1)
+            .decide(change);
+    Row changed = decision.row();
+    if (changed != null) {
+      index(current, slot.id, row, changed, now);
+      rows.set(slot, changed);
+      notices.add(slot.id, change.group(), decision.version(), now);
+      if (once != null) {
+        writers.markApplied(once);
+      }
+    }
+    return decision;
+  }
+
+  /** Keeps everything that is derived from rows in step with one row's change. */
+  private void index(Configuration current, ItemId id, Row before, Row after, long now) {
+    for (Cell changed : after.isDeleted() ? before.cells() : after.cellsChangedAfter(sequence())) {
+      int group = changed.group();
+      Cell was = before.cell(group);
+      Cell is = after.isDeleted() ? Cell.absent(group) : changed;
+      if (was.owed() != null || is.owed() != null) {
+        GroupSpec spec = current.group(group);
+        debts.update(id, was, is, spec != null && spec.derive() != null, now);
+      }
+      if (isLarge(was) && !isLarge(is)) {
+        sideKeys.remove(RowKeys.largeValue(id, group));
+      }
+      if (group == current.owner()) {
+        items += (is.version() == null ? 0 : 1) - (was.version() == null ? 0 : 1);
+      }
+    }
+  }
+
+  private static boolean isLarge(Cell cell) {
+    return cell.isLeftOut() || cell.carriesLargeValue();
+  }
+
+  private static Change.@Nullable WriterSeq writerSeqOf(Change change) {
+    return switch (change) {
+      case Change.Expect expect -> expect.once();
+      case Change.Add add -> add.once();
+      case Change.Patch patch -> patch.once();
+      default -> null;
+    };
+  }
+
+  private WriteBack.Changes takeChanges() {
+    writers.save();
+    ShardState.Builder state =
+        ShardState.newBuilder()
+            .setFormat(FORMAT)
+            .setSequence(sequence())
+            .setItems(items)
+            .putAllDebts(debts.counts());
+    if (configuration != null) {
+      state.setConfiguration(configuration.encode());
+    }
+    // Side keys come first: a large value that was removed and then written again must end up
+    // stored.
+    List<KeyValueStore.Write> first = sideKeys.takeChanged();
+    first.add(
+        new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
+    first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
+    RowCache.Outgoing outgoing = rows.takeChanged(sequence());
+    return new WriteBack.Changes(
+        () -> {
+          List<KeyValueStore.Write> batch = new ArrayList<>(first);
+          outgoing.addTo(batch);
+          return batch;
+        },
+        () -> {
+          rows.markStored(outgoing);
+          sideKeys.markStored();
+        });
+  }
+
+  private static LogEntry parse(ByteString encoded) {
+    try {
+      LogEntry entry = LogEntry.parseFrom(encoded);
+      requireKnown(entry.getFormat());
+      return entry;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void requireKnown(int format) {
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          "this shard is in format " + format + ", and this Freshet reads only format " + FORMAT);
+    }
+  }
+}

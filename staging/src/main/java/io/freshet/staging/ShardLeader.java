@@ -1,0 +1,257 @@
+package io.freshet.staging;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.NotLeaderException;
+import io.freshet.consensus.Replica;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.wire.LogEntry;
+import io.freshet.staging.wire.Noticed;
+import io.freshet.staging.wire.Standing;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica does while it leads its shard: it admits writes to the log, and passes the notices
+ * to an assembler. One entry is in flight at a time, so batches grow with the load and a lone write
+ * never waits.
+ */
+final class ShardLeader {
+  private static final Duration NOTICE_REPEAT = Duration.ofMillis(250);
+  private static final long HEAP_BYTES_PER_LANE_BYTE = 128;
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final int number;
+  private final Replica<Shard, List<ByteString>> replica;
+  private final Shard shard;
+  private final Admission admission;
+  private final Pacer pacer;
+  private final long headWhenElected;
+  private final long electedAtNanos;
+  private long released;
+  private long noticedAtNanos;
+  private boolean proposing;
+  private boolean resigned;
+
+  ShardLeader(
+      Environment env,
+      ClusterView cluster,
+      int number,
+      Replica<Shard, List<ByteString>> replica,
+      Shard shard) {
+    this.env = env;
+    this.cluster = cluster;
+    this.number = number;
+    this.replica = replica;
+    this.shard = shard;
+    this.admission = new Admission(Math.max(1 << 16, env.heapBytes() / HEAP_BYTES_PER_LANE_BYTE));
+    this.electedAtNanos = env.loop().nanoTime();
+    this.pacer = new Pacer(electedAtNanos);
+    this.headWhenElected = shard.sequence();
+    notifyAssembler(true);
+  }
+
+  Shard shard() {
+    return shard;
+  }
+
+  boolean leads(Replica<Shard, List<ByteString>> current) {
+    return replica.equals(current) && replica.isLeader() && shard.equals(replica.machine());
+  }
+
+  CompletableFuture<WriteReply> write(WriteRequest request) {
+    CompletableFuture<WriteReply> reply = admission.offer(request, env.loop().nanoTime());
+    proposeNext();
+    return reply;
+  }
+
+  CompletableFuture<Void> readBarrier() {
+    return replica.readBarrier();
+  }
+
+  /** The newest configuration that the next entry will apply under. */
+  long configurationVersion() {
+    Configuration newer = newerConfiguration();
+    return newer != null ? newer.version() : shard.configurationVersion();
+  }
+
+  void released(long cut) {
+    if (cut > released) {
+      long lag = lagNanos();
+      released = cut;
+      pacer.released(cut, lag, admission.hasBulkWaiting(), env.loop().nanoTime());
+      proposeNext();
+    }
+  }
+
+  void tick() {
+    long now = env.loop().nanoTime();
+    admission.expire(now);
+    proposeNext();
+    // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
+    if (now - noticedAtNanos >= NOTICE_REPEAT.toNanos()) {
+      notifyAssembler(false);
+    }
+  }
+
+  void resign() {
+    resigned = true;
+    admission.answerAll(redirect());
+  }
+
+  Standing standing() {
+    long now = env.loop().nanoTime();
+    Standing.Builder standing =
+        Standing.newBuilder()
+            .setLeader(env.self().address())
+            .setReleased(released)
+            .setItems(shard.items())
+            .setConfiguration(shard.configurationVersion());
+    Map<Integer, Long> unserved = new HashMap<>();
+    for (long sequence = Math.max(released, shard.notices.tail()) + 1;
+        sequence <= shard.sequence();
+        sequence++) {
+      unserved.putIfAbsent(
+          shard.notices.group(sequence), now - shard.notices.appliedAtNanos(sequence));
+    }
+    // Unreleased changes that the ring does not hold could be of any group.
+    long unknown = released < shard.notices.tail() ? Math.max(lagNanos(), now - electedAtNanos) : 0;
+    for (GroupSpec group : shard.groups()) {
+      standing
+          .putUnservedNanos(group.id(), Math.max(unknown, unserved.getOrDefault(group.id(), 0L)))
+          .putOwed(group.id(), shard.debts.owed(group.id()))
+          .putOwedNanos(group.id(), shard.debts.oldestNanos(group.id(), now));
+    }
+    return standing.build();
+  }
+
+  /** The cut as far as pacing goes. A new leader has not heard of it yet, and assumes the best. */
+  private long paced() {
+    return Math.max(released, headWhenElected);
+  }
+
+  private long lagNanos() {
+    return paced() >= shard.sequence()
+        ? 0
+        : env.loop().nanoTime() - shard.notices.appliedAtNanos(paced() + 1);
+  }
+
+  private void proposeNext() {
+    if (proposing || resigned || !leads(replica)) {
+      return;
+    }
+    boolean open =
+        Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
+    long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? pacer.bulkRoom() : 0;
+    List<Admission.Write> writes = admission.take(open || !env.has(Defence.BULK_PACING), bulkRoom);
+    Configuration newer = newerConfiguration();
+    if (writes.isEmpty() && newer == null) {
+      return;
+    }
+    LogEntry.Builder entry = LogEntry.newBuilder().setFormat(Shard.FORMAT);
+    if (newer != null) {
+      entry.setConfiguration(newer.encode());
+    }
+    writes.forEach(write -> entry.addBatches(write.batch()));
+    proposing = true;
+    long before = shard.sequence();
+    Futures.guard(
+        env.loop(),
+        replica
+            .propose(entry.build().toByteString())
+            .handle((decisions, failure) -> {
+              proposing = false;
+              if (failure != null) {
+                refuse(writes, Futures.cause(failure));
+              } else {
+                acknowledge(writes, decisions, shard.sequence() - before);
+                // In a task of its own, so that the writes already queued on the loop join the next
+                // entry.
+                env.loop().execute(this::proposeNext);
+              }
+              return true;
+            }));
+  }
+
+  private void acknowledge(List<Admission.Write> writes, List<ByteString> decisions, long applied) {
+    long bulkRows = 0;
+    boolean urgent = false;
+    for (int i = 0; i < writes.size(); i++) {
+      Admission.Write write = writes.get(i);
+      write
+          .reply()
+          .complete(
+              WriteReply.newBuilder()
+                  .setSequence(shard.sequence())
+                  .setDecisions(decisions.get(i))
+                  .build());
+      if (write.batch().getBulk()) {
+        bulkRows += write.batch().getCount();
+      } else {
+        urgent |= write.request().getUrgent() > 0;
+        pacer.tookLive(env.loop().nanoTime());
+      }
+    }
+    // Rows that changed nothing give the index no work, and would never be released.
+    pacer.tookBulk(shard.sequence(), Math.min(bulkRows, applied));
+    if (applied > 0) {
+      notifyAssembler(urgent);
+    }
+  }
+
+  private void refuse(List<Admission.Write> writes, Throwable cause) {
+    for (Admission.Write write : writes) {
+      if (cause instanceof NotLeaderException) {
+        write.reply().complete(redirect());
+      } else {
+        write.reply().completeExceptionally(cause);
+      }
+    }
+  }
+
+  private WriteReply redirect() {
+    return WriteReply.newBuilder().setRedirect(StagingService.redirect(replica)).build();
+  }
+
+  private @Nullable Configuration newerConfiguration() {
+    ClusterMap map = cluster.map();
+    Configuration known = map == null ? null : map.configuration();
+    return known != null && known.version() > shard.configurationVersion() ? known : null;
+  }
+
+  /** This node assembles if it may, since then the fetch costs no round trip and no failover. */
+  private void notifyAssembler(boolean urgent) {
+    noticedAtNanos = env.loop().nanoTime();
+    ClusterMap map = cluster.map();
+    List<NodeId> assemblers = map == null ? List.of() : map.placement(number).assemblers();
+    if (map == null || assemblers.isEmpty()) {
+      return;
+    }
+    NodeId assembler =
+        assemblers.contains(env.self())
+            ? env.self()
+            : assemblers.stream().filter(map::isAlive).findFirst().orElse(assemblers.getFirst());
+    env.rpc()
+        .send(
+            assembler,
+            StagingMethods.NOTICED,
+            Noticed.newBuilder()
+                .setShard(number)
+                .setSequence(shard.sequence())
+                .setUrgent(urgent)
+                .build());
+  }
+}

@@ -1,0 +1,44 @@
+package io.freshet.staging;
+
+import io.freshet.runtime.Rpc;
+import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.FetchRequest;
+import io.freshet.staging.wire.Noticed;
+import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.Released;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+
+/** The calls that staging replicas answer, and the signals that they exchange with assemblers. */
+public final class StagingMethods {
+  public static final Rpc.Signal<Noticed> NOTICED =
+      new Rpc.Signal<>("staging.noticed", Noticed.parser());
+  public static final Rpc.Signal<Released> RELEASED =
+      new Rpc.Signal<>("staging.released", Released.parser());
+
+  /** Any replica at or past the fence answers. */
+  public static final Rpc.Method<FetchRequest, FetchReply> FETCH =
+      new Rpc.Method<>("staging.fetch", FetchRequest.parser(), FetchReply.parser());
+
+  /** A fetch for a search replica that is behind, out of the way of live traffic. */
+  public static final Rpc.Method<FetchRequest, FetchReply> CATCH_UP =
+      new Rpc.Method<>("staging.catch-up", FetchRequest.parser(), FetchReply.parser(), true);
+
+  static final Rpc.Method<WriteRequest, WriteReply> WRITE =
+      new Rpc.Method<>("staging.write", WriteRequest.parser(), WriteReply.parser());
+  static final Rpc.Method<WriteRequest, WriteReply> WRITE_BULK =
+      new Rpc.Method<>("staging.write-bulk", WriteRequest.parser(), WriteReply.parser(), true);
+  static final Rpc.Method<ReadRequest, ReadReply> ROW = read("staging.row", false);
+  static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
+  static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
+  static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
+  static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
+  static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
+
+  private StagingMethods() {}
+
+  private static Rpc.Method<ReadRequest, ReadReply> read(String name, boolean large) {
+    return new Rpc.Method<>(name, ReadRequest.parser(), ReadReply.parser(), large);
+  }
+}

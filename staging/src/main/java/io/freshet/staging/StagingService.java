@@ -1,0 +1,195 @@
+package io.freshet.staging;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.Replica;
+import io.freshet.consensus.StateMachine;
+import io.freshet.control.ClusterView;
+import io.freshet.control.ShardReplicas;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.FetchRequest;
+import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A node's staging role: its shard replicas, and the calls that they answer. Made on the loop. */
+public final class StagingService {
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration FENCE_POLL = Duration.ofMillis(2);
+  private static final int FENCE_POLLS = 25;
+  private static final int ROWS_PER_CATCH_UP_PAGE = 20_000;
+  private static final double ROW_CACHE_SHARE_OF_HEAP = 0.2;
+
+  /** Puts this node's replicas where placement wants them. */
+  public interface Host {
+    <M extends StateMachine<R>, R> ShardReplicas<M, R> host(ShardReplicas.Machines<M> machines);
+  }
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final ShardReplicas<Shard, List<ByteString>> replicas;
+  private final RowFetcher fetcher;
+  private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
+  private int replicaCount = 1;
+
+  public StagingService(Environment env, ClusterView cluster, Host host) {
+    this.env = env;
+    this.cluster = cluster;
+    this.fetcher = new RowFetcher(env);
+    Executor writer = env.workers().serial("staging-write-back");
+    this.replicas =
+        host.host((_, store) -> new Shard(env, store, writer, this::cacheBytesPerShard));
+    Rpc rpc = env.rpc();
+    rpc.serve(StagingMethods.WRITE, (_, request) -> write(request));
+    rpc.serve(StagingMethods.WRITE_BULK, (_, request) -> write(request));
+    rpc.serve(StagingMethods.FETCH, (_, request) -> fetch(request, FENCE_POLLS));
+    rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetch(request, FENCE_POLLS));
+    rpc.listen(
+        StagingMethods.RELEASED,
+        (_, released) -> {
+          ShardLeader leader = leader(released.getShard());
+          if (leader != null) {
+            leader.released(released.getSequence());
+          }
+        });
+    serveRead(StagingMethods.ROW, LeaderReads::row);
+    serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
+    serveRead(
+        StagingMethods.SCAN,
+        (leader, request) -> LeaderReads.scan(fetcher, leader.shard(), request));
+    serveRead(
+        StagingMethods.DEBTS,
+        (leader, request) -> completedFuture(LeaderReads.debts(leader.shard(), request)));
+    serveRead(
+        StagingMethods.NOTICES,
+        (leader, request) -> completedFuture(LeaderReads.notices(leader.shard(), request)));
+    serveRead(StagingMethods.STATUS, (leader, _) -> completedFuture(LeaderReads.status(leader)));
+    env.loop().repeat(TICK, this::tick);
+  }
+
+  /** The shard's leader as this node's own replica knows it, if it has one. */
+  public @Nullable NodeId knownLeader(int shard) {
+    Replica<Shard, List<ByteString>> replica = replicas.local().get(shard);
+    return replica == null ? null : replica.leader();
+  }
+
+  static Redirect redirect(@Nullable Replica<?, ?> replica) {
+    NodeId leader = replica == null ? null : replica.leader();
+    return Redirect.newBuilder().setLeader(leader == null ? "" : leader.address()).build();
+  }
+
+  private long cacheBytesPerShard() {
+    return (long) (env.heapBytes() * ROW_CACHE_SHARE_OF_HEAP) / replicaCount;
+  }
+
+  private void tick() {
+    replicaCount = Math.max(1, replicas.local().size());
+    Set<Integer> shards = new TreeSet<>(replicas.local().keySet());
+    shards.addAll(leaders.keySet());
+    for (int shard : shards) {
+      ShardLeader leader = leader(shard);
+      if (leader != null) {
+        leader.tick();
+      }
+    }
+  }
+
+  /** The shard's leader, if it is this node. Takes up or lays down the office as needed. */
+  private @Nullable ShardLeader leader(int shard) {
+    Replica<Shard, List<ByteString>> replica = replicas.local().get(shard);
+    ShardLeader leader = leaders.get(shard);
+    if (leader != null) {
+      if (replica != null && leader.leads(replica)) {
+        return leader;
+      }
+      leaders.remove(shard);
+      leader.resign();
+    }
+    Shard machine = replica == null ? null : replica.machine();
+    if (replica == null || machine == null || !replica.isLeader()) {
+      return null;
+    }
+    leader = new ShardLeader(env, cluster, shard, replica, machine);
+    leaders.put(shard, leader);
+    return leader;
+  }
+
+  private CompletableFuture<WriteReply> write(WriteRequest request) {
+    ShardLeader leader = leader(request.getShard());
+    // A leader that has not heard of the sender's configuration soon will, so the sender tries
+    // again.
+    if (leader == null || leader.configurationVersion() < request.getConfiguration()) {
+      return completedFuture(
+          WriteReply.newBuilder()
+              .setRedirect(redirect(replicas.local().get(request.getShard())))
+              .build());
+    }
+    return leader.write(request);
+  }
+
+  private void serveRead(
+      Rpc.Method<ReadRequest, ReadReply> method,
+      BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> read) {
+    env.rpc()
+        .serve(
+            method,
+            (_, request) -> {
+              ShardLeader leader = leader(request.getShard());
+              return leader != null
+                  ? read.apply(leader, request)
+                  : completedFuture(
+                      ReadReply.newBuilder()
+                          .setRedirect(redirect(replicas.local().get(request.getShard())))
+                          .build());
+            });
+  }
+
+  /** A replica behind the fence waits briefly, then says so, and the assembler asks another. */
+  private CompletableFuture<FetchReply> fetch(FetchRequest request, int pollsLeft) {
+    Replica<Shard, List<ByteString>> replica = replicas.local().get(request.getShard());
+    Shard shard = replica == null ? null : replica.machine();
+    if (shard == null) {
+      return failedFuture(
+          new UnavailableException(
+              env.self() + " has no current replica of shard " + request.getShard()));
+    }
+    long fence = Math.max(request.getFence(), request.getAfter());
+    if (shard.sequence() < fence && !env.has(Defence.FETCH_FENCE) && !request.getScan()) {
+      return completedFuture(
+          fetcher.noticedAfter(shard, request.getAfter()).toBuilder()
+              .setThrough(fence)
+              .setAsOf(fence)
+              .build());
+    }
+    if (shard.sequence() < fence) {
+      return pollsLeft == 0
+          ? failedFuture(
+              new UnavailableException(
+                  env.self() + " is behind the fence of shard " + request.getShard()))
+          : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, pollsLeft - 1));
+    }
+    return request.getScan()
+        ? fetcher.scan(shard, request.getAfter(), request.getFrom(), ROWS_PER_CATCH_UP_PAGE, false)
+        : completedFuture(fetcher.noticedAfter(shard, request.getAfter()));
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * The versioned store that sources write to: a Raft group for each shard.
+ *
+ * <p>A write goes from {@link io.freshet.staging.StagingClient} to the shard's leader, waits its
+ * turn in {@code Admission}, and enters the log with others as one entry. Each replica's {@code
+ * Shard} then applies {@link io.freshet.staging.WriteRules} and makes a notice. The write is
+ * acknowledged only after that, so a majority has it on disk. The leader passes the notices to an
+ * assembler, which fetches the changed rows from any replica that has reached them.
+ *
+ * <p>Everything runs on the node's loop, except writing rows back to the store and scanning it.
+ */
+package io.freshet.staging;
