@@ -109,13 +109,13 @@ final class SimulatedLoop implements Loop {
   }
 
   private void run(Executor thread, Runnable task) {
-    world.setRunning(thread);
+    world.enter(node, thread);
     try {
       task.run();
     } catch (RuntimeException | Error failure) {
       fail(failure);
     } finally {
-      world.setRunning(null);
+      world.leave();
     }
   }
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk and a clock that last, and a process that comes and goes. */
 public final class SimulatedNode {
-  private static final long HEAP_BYTES = 256 << 20;
   private static final Instant START_OF_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
   private record Run(SimulatedLoop loop, Environment environment) {}
@@ -24,6 +23,7 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final SimulatedDisk disk;
   private long wallOffsetMillis = START_OF_TIME.toEpochMilli();
+  private long heapBytes = 256 << 20;
   private @Nullable Run latest;
 
   SimulatedNode(World world, NodeId id, SplittableRandom random) {
@@ -84,11 +84,16 @@ public final class SimulatedNode {
             new SimulatedWorkers(loop, disk, random.split()),
             TransportRpc.over(world.network().attach(id, loop), loop, meters),
             disk.mount(),
-            HEAP_BYTES,
+            heapBytes,
             meters,
             world.defences());
     latest = new Run(loop, environment);
     return environment;
+  }
+
+  /** Sets the heap of its later processes. A tiny one makes caches and logs reach their bounds. */
+  public void setHeapBytes(long heapBytes) {
+    this.heapBytes = heapBytes;
   }
 
   /** Freezes the process. Its clocks go on, and messages for it pile up. */

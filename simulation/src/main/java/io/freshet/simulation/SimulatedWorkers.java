@@ -1,6 +1,9 @@
 package io.freshet.simulation;
 
 import io.freshet.runtime.Workers;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -20,15 +23,7 @@ final class SimulatedWorkers implements Workers {
 
   @Override
   public Executor serial(String name) {
-    return new Executor() {
-      private long busyUntil;
-
-      @Override
-      public void execute(Runnable task) {
-        busyUntil = Math.max(busyUntil, loop.now()) + disk.drawLatencyNanos();
-        loop.runAt(busyUntil, this, task);
-      }
-    };
+    return new Serial();
   }
 
   @Override
@@ -39,5 +34,35 @@ final class SimulatedWorkers implements Workers {
         loop.runAt(loop.now() + random.nextLong(MAX_QUERY_NANOS), this, task);
       }
     };
+  }
+
+  /** Runs its tasks in order, each after the disk's latency. */
+  final class Serial implements Executor {
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private long busyUntil;
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      if (tasks.size() == 1) {
+        scheduleNext();
+      }
+    }
+
+    void spend(Duration work) {
+      busyUntil = Math.max(busyUntil, loop.now()) + work.toNanos();
+    }
+
+    private void scheduleNext() {
+      loop.runAt(Math.max(busyUntil, loop.now()) + disk.drawLatencyNanos(), this, this::runNext);
+    }
+
+    private void runNext() {
+      tasks.element().run();
+      tasks.remove();
+      if (!tasks.isEmpty()) {
+        scheduleNext();
+      }
+    }
   }
 }

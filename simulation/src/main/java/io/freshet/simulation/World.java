@@ -47,6 +47,7 @@ public final class World {
   private BiConsumer<SimulatedNode, Throwable> onFailure = this::abort;
   private @Nullable AssertionError aborted;
   private @Nullable Executor running;
+  private boolean labelsLogs;
 
   public World(long seed) {
     this(seed, EnumSet.allOf(Defence.class));
@@ -114,6 +115,18 @@ public final class World {
     onFailure = handler;
   }
 
+  /** Makes the running worker busy for a while, so that its next task starts that much later. */
+  public void spend(Duration work) {
+    if (running instanceof SimulatedWorkers.Serial worker) {
+      worker.spend(work);
+    }
+  }
+
+  /** Names the calling thread after the time and the running node, so that logs show both. */
+  public void labelLogs() {
+    labelsLogs = true;
+  }
+
   public void runFor(Duration duration) {
     tryRunUntil(() -> false, duration);
   }
@@ -166,8 +179,15 @@ public final class World {
     return running;
   }
 
-  void setRunning(@Nullable Executor executor) {
-    running = executor;
+  void enter(SimulatedNode node, Executor thread) {
+    running = thread;
+    if (labelsLogs) {
+      Thread.currentThread().setName("%.4f %s".formatted(scheduler.now() / 1e9, node));
+    }
+  }
+
+  void leave() {
+    running = null;
   }
 
   void failed(SimulatedNode node, Throwable cause) {
