@@ -1,5 +1,7 @@
 package io.freshet.control;
 
+import java.util.Locale;
+
 /** What a node may be asked to do. */
 public enum Role {
   CONTROL,
@@ -7,5 +9,10 @@ public enum Role {
   ASSEMBLER,
   SEARCH,
   GATEWAY,
-  SOURCE
+  SOURCE;
+
+  /** The name that users see. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -19,4 +19,7 @@ public interface ShardReplicas<M extends StateMachine<R>, R> {
 
   /** By shard. It changes as replicas come and go. */
   SortedMap<Integer, Replica<M, R>> local();
+
+  /** Runs a listener after a replica comes or goes, or its machine, leader or members change. */
+  void onChange(Runnable listener);
 }

@@ -17,7 +17,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLParser;
 
 /** A value of the YAML text, or the absence of one, that knows its place for error messages. */
-final class Setting {
+public final class Setting {
   private static final int MAX_CHARS = 256 * 1024;
   private static final int MAX_DEPTH = 32;
   private static final YAMLMapper YAML =
@@ -44,7 +44,7 @@ final class Setting {
     this.lines = lines;
   }
 
-  static Setting root(String yaml) {
+  public static Setting root(String yaml) {
     if (yaml.length() > MAX_CHARS) {
       throw new InvalidInputException(
           "the configuration has " + yaml.length() + " characters; the limit is " + MAX_CHARS);
@@ -84,32 +84,32 @@ final class Setting {
     return new InvalidInputException("configuration line " + line + ": bad YAML: " + problem);
   }
 
-  InvalidInputException error(String problem) {
+  public InvalidInputException error(String problem) {
     return new InvalidInputException(
         "configuration line " + line + (path.isEmpty() ? "" : ", " + path) + ": " + problem);
   }
 
-  JsonNode json() {
+  public JsonNode json() {
     return value;
   }
 
-  boolean isGiven() {
+  public boolean isGiven() {
     return !value.isMissingNode();
   }
 
-  Setting get(String key) {
+  public Setting get(String key) {
     String childPath = path.isEmpty() ? key : path + "." + key;
     return new Setting(value.path(key), pointer.appendProperty(key), childPath, line, lines);
   }
 
   /** A map's keys, in the file's order. */
-  List<String> keys() {
+  public List<String> keys() {
     expect(value.isObject(), "a map of keys and values");
     return List.copyOf(value.propertyNames());
   }
 
   /** Checks that this is a map with none but these keys. */
-  void allowOnly(String... known) {
+  public void allowOnly(String... known) {
     for (String key : keys()) {
       if (!List.of(known).contains(key)) {
         throw get(key).error(Names.unknown("key", key, List.of(known)));
@@ -118,7 +118,7 @@ final class Setting {
   }
 
   /** A list's values, of which there must be some. A lone value counts as a list of one. */
-  List<Setting> values() {
+  public List<Setting> values() {
     if (!value.isArray()) {
       return List.of(this);
     }
@@ -128,28 +128,28 @@ final class Setting {
     return value.valueStream().map(each -> new Setting(each, pointer, path, line, lines)).toList();
   }
 
-  String text() {
+  public String text() {
     expect(value.isString(), "a string");
     return value.stringValue();
   }
 
-  String oneOf(String kind, List<String> choices) {
+  public String oneOf(String kind, List<String> choices) {
     if (!choices.contains(text())) {
       throw error(Names.unknown(kind, text(), choices));
     }
     return text();
   }
 
-  boolean flag() {
+  public boolean flag() {
     expect(value.isBoolean(), "true or false");
     return value.booleanValue();
   }
 
-  boolean flagOr(boolean absent) {
+  public boolean flagOr(boolean absent) {
     return isGiven() ? flag() : absent;
   }
 
-  long integer(long min, long max) {
+  public long integer(long min, long max) {
     expect(value.isIntegralNumber() && value.canConvertToLong(), "a whole number");
     if (value.longValue() < min || value.longValue() > max) {
       throw error("must be from " + min + " to " + max + ", not " + value.longValue());
@@ -157,7 +157,7 @@ final class Setting {
     return value.longValue();
   }
 
-  float positiveNumber(int max) {
+  public float positiveNumber(int max) {
     expect(value.isNumber(), "a number");
     float number = value.numberValue().floatValue();
     if (!(number > 0 && number <= max)) {

@@ -1,0 +1,91 @@
+package io.freshet.control;
+
+import io.freshet.consensus.Consensus;
+import io.freshet.consensus.StateMachine;
+import io.freshet.control.cut.LogCuts;
+import io.freshet.control.group.ControlServer;
+import io.freshet.control.node.AdminClient;
+import io.freshet.control.node.ControlSeat;
+import io.freshet.control.node.Heartbeats;
+import io.freshet.control.node.LeaderLink;
+import io.freshet.control.node.LocalLayout;
+import io.freshet.control.node.MetadataClient;
+import io.freshet.control.node.ShardHost;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A node's part in the cluster. Make one for each node, and make and use it on the loop. */
+public final class Control {
+  private final Environment env;
+  private final Consensus consensus;
+  private final LocalLayout local;
+  private final Heartbeats heartbeats;
+  private final Cuts cuts;
+  private final Metadata metadata;
+  private final Admin admin;
+
+  /**
+   * Reads the last map from the disk, and starts to join or found the cluster.
+   *
+   * @param validator checks what only the sources know of a configuration that is about to be
+   *     applied; it runs on a worker, and throws {@link InvalidInputException}
+   * @throws InvalidInputException if this node must found the cluster and lacks the control role
+   */
+  public Control(
+      Environment env,
+      Consensus consensus,
+      NodeSettings node,
+      ClusterSettings cluster,
+      Consumer<Configuration> validator) {
+    this.env = env;
+    this.consensus = consensus;
+    local = new LocalLayout(env);
+    LeaderLink link = new LeaderLink(env, local, node.seeds());
+    ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
+    new ControlServer(env, seat, cluster).start();
+    heartbeats = new Heartbeats(env, local, link, node, cluster.configuration());
+    cuts = new LogCuts(env.loop(), link);
+    metadata = new MetadataClient(env, link);
+    admin = new AdminClient(env, local, link, seat, validator);
+  }
+
+  public ClusterView view() {
+    return local;
+  }
+
+  public Cuts cuts() {
+    return cuts;
+  }
+
+  public Metadata metadata() {
+    return metadata;
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  /**
+   * Keeps the staging replicas that placement puts on this node. Call it once. The first machine is
+   * made in a later task.
+   */
+  public <M extends StateMachine<R>, R> ShardReplicas<M, R> hostShards(
+      ShardReplicas.Machines<M> machines) {
+    return new ShardHost<>(env, consensus, local, heartbeats, machines);
+  }
+
+  /** Says whether this node's search replica of a shard has caught up, so that another may go. */
+  public void searchReady(int shard, boolean ready) {
+    heartbeats.searchReady(shard, ready);
+  }
+
+  /**
+   * Tells the cluster that this node is stopping, so that nobody waits to find out. Its replicas
+   * stay its own. The future completes within a second, and never fails.
+   */
+  public CompletableFuture<Void> leave() {
+    return heartbeats.leave();
+  }
+}

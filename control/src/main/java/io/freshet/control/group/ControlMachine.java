@@ -1,0 +1,158 @@
+package io.freshet.control.group;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.consensus.StateMachine;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Command;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Releases;
+import io.freshet.control.wire.Reply;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.Loop;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/** What the control group replicates. All of it is held in memory too. */
+public final class ControlMachine implements StateMachine<Reply> {
+  private static final byte[] LAYOUT_KEY = {'l'};
+  private static final byte[] CUT_KEY = {'c'};
+  private static final int RECENT_DELTAS = 256;
+
+  private final Loop loop;
+  private final Executor worker;
+  private final KeyValueStore store;
+  private final MetadataTable metadata = new MetadataTable();
+  private final Deque<Delta> recent = new ArrayDeque<>();
+  private final Map<Integer, Long> cut = new TreeMap<>();
+  private final List<KeyValueStore.Write> unwritten = new ArrayList<>();
+  private Layout layout = Layout.NONE;
+  private long applied;
+
+  /**
+   * @param worker a serial one, for the store
+   */
+  public ControlMachine(Loop loop, Executor worker, KeyValueStore store) {
+    this.loop = loop;
+    this.worker = worker;
+    this.store = store;
+    byte[] index = store.get(StateMachine.appliedIndexKey());
+    applied = index == null ? 0 : Longs.fromByteArray(index);
+    store.scan(new byte[] {1}, null, this::load);
+  }
+
+  private boolean load(byte[] key, byte[] value) {
+    try {
+      if (Arrays.equals(key, LAYOUT_KEY)) {
+        layout = Layout.decode(value);
+      } else if (Arrays.equals(key, CUT_KEY)) {
+        cut.putAll(Releases.parseFrom(value).getSequencesMap());
+      } else {
+        metadata.load(key, value);
+      }
+      return true;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("the control group's store is damaged", e);
+    }
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  MetadataTable metadata() {
+    return metadata;
+  }
+
+  Reply cut() {
+    return Reply.newBuilder().putAllCut(cut).build();
+  }
+
+  /** What takes a layout of this version to the latest: the recent deltas, or else the whole. */
+  List<Delta> deltasAfter(long version) {
+    long missing = layout.version() - version;
+    if (missing <= 0) {
+      return List.of();
+    }
+    return version == 0 || missing > recent.size()
+        ? List.of(layout.whole())
+        : recent.stream().skip(recent.size() - missing).toList();
+  }
+
+  @Override
+  public Reply apply(long index, ByteString entry) {
+    applied = index;
+    Command command;
+    try {
+      command = Command.parseFrom(entry);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("entry " + index + " of the control log is damaged", e);
+    }
+    return switch (command.getKindCase()) {
+      case CHANGE -> change(command.getChange());
+      case WRITES -> metadata.apply(index, command.getWrites());
+      case RELEASES -> release(command.getReleases());
+      case KIND_NOT_SET ->
+          throw new IllegalStateException(
+              "entry " + index + " of the control log is of a kind that this release lacks");
+    };
+  }
+
+  private Reply release(Releases releases) {
+    Reply.Builder reply = Reply.newBuilder();
+    releases
+        .getSequencesMap()
+        .forEach((shard, sequence) -> reply.putCut(shard, cut.merge(shard, sequence, Math::max)));
+    return reply.build();
+  }
+
+  private Reply change(Delta delta) {
+    boolean follows = delta.getVersion() == layout.version() + 1;
+    if (follows) {
+      layout = layout.with(delta);
+      recent.addLast(delta);
+      if (recent.size() > RECENT_DELTAS) {
+        recent.removeFirst();
+      }
+    }
+    return Reply.newBuilder().setAccepted(follows).build();
+  }
+
+  @Override
+  public CompletableFuture<Void> writeBack() {
+    List<KeyValueStore.Write> batch = new ArrayList<>(metadata.drain());
+    batch.add(new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(applied)));
+    batch.add(new KeyValueStore.Write(LAYOUT_KEY, layout.encode()));
+    batch.add(
+        new KeyValueStore.Write(
+            CUT_KEY, Releases.newBuilder().putAllSequences(cut).build().toByteArray()));
+    return Futures.run(loop, worker, () -> write(batch));
+  }
+
+  /** Runs on the worker. A batch that failed goes again with the next, so that none is skipped. */
+  private void write(List<KeyValueStore.Write> batch) {
+    Set<ByteString> keys =
+        batch.stream().map(write -> ByteString.copyFrom(write.key())).collect(Collectors.toSet());
+    unwritten.removeIf(write -> keys.contains(ByteString.copyFrom(write.key())));
+    unwritten.addAll(batch);
+    store.write(List.copyOf(unwritten));
+    unwritten.clear();
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return Futures.run(loop, worker, () -> {});
+  }
+}

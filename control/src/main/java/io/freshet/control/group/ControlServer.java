@@ -1,0 +1,142 @@
+package io.freshet.control.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.consensus.Replica;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Command;
+import io.freshet.control.wire.Copies;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Listing;
+import io.freshet.control.wire.Policy;
+import io.freshet.control.wire.Reply;
+import io.freshet.control.wire.Request;
+import io.freshet.control.wire.StoredValue;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests for the control group: as its leader, or by saying where the leader is. */
+public final class ControlServer {
+  /** This node's standing in the cluster. */
+  public interface Seat {
+    /** The replica of the control group, if this node has one. */
+    @Nullable Replica<ControlMachine, Reply> replica();
+
+    /** Runs a listener after that replica comes, changes or goes. */
+    void onChange(Runnable listener);
+
+    /** The leader as far as this node knows. */
+    @Nullable NodeId leader();
+
+    /** Notes that a peer spoke for a cluster, and gives the reason if it is not this node's. */
+    @Nullable String refusal(NodeId peer, String cluster);
+  }
+
+  private static final Duration FOUNDING_RETRY = Duration.ofMillis(200);
+
+  private final Environment env;
+  private final Seat seat;
+  private final ClusterSettings settings;
+  private @Nullable Controller controller;
+
+  public ControlServer(Environment env, Seat seat, ClusterSettings settings) {
+    this.env = env;
+    this.seat = seat;
+    this.settings = settings;
+  }
+
+  public void start() {
+    env.rpc().serve(Protocol.REQUEST, this::serve);
+    seat.onChange(this::followReplica);
+  }
+
+  private void followReplica() {
+    Replica<ControlMachine, Reply> replica = seat.replica();
+    ControlMachine machine = replica != null && replica.isLeader() ? replica.machine() : null;
+    if (controller != null && !controller.machine().equals(machine)) {
+      controller.stop();
+      controller = null;
+    }
+    if (controller == null && replica != null && machine != null) {
+      if (machine.layout().exists()) {
+        controller = new Controller(env, replica, machine);
+      } else {
+        found(replica);
+      }
+    }
+  }
+
+  private void found(Replica<ControlMachine, Reply> replica) {
+    Delta first =
+        Layout.NONE
+            .change()
+            .setWhole(true)
+            .setCluster(HexFormat.of().toHexDigits(env.loop().random().nextLong(), 12))
+            .setControllers(
+                Copies.newBuilder().addAllWanted(Layout.report(replica.members()).getVotersList()))
+            .setPolicy(
+                Policy.newBuilder()
+                    .setNodes(Math.max(settings.nodes(), replica.members().voters().size()))
+                    .setShards(settings.shards())
+                    .setStagingCopies(settings.stagingCopies())
+                    .setSearchCopies(settings.searchCopies())
+                    .setReplaceAfterMillis(settings.replaceAfter().toMillis()))
+            .build();
+    Callbacks.whenDone(
+        env.loop(),
+        replica.propose(Command.newBuilder().setChange(first).build().toByteString()),
+        _ -> followReplica(),
+        _ -> env.loop().schedule(FOUNDING_RETRY, this::followReplica));
+  }
+
+  private CompletableFuture<Reply> serve(NodeId from, Request request) {
+    String refusal = seat.refusal(from, request.getCluster());
+    if (refusal != null) {
+      return completedFuture(Reply.newBuilder().setRefusal(refusal).build());
+    }
+    if (controller == null) {
+      NodeId leader = seat.leader();
+      return completedFuture(
+          Reply.newBuilder().setRedirect(leader == null ? "" : leader.address()).build());
+    }
+    CompletableFuture<Reply> reply = answer(controller, from, request);
+    Futures.guard(env.loop(), reply);
+    return reply;
+  }
+
+  private static CompletableFuture<Reply> answer(Controller leader, NodeId from, Request request) {
+    Reply.Builder reply = Reply.newBuilder();
+    return switch (request.getKindCase()) {
+      case HEARTBEAT -> completedFuture(leader.heartbeat(from, request.getHeartbeat()));
+      case COMMAND -> leader.propose(request.getCommand());
+      case OLDEST_VERSION -> completedFuture(reply.setNumber(leader.oldestVersion()).build());
+      case READ_CUT -> leader.read(ControlMachine::cut);
+      case DELTAS_AFTER ->
+          leader.read(
+              state -> reply.addAllDeltas(state.deltasAfter(request.getDeltasAfter())).build());
+      case GET ->
+          leader.read(state -> reply.addAllValues(state.metadata().get(request.getGet())).build());
+      case COUNT ->
+          leader.read(state ->
+              reply.setNumber(state.metadata().under(request.getCount(), "").count()).build());
+      case LIST -> leader.read(state -> reply.addAllValues(list(state, request.getList())).build());
+      case KIND_NOT_SET ->
+          completedFuture(reply.setRefusal("the request is of an unknown kind").build());
+    };
+  }
+
+  private static List<StoredValue> list(ControlMachine state, Listing listing) {
+    return state
+        .metadata()
+        .under(listing.getPrefix(), listing.getAfter())
+        .limit(listing.getLimit())
+        .toList();
+  }
+}

@@ -1,0 +1,151 @@
+package io.freshet.control.group;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.Replica;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.layout.Planner;
+import io.freshet.control.wire.Bulletin;
+import io.freshet.control.wire.Command;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Member;
+import io.freshet.control.wire.Reply;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the control leader does for as long as it leads: it listens, plans and tells. */
+final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final int TICKS_BETWEEN_CALLS = 4;
+  private static final int TICKS_BETWEEN_PLANS = 10;
+
+  private final Environment env;
+  private final Replica<ControlMachine, Reply> replica;
+  private final ControlMachine machine;
+  private final Roster roster;
+  private final Loop.Timer ticker;
+  private ByteString configuration = ByteString.EMPTY;
+  private Collection<String> sources = List.of();
+  private long ticks;
+  private boolean hasNews = true;
+  private boolean planning;
+
+  Controller(Environment env, Replica<ControlMachine, Reply> replica, ControlMachine machine) {
+    this.env = env;
+    this.replica = replica;
+    this.machine = machine;
+    roster = new Roster(machine.layout());
+    ticker = env.loop().repeat(Roster.TICK, this::tick);
+    LOG.info("{} leads the control group of cluster {}", env.self(), machine.layout().cluster());
+    tell(roster.silent(), List.of());
+  }
+
+  ControlMachine machine() {
+    return machine;
+  }
+
+  void stop() {
+    ticker.cancel();
+  }
+
+  Reply heartbeat(NodeId from, Heartbeat beat) {
+    hasNews |= roster.heard(from.address(), beat);
+    if (beat.getLeaving()) {
+      plan();
+    }
+    return Reply.newBuilder().addAllDeltas(machine.deltasAfter(beat.getVersion())).build();
+  }
+
+  long oldestVersion() {
+    return roster.oldestVersion();
+  }
+
+  CompletableFuture<Reply> propose(Command command) {
+    return replica
+        .propose(command.toByteString())
+        .thenApply(reply -> {
+          if (reply.getAccepted()) {
+            changed(command.getChange());
+          }
+          return reply;
+        });
+  }
+
+  /** Reads the machine linearizably. */
+  CompletableFuture<Reply> read(Function<ControlMachine, Reply> query) {
+    return replica.readBarrier().thenApply(_ -> query.apply(machine));
+  }
+
+  private void changed(Delta delta) {
+    hasNews = true;
+    roster.forget(delta.getForgottenList());
+    tell(roster.alive(), List.of(delta));
+    for (Member member : delta.getMembersList()) {
+      LOG.info(
+          "node {} is {}{}",
+          member.getAddress(),
+          member.getAlive() ? "alive" : "not alive",
+          member.getDraining() ? ", and draining" : "");
+    }
+  }
+
+  private void tell(List<String> nodes, List<Delta> deltas) {
+    Bulletin bulletin =
+        Bulletin.newBuilder().setCluster(machine.layout().cluster()).addAllDeltas(deltas).build();
+    nodes.forEach(node -> env.rpc().send(new NodeId(node), Protocol.BULLETIN, bulletin));
+  }
+
+  private void tick() {
+    ticks++;
+    hasNews |= roster.tick(machine.layout());
+    if (ticks % TICKS_BETWEEN_CALLS == 0) {
+      // This also keeps a wiped seed from founding a cluster of its own.
+      tell(roster.silent(), List.of());
+    }
+    if (hasNews || ticks % TICKS_BETWEEN_PLANS == 0) {
+      plan();
+    }
+  }
+
+  private void plan() {
+    if (planning) {
+      return;
+    }
+    hasNews = false;
+    Layout layout = machine.layout();
+    GroupMembers controllers = Layout.report(replica.members());
+    Delta delta =
+        Planner.plan(
+            layout, roster.news(layout), roster.observations(layout, controllers, sources(layout)));
+    if (layout.isChangedBy(delta)) {
+      planning = true;
+      Callbacks.whenDone(
+          env.loop(),
+          propose(Command.newBuilder().setChange(delta).build()),
+          _ -> planned(),
+          _ -> planned());
+    }
+  }
+
+  private void planned() {
+    planning = false;
+    hasNews = true;
+  }
+
+  private Collection<String> sources(Layout layout) {
+    if (!configuration.equals(layout.configuration())) {
+      configuration = layout.configuration();
+      sources = Configuration.decode(configuration).sources().keySet();
+    }
+    return sources;
+  }
+}

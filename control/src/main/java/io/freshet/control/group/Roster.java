@@ -1,0 +1,196 @@
+package io.freshet.control.group;
+
+import io.freshet.control.layout.Layout;
+import io.freshet.control.layout.Observations;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Member;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader has heard from the nodes, and so which are alive.
+ *
+ * <p>Time is counted in the leader's own ticks, not read from a clock. A leader that was paused or
+ * starved has therefore seen no silence, and takes nobody for dead on waking.
+ */
+final class Roster {
+  static final Duration TICK = Duration.ofMillis(100);
+  private static final int MISSED_BEATS = 3;
+  private static final long SLACK_TICKS = ticks(Duration.ofMillis(400));
+  private static final long STEADY_TICKS = ticks(Duration.ofSeconds(5));
+  private static final long FALSE_ALARM_TICKS = ticks(Duration.ofSeconds(1));
+  private static final long LENIENT_TICKS = ticks(Duration.ofSeconds(30));
+  private static final int GRACES_UNTIL_FORGOTTEN = 10;
+
+  private static final class Contact {
+    @Nullable Heartbeat last;
+    long heardAt;
+    long aliveSince;
+    long lenientUntil;
+    boolean alive;
+  }
+
+  private final NavigableMap<String, Contact> contacts = new TreeMap<>();
+  private long now;
+  private long patience;
+
+  /** Every node starts as the layout has it, and with its full time to be heard. */
+  Roster(Layout layout) {
+    layout.members().forEach((node, member) -> contact(node).alive = member.getAlive());
+    layout.controllers().getWantedList().forEach(this::contact);
+    setPatience(layout);
+  }
+
+  /** Notes a heartbeat, and says whether it brings anything new. */
+  boolean heard(String node, Heartbeat beat) {
+    Contact contact = contact(node);
+    Heartbeat before = contact.last;
+    boolean wasAlive = contact.alive;
+    if (!wasAlive) {
+      contact.aliveSince = now;
+      long silence = now - contact.heardAt;
+      if (before != null && silence >= patience && silence < patience + FALSE_ALARM_TICKS) {
+        // It was only slow, and may be so again.
+        contact.lenientUntil = now + LENIENT_TICKS;
+      }
+    }
+    contact.last = beat;
+    contact.heardAt = now;
+    contact.alive = !beat.getLeaving();
+    return contact.alive != wasAlive || !beat.equals(before);
+  }
+
+  /** Lets a tick pass, and says whether a node died in it. */
+  boolean tick(Layout layout) {
+    now++;
+    setPatience(layout);
+    boolean died = false;
+    for (Contact contact : contacts.values()) {
+      long limit = now < contact.lenientUntil ? 2 * patience : patience;
+      if (contact.alive && now - contact.heardAt > limit) {
+        contact.alive = false;
+        died = true;
+      }
+    }
+    return died;
+  }
+
+  /** The nodes that have missed beats, and so may not know who leads. */
+  List<String> silent() {
+    return nodesWhere(contact -> contact.last == null || now - contact.heardAt > patience / 2);
+  }
+
+  List<String> alive() {
+    return nodesWhere(contact -> contact.alive);
+  }
+
+  /** The lowest layout version that a live node is known to hold. */
+  long oldestVersion() {
+    return contacts.values().stream()
+        .filter(contact -> contact.alive)
+        .mapToLong(contact -> contact.last == null ? 0 : contact.last.getVersion())
+        .min()
+        .orElse(0);
+  }
+
+  /** How the layout's members differ from what has been heard. */
+  Delta news(Layout layout) {
+    Delta.Builder news = layout.change();
+    contacts.forEach((node, contact) -> {
+      Member known = layout.members().get(node);
+      Member described = contact.last == null ? known : contact.last.getSelf();
+      if (described == null || (known == null && !contact.alive)) {
+        return;
+      }
+      Member member =
+          described.toBuilder()
+              .setAlive(contact.alive)
+              .setDraining(known != null && known.getDraining())
+              .build();
+      if (!member.equals(known)) {
+        news.addMembers(member);
+      }
+      if (layout.configuration().isEmpty()
+          && contact.last != null
+          && !contact.last.getFirstConfiguration().isEmpty()) {
+        news.setConfiguration(contact.last.getFirstConfiguration());
+      }
+    });
+    return news.addAllForgotten(forgettable(layout)).build();
+  }
+
+  /** Dead members that hold nothing, and were drained or have been away for very long. */
+  private Set<String> forgettable(Layout layout) {
+    long limit = GRACES_UNTIL_FORGOTTEN * grace(layout);
+    Set<String> nodes = new TreeSet<>();
+    layout
+        .members()
+        .forEach((node, member) -> {
+          Contact contact = contact(node);
+          boolean dead = !contact.alive && !member.getAlive();
+          if (dead && (member.getDraining() || now - contact.heardAt > limit)) {
+            nodes.add(node);
+          }
+        });
+    if (!nodes.isEmpty()) {
+      layout.allCopies().map(Layout::holders).flatMap(List::stream).forEach(nodes::remove);
+      layout.shards().forEach(shard -> shard.getAssemblersList().forEach(nodes::remove));
+    }
+    return nodes;
+  }
+
+  void forget(List<String> nodes) {
+    nodes.stream().filter(node -> !contact(node).alive).forEach(contacts::remove);
+  }
+
+  Observations observations(Layout layout, GroupMembers controllers, Collection<String> sources) {
+    Map<String, Heartbeat> beats = new HashMap<>();
+    contacts.forEach((node, contact) -> {
+      if (contact.alive && contact.last != null) {
+        beats.put(node, contact.last);
+      }
+    });
+    long grace = grace(layout);
+    return new Observations(
+        beats,
+        controllers,
+        Set.copyOf(nodesWhere(node -> node.alive && now - node.aliveSince >= STEADY_TICKS)),
+        Set.copyOf(nodesWhere(node -> !node.alive && now - node.heardAt >= grace)),
+        sources);
+  }
+
+  private List<String> nodesWhere(Predicate<Contact> test) {
+    return contacts.entrySet().stream()
+        .filter(entry -> test.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Contact contact(String node) {
+    return contacts.computeIfAbsent(node, _ -> new Contact());
+  }
+
+  private void setPatience(Layout layout) {
+    Duration period = Protocol.heartbeatPeriod(layout.members().size());
+    patience = ticks(period.multipliedBy(MISSED_BEATS)) + SLACK_TICKS;
+  }
+
+  private static long grace(Layout layout) {
+    return ticks(Duration.ofMillis(layout.policy().getReplaceAfterMillis()));
+  }
+
+  private static long ticks(Duration duration) {
+    return duration.dividedBy(TICK);
+  }
+}

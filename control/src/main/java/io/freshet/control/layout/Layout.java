@@ -1,0 +1,205 @@
+package io.freshet.control.layout;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.consensus.Members;
+import io.freshet.control.Role;
+import io.freshet.control.wire.Connectors;
+import io.freshet.control.wire.Copies;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Member;
+import io.freshet.control.wire.Policy;
+import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.StoredLayout;
+import io.freshet.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the control group has decided, at one version. It is immutable.
+ *
+ * @param version 0 for a node that has not joined
+ * @param configuration encoded; empty until the first is applied
+ * @param shards empty until the first placement
+ */
+public record Layout(
+    long version,
+    String cluster,
+    Policy policy,
+    Copies controllers,
+    ByteString configuration,
+    Connectors connectors,
+    NavigableMap<String, Member> members,
+    List<Shard> shards) {
+  public static final Layout NONE =
+      new Layout(
+          0,
+          "",
+          Policy.getDefaultInstance(),
+          Copies.getDefaultInstance(),
+          ByteString.EMPTY,
+          Connectors.getDefaultInstance(),
+          Collections.emptyNavigableMap(),
+          List.of());
+  private static final int FORMAT = 1;
+
+  public boolean exists() {
+    return version > 0;
+  }
+
+  public boolean isFollowedBy(Delta delta) {
+    return delta.getWhole() ? delta.getVersion() > version : delta.getVersion() == version + 1;
+  }
+
+  /** An empty delta that follows this layout. */
+  public Delta.Builder change() {
+    return Delta.newBuilder().setVersion(version + 1);
+  }
+
+  public boolean isChangedBy(Delta delta) {
+    return !delta.equals(change().build());
+  }
+
+  public Layout with(Delta delta) {
+    Layout base = delta.getWhole() ? NONE : this;
+    return new Layout(
+        delta.getVersion(),
+        delta.getWhole() ? delta.getCluster() : cluster,
+        delta.hasPolicy() ? delta.getPolicy() : base.policy,
+        delta.hasControllers() ? delta.getControllers() : base.controllers,
+        delta.hasConfiguration() ? delta.getConfiguration() : base.configuration,
+        delta.hasConnectors() ? delta.getConnectors() : base.connectors,
+        base.membersWith(delta),
+        base.shardsWith(delta));
+  }
+
+  private NavigableMap<String, Member> membersWith(Delta delta) {
+    if (delta.getMembersCount() + delta.getForgottenCount() == 0) {
+      return members;
+    }
+    TreeMap<String, Member> next = new TreeMap<>(members);
+    delta.getMembersList().forEach(member -> next.put(member.getAddress(), member));
+    delta.getForgottenList().forEach(next::remove);
+    return Collections.unmodifiableNavigableMap(next);
+  }
+
+  private List<Shard> shardsWith(Delta delta) {
+    return replaced(shards, delta, shard -> shard);
+  }
+
+  /** A list by shard number, with the shards of a delta put in. */
+  public static <T> List<T> replaced(List<T> byShard, Delta delta, Function<Shard, T> convert) {
+    if (delta.getShardsCount() == 0) {
+      return byShard;
+    }
+    List<T> next = new ArrayList<>(byShard);
+    for (Shard shard : delta.getShardsList()) {
+      if (shard.getNumber() == next.size()) {
+        next.add(convert.apply(shard));
+      } else {
+        next.set(shard.getNumber(), convert.apply(shard));
+      }
+    }
+    return Collections.unmodifiableList(next);
+  }
+
+  public Delta whole() {
+    return Delta.newBuilder()
+        .setVersion(version)
+        .setWhole(true)
+        .setCluster(cluster)
+        .setPolicy(policy)
+        .setControllers(controllers)
+        .setConfiguration(configuration)
+        .setConnectors(connectors)
+        .addAllMembers(members.values())
+        .addAllShards(shards)
+        .build();
+  }
+
+  public boolean isAlive(String node) {
+    Member member = members.get(node);
+    return member != null && member.getAlive();
+  }
+
+  /** The live members that can be given work of this kind, by address. */
+  public List<Member> candidates(Role role) {
+    return members.values().stream()
+        .filter(member -> member.getAlive() && accepts(member, role))
+        .toList();
+  }
+
+  public static boolean accepts(Member member, Role role) {
+    return !member.getDraining() && member.getRolesList().contains(role.name());
+  }
+
+  /** The wanted nodes, then those that are handing over. */
+  public static List<String> holders(Copies copies) {
+    return Stream.concat(copies.getWantedList().stream(), copies.getLeavingList().stream())
+        .toList();
+  }
+
+  public static boolean isSettled(Copies copies) {
+    return copies.getJoiningCount() + copies.getLeavingCount() == 0;
+  }
+
+  public static List<NodeId> nodeIds(Collection<String> addresses) {
+    return addresses.stream().map(NodeId::new).toList();
+  }
+
+  public static GroupMembers report(Members members) {
+    return GroupMembers.newBuilder()
+        .addAllVoters(members.voters().stream().map(NodeId::address).toList())
+        .addAllLearners(members.learners().stream().map(NodeId::address).toList())
+        .build();
+  }
+
+  /** Every set of replicas that holds data: the control group, then each shard's two. */
+  public Stream<Copies> allCopies() {
+    return Stream.concat(
+        Stream.of(controllers),
+        shards.stream().flatMap(shard -> Stream.of(shard.getStaging(), shard.getSearch())));
+  }
+
+  /** What the first placement still waits for, or null if it can be made. */
+  public @Nullable String placementWaitsFor() {
+    long alive = members.values().stream().filter(Member::getAlive).count();
+    if (alive < policy.getNodes()) {
+      return policy.getNodes() + " nodes; " + alive + " are here";
+    }
+    return Stream.of(Role.STAGING, Role.ASSEMBLER, Role.SEARCH)
+        .filter(role -> candidates(role).isEmpty())
+        .map(role -> "a node with the " + role.label() + " role")
+        .findFirst()
+        .orElse(null);
+  }
+
+  public byte[] encode() {
+    return StoredLayout.newBuilder().setFormat(FORMAT).setLayout(whole()).build().toByteArray();
+  }
+
+  public static Layout decode(byte[] bytes) throws InvalidProtocolBufferException {
+    StoredLayout stored = StoredLayout.parseFrom(bytes);
+    if (stored.getFormat() != FORMAT) {
+      throw new IllegalStateException(
+          "the stored cluster map has format "
+              + stored.getFormat()
+              + ", but this release reads "
+              + FORMAT);
+    }
+    return NONE.with(stored.getLayout());
+  }
+
+  @Override
+  public String toString() {
+    return "layout " + version + " of cluster " + cluster;
+  }
+}

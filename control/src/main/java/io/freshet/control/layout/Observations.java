@@ -1,0 +1,23 @@
+package io.freshet.control.layout;
+
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Heartbeat;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the control leader knows beside the layout. None of it is logged.
+ *
+ * @param heartbeats the last one of each live node
+ * @param controllers the members of the control group
+ * @param steady the nodes that have been alive for some seconds; only they are given optional work
+ * @param lost the nodes that have been away for longer than the grace time
+ * @param sources the names of the configured sources
+ */
+public record Observations(
+    Map<String, Heartbeat> heartbeats,
+    GroupMembers controllers,
+    Set<String> steady,
+    Set<String> lost,
+    Collection<String> sources) {}

@@ -1,0 +1,95 @@
+package io.freshet.control.layout;
+
+import io.freshet.control.Role;
+import io.freshet.control.wire.Connectors;
+import io.freshet.control.wire.Copies;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Policy;
+import io.freshet.control.wire.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Decides the next step of placement, healing and rebalancing. */
+public final class Planner {
+  private Planner() {}
+
+  /**
+   * @param news the changes of membership that the step takes into account, and includes
+   * @return the delta that follows {@code present}; it may change nothing
+   */
+  public static Delta plan(Layout present, Delta news, Observations seen) {
+    Layout layout = present.with(news);
+    Delta.Builder delta = news.toBuilder();
+    for (Shard shard : ShardPlanner.plan(layout, seen)) {
+      if (layout.shards().isEmpty() || !shard.equals(layout.shards().get(shard.getNumber()))) {
+        delta.addShards(shard);
+      }
+    }
+    if (!layout.shards().isEmpty()) {
+      Copies controllers = controllers(layout, seen);
+      if (!controllers.equals(layout.controllers())) {
+        delta.setControllers(controllers);
+      }
+      Connectors connectors = connectors(layout, seen);
+      if (!connectors.equals(layout.connectors())) {
+        delta.setConnectors(connectors);
+      }
+    }
+    return delta.build();
+  }
+
+  /** Three, or five if staging is to outlive the loss of two nodes. */
+  static int controllersWanted(Policy policy) {
+    return policy.getStagingCopies() >= 5 ? 5 : 3;
+  }
+
+  /** Repairs a set of replicas, or else, if nothing of it is moving, rebalances it. */
+  static Copies next(
+      Copies copies,
+      Spread spread,
+      int size,
+      List<String> favoured,
+      Observations seen,
+      long version) {
+    List<String> present = copies.getWantedList();
+    List<String> wanted = spread.repair(present, size, seen.lost()::contains, favoured);
+    if (wanted.equals(present) && Layout.isSettled(copies)) {
+      wanted = spread.rebalance(present, seen.steady(), favoured);
+    }
+    return Handover.towards(copies, wanted, version);
+  }
+
+  private static Copies controllers(Layout layout, Observations seen) {
+    Copies copies = Handover.afterReport(layout.controllers(), seen.controllers());
+    Spread spread =
+        new Spread(layout, Role.CONTROL, Pace.unlimited(), Stream.of(copies.getWantedList()));
+    // There is no setting to lower, so the group shrinks for a drain that has no stand-in.
+    long eligible =
+        layout.members().values().stream().filter(m -> Layout.accepts(m, Role.CONTROL)).count()
+            + copies.getWantedList().stream()
+                .filter(node -> !layout.members().containsKey(node))
+                .count();
+    int size = Math.clamp(eligible, 1, controllersWanted(layout.policy()));
+    return next(copies, spread, size, List.of(), seen, layout.version());
+  }
+
+  /** A connector resumes from its checkpoint, so it moves as soon as its node seems dead. */
+  private static Connectors connectors(Layout layout, Observations seen) {
+    Map<String, List<String>> present = new TreeMap<>();
+    for (String source : seen.sources()) {
+      String node = layout.connectors().getNodeBySourceMap().get(source);
+      present.put(source, node == null ? List.of() : List.of(node));
+    }
+    Spread spread = new Spread(layout, Role.SOURCE, Pace.unlimited(), present.values().stream());
+    Connectors.Builder next = Connectors.newBuilder();
+    present.forEach((source, runner) -> {
+      List<String> live = spread.repair(runner, 1, node -> !layout.isAlive(node), List.of());
+      spread.rebalance(live, seen.steady(), List.of()).stream()
+          .filter(layout.members()::containsKey)
+          .forEach(node -> next.putNodeBySource(source, node));
+    });
+    return next.build();
+  }
+}

@@ -1,0 +1,156 @@
+package io.freshet.control.layout;
+
+import io.freshet.control.Role;
+import io.freshet.control.wire.Copies;
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Member;
+import io.freshet.control.wire.Shard;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes every shard one step towards the placement that it should have. */
+final class ShardPlanner {
+  private static final int SEPARATE_ASSEMBLERS = 2;
+
+  private final Layout layout;
+  private final Observations seen;
+  private final List<Shard> shards;
+  private final Spread staging;
+  private final Spread search;
+  private final Spread assemblers;
+  private final boolean searchFollowsStaging;
+  private final Map<String, Integer> leads = new HashMap<>();
+
+  private ShardPlanner(Layout layout, Observations seen, List<Shard> shards) {
+    this.layout = layout;
+    this.seen = seen;
+    this.shards = shards;
+    staging = spread(Role.STAGING, Shard::getStaging);
+    search = spread(Role.SEARCH, Shard::getSearch);
+    assemblers =
+        new Spread(
+            layout,
+            Role.ASSEMBLER,
+            Pace.unlimited(),
+            shards.stream().map(Shard::getAssemblersList));
+    // Otherwise, following would leave some search nodes idle.
+    searchFollowsStaging = layout.candidates(Role.STAGING).equals(layout.candidates(Role.SEARCH));
+    layout.shards().forEach(shard -> leads.merge(shard.getStaging().getWanted(0), 1, Integer::sum));
+  }
+
+  /** Every shard as it should be next; none while the first placement must wait. */
+  static List<Shard> plan(Layout layout, Observations seen) {
+    if (layout.shards().isEmpty()) {
+      return layout.placementWaitsFor() != null
+          ? List.of()
+          : new ShardPlanner(layout, seen, List.of()).placeFirst();
+    }
+    ShardPlanner planner = new ShardPlanner(layout, seen, layout.shards());
+    return planner.shards.stream().map(planner::step).toList();
+  }
+
+  private Spread spread(Role role, Function<Shard, Copies> kind) {
+    List<Copies> all = shards.stream().map(kind).toList();
+    Pace pace = all.isEmpty() ? Pace.unlimited() : Pace.of(layout, all);
+    return new Spread(layout, role, pace, all.stream().map(Copies::getWantedList));
+  }
+
+  private List<Shard> placeFirst() {
+    int configured = layout.policy().getShards();
+    int count = configured > 0 ? configured : layout.candidates(Role.STAGING).size();
+    List<Shard> placed = new ArrayList<>();
+    for (int number = 0; number < count; number++) {
+      Copies replicas = withLeastBusyLeader(nextStaging(Copies.getDefaultInstance()));
+      placed.add(
+          Shard.newBuilder()
+              .setNumber(number)
+              .setFirstHash((int) (((long) number << Integer.SIZE) / count))
+              .setStaging(replicas)
+              .setSearch(nextSearch(Copies.getDefaultInstance(), replicas))
+              .addAllAssemblers(nextAssemblers(List.of(), replicas))
+              .build());
+    }
+    return placed;
+  }
+
+  private Shard step(Shard shard) {
+    Copies replicas = shard.getStaging();
+    GroupMembers members = leadersReport(shard);
+    // A group without a leader cannot move, and its absent members are its only way back.
+    if (members != null) {
+      leads.merge(replicas.getWanted(0), -1, Integer::sum);
+      replicas = withLeastBusyLeader(nextStaging(Handover.afterReport(replicas, members)));
+    }
+    Copies copies = Handover.afterReadiness(shard.getSearch(), node -> isReady(node, shard));
+    return shard.toBuilder()
+        .setFounded(shard.getFounded() || members != null)
+        .setStaging(replicas)
+        .setSearch(nextSearch(copies, replicas))
+        .clearAssemblers()
+        .addAllAssemblers(nextAssemblers(shard.getAssemblersList(), replicas))
+        .build();
+  }
+
+  private Copies nextStaging(Copies copies) {
+    return Planner.next(
+        copies, staging, layout.policy().getStagingCopies(), List.of(), seen, layout.version());
+  }
+
+  private Copies nextSearch(Copies copies, Copies replicas) {
+    List<String> favoured = searchFollowsStaging ? replicas.getWantedList() : List.of();
+    return Planner.next(
+        copies, search, layout.policy().getSearchCopies(), favoured, seen, layout.version());
+  }
+
+  /** Prefers the replica whose node leads the fewest other shards, and counts the choice. */
+  private Copies withLeastBusyLeader(Copies copies) {
+    List<String> wanted = new ArrayList<>(copies.getWantedList());
+    if (shards.isEmpty() || (Layout.isSettled(copies) && seen.steady().containsAll(wanted))) {
+      String leader =
+          Collections.min(wanted, Comparator.comparingInt(node -> leads.getOrDefault(node, 0)));
+      Collections.swap(wanted, 0, wanted.indexOf(leader));
+    }
+    leads.merge(wanted.getFirst(), 1, Integer::sum);
+    return copies.toBuilder().clearWanted().addAllWanted(wanted).build();
+  }
+
+  private List<String> nextAssemblers(List<String> present, Copies replicas) {
+    List<String> own =
+        Layout.holders(replicas).stream().filter(this::canAssemble).sorted().toList();
+    return own.stream().anyMatch(layout::isAlive)
+        ? own
+        : assemblers.repair(present, SEPARATE_ASSEMBLERS, node -> !layout.isAlive(node), List.of());
+  }
+
+  private boolean canAssemble(String node) {
+    Member member = layout.members().get(node);
+    return member != null && member.getRolesList().contains(Role.ASSEMBLER.name());
+  }
+
+  private @Nullable GroupMembers leadersReport(Shard shard) {
+    for (String node : Layout.holders(shard.getStaging())) {
+      Heartbeat beat = heartbeatSince(node, shard.getStaging());
+      if (beat != null && beat.containsLed(shard.getNumber())) {
+        return beat.getLedOrThrow(shard.getNumber());
+      }
+    }
+    return null;
+  }
+
+  private boolean isReady(String node, Shard shard) {
+    Heartbeat beat = heartbeatSince(node, shard.getSearch());
+    return beat != null && beat.getSearchReadyList().contains(shard.getNumber());
+  }
+
+  private @Nullable Heartbeat heartbeatSince(String node, Copies copies) {
+    Heartbeat beat = seen.heartbeats().get(node);
+    return beat != null && beat.getVersion() >= copies.getChangedAt() ? beat : null;
+  }
+}

@@ -1,0 +1,189 @@
+package io.freshet.control.layout;
+
+import io.freshet.control.Role;
+import io.freshet.control.wire.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the nodes for one kind of duty, one set of copies at a time, keeping count of the load.
+ *
+ * <p>A place is better if fewer other copies share its failure domain, then if it is among the
+ * favoured nodes, then if its node has less load. A copy moves only to a strictly better place, so
+ * the moves come to an end.
+ */
+final class Spread {
+  private record Place(boolean unusable, int clashes, boolean unfavoured, int load, String node) {}
+
+  private static final Comparator<Place> BY_COST =
+      Comparator.comparing(Place::unusable)
+          .thenComparingInt(Place::clashes)
+          .thenComparing(Place::unfavoured)
+          .thenComparingInt(Place::load);
+
+  private final Layout layout;
+  private final Role role;
+  private final Pace pace;
+  private final Map<String, Integer> loads = new HashMap<>();
+  private final NavigableSet<String> candidates =
+      new TreeSet<>(Comparator.comparingInt(this::load).thenComparing(Comparator.naturalOrder()));
+  private final int zones;
+
+  /**
+   * @param duties the nodes of every set of copies of this kind
+   */
+  Spread(Layout layout, Role role, Pace pace, Stream<? extends List<String>> duties) {
+    this.layout = layout;
+    this.role = role;
+    this.pace = pace;
+    duties.flatMap(List::stream).forEach(node -> loads.merge(node, 1, Integer::sum));
+    List<Member> members = layout.candidates(role);
+    members.forEach(member -> candidates.add(member.getAddress()));
+    zones = (int) members.stream().map(Member::getZone).distinct().count();
+  }
+
+  /**
+   * Brings a set to its size, and replaces nodes that are gone or may no longer have the duty. Such
+   * a node stays while there is no other.
+   */
+  List<String> repair(
+      List<String> present, int size, Predicate<String> gone, List<String> favoured) {
+    List<String> nodes = new ArrayList<>(present);
+    while (nodes.size() > size) {
+      String worst = worst(nodes, favoured).node();
+      nodes.remove(worst);
+      addLoad(worst, -1);
+    }
+    for (String node : List.copyOf(nodes)) {
+      if (gone.test(node) || !accepts(node)) {
+        Place better = best(nodes, node, favoured);
+        if (better != null && pace.tryRepair(better.node())) {
+          replace(nodes, node, better.node());
+        }
+      }
+    }
+    while (nodes.size() < size) {
+      Place added = best(nodes, null, favoured);
+      if (added == null || !pace.tryRepair(added.node())) {
+        break;
+      }
+      nodes.add(added.node());
+      addLoad(added.node(), 1);
+    }
+    return nodes;
+  }
+
+  /** Moves at most one copy to a better place, and only among steady nodes. */
+  List<String> rebalance(List<String> present, Set<String> steady, List<String> favoured) {
+    if (!pace.mayRebalance() || !steady.containsAll(present)) {
+      return present;
+    }
+    List<Place> worstFirst =
+        present.stream()
+            .map(node -> held(node, present, favoured))
+            .sorted(BY_COST.reversed())
+            .toList();
+    for (Place place : worstFirst) {
+      Place better = best(present, place.node(), favoured);
+      if (better != null
+          && BY_COST.compare(better, place) < 0
+          && steady.contains(better.node())
+          && pace.tryRebalance(better.node())) {
+        List<String> nodes = new ArrayList<>(present);
+        replace(nodes, place.node(), better.node());
+        return nodes;
+      }
+    }
+    return present;
+  }
+
+  /** The best place outside a set, for a copy that joins it or replaces one of it. */
+  private @Nullable Place best(
+      List<String> nodes, @Nullable String replaced, List<String> favoured) {
+    List<String> others = nodes.stream().filter(node -> !node.equals(replaced)).toList();
+    List<Place> places = new ArrayList<>();
+    for (String node : favoured) {
+      if (candidates.contains(node) && !nodes.contains(node)) {
+        places.add(place(node, others, favoured, load(node)));
+      }
+    }
+    int fewestClashes = fewestClashes(others);
+    for (String node : candidates) {
+      if (!nodes.contains(node)) {
+        places.add(place(node, others, favoured, load(node)));
+        if (places.getLast().clashes() <= fewestClashes) {
+          break; // Candidates come by load, so no later one is better.
+        }
+      }
+    }
+    return places.stream().min(BY_COST).orElse(null);
+  }
+
+  /** A lower bound on the clashes of any candidate with these nodes. */
+  private int fewestClashes(List<String> others) {
+    Map<String, Long> byZone =
+        others.stream()
+            .filter(candidates::contains)
+            .collect(Collectors.groupingBy(this::zone, Collectors.counting()));
+    return byZone.isEmpty() || byZone.size() < zones
+        ? 0
+        : Collections.min(byZone.values()).intValue();
+  }
+
+  private Place worst(List<String> nodes, List<String> favoured) {
+    return Collections.max(
+        nodes.reversed().stream().map(node -> held(node, nodes, favoured)).toList(), BY_COST);
+  }
+
+  /** The place that a copy has, costed as if it were not there yet. */
+  private Place held(String node, List<String> nodes, List<String> favoured) {
+    List<String> others = nodes.stream().filter(other -> !other.equals(node)).toList();
+    return place(node, others, favoured, load(node) - 1);
+  }
+
+  private Place place(String node, List<String> others, List<String> favoured, int load) {
+    String zone = zone(node);
+    int clashes = (int) others.stream().filter(other -> zone(other).equals(zone)).count();
+    return new Place(!candidates.contains(node), clashes, !favoured.contains(node), load, node);
+  }
+
+  private void replace(List<String> nodes, String from, String to) {
+    nodes.set(nodes.indexOf(from), to);
+    addLoad(from, -1);
+    addLoad(to, 1);
+  }
+
+  private void addLoad(String node, int change) {
+    boolean candidate = candidates.remove(node);
+    loads.merge(node, change, Integer::sum);
+    if (candidate) {
+      candidates.add(node);
+    }
+  }
+
+  private int load(String node) {
+    return loads.getOrDefault(node, 0);
+  }
+
+  // A founder may be a controller before its first heartbeat has made it a member.
+  private boolean accepts(String node) {
+    Member member = layout.members().get(node);
+    return member == null || Layout.accepts(member, role);
+  }
+
+  private String zone(String node) {
+    Member member = layout.members().get(node);
+    return member == null ? node : member.getZone();
+  }
+}

@@ -1,0 +1,240 @@
+package io.freshet.control.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.Admin;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.ControlStatus;
+import io.freshet.control.Role;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Command;
+import io.freshet.control.wire.Copies;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Member;
+import io.freshet.control.wire.Reply;
+import io.freshet.control.wire.Request;
+import io.freshet.control.wire.Shard;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Plan;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an operator's change on the latest layout, and again if another change came first. */
+public final class AdminClient implements Admin {
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
+  private static final Duration POLL_PAUSE = Duration.ofMillis(20);
+  private static final Duration SPREAD_LIMIT = Duration.ofSeconds(20);
+  private static final int MAX_ATTEMPTS = 20;
+
+  private final Environment env;
+  private final LocalLayout local;
+  private final LeaderLink link;
+  private final ControlSeat seat;
+  private final Consumer<Configuration> validator;
+
+  public AdminClient(
+      Environment env,
+      LocalLayout local,
+      LeaderLink link,
+      ControlSeat seat,
+      Consumer<Configuration> validator) {
+    this.env = env;
+    this.local = local;
+    this.link = link;
+    this.seat = seat;
+    this.validator = validator;
+  }
+
+  @Override
+  public CompletableFuture<Plan> plan(String yaml) {
+    return Futures.onLoop(env.loop(), this::refresh)
+        .thenComposeAsync(
+            _ -> {
+              Configuration present = local.configuration();
+              return Futures.supply(env.loop(), local.worker(), () -> check(present, yaml));
+            },
+            env.loop());
+  }
+
+  private Plan check(@Nullable Configuration present, String yaml) {
+    Plan plan = present == null ? Plan.first(Configuration.parse(yaml)) : present.next(yaml);
+    validator.accept(plan.next());
+    return plan;
+  }
+
+  @Override
+  public CompletableFuture<Plan> apply(String yaml) {
+    return plan(yaml)
+        .thenComposeAsync(
+            plan -> {
+              plan.requireNoRebuild();
+              long deadline = env.loop().nanoTime() + SPREAD_LIMIT.toNanos();
+              return edit(layout -> configured(layout, plan.next()), MAX_ATTEMPTS)
+                  .thenCompose(version -> awaitEverywhere(version, deadline))
+                  .thenApply(_ -> plan);
+            },
+            env.loop());
+  }
+
+  private Delta.Builder configured(Layout layout, Configuration next) {
+    ByteString encoded = next.encode();
+    if (encoded.equals(layout.configuration())) {
+      return layout.change();
+    }
+    Configuration present = local.configuration();
+    if (next.version() != (present == null ? 0 : present.version()) + 1) {
+      throw new InvalidInputException(
+          "another configuration was applied meanwhile; look at the plan again, then apply again");
+    }
+    return layout.change().setConfiguration(encoded);
+  }
+
+  private CompletableFuture<Long> awaitEverywhere(long version, long deadlineNanos) {
+    if (env.loop().nanoTime() - deadlineNanos > 0) {
+      throw new UnavailableException(
+          "the configuration is stored, but some live node has not confirmed it yet");
+    }
+    return link.call(Request.newBuilder().setOldestVersion(true), CALL_LIMIT)
+        .thenCompose(oldest ->
+            oldest.getNumber() >= version
+                ? completedFuture(version)
+                : Futures.delay(env.loop(), POLL_PAUSE)
+                    .thenCompose(_ -> awaitEverywhere(version, deadlineNanos)));
+  }
+
+  @Override
+  public CompletableFuture<Void> drain(NodeId node) {
+    return edit(layout -> {
+      Delta.Builder delta = draining(layout, node, true);
+      Layout after = layout.with(delta.build());
+      String address = node.address();
+      requireRoom(after, address, Role.STAGING, layout.shards().stream().map(Shard::getStaging));
+      requireRoom(after, address, Role.SEARCH, layout.shards().stream().map(Shard::getSearch));
+      requireRoom(after, address, Role.CONTROL, Stream.of(layout.controllers()));
+      return delta;
+    });
+  }
+
+  /** Refuses a drain that could never finish. */
+  private static void requireRoom(Layout after, String node, Role role, Stream<Copies> all) {
+    int configured =
+        switch (role) {
+          case STAGING -> after.policy().getStagingCopies();
+          case SEARCH -> after.policy().getSearchCopies();
+          default -> 1;
+        };
+    int needed =
+        all.filter(copies -> copies.getWantedList().contains(node))
+            .mapToInt(copies -> Math.min(configured, copies.getWantedCount()))
+            .max()
+            .orElse(0);
+    long left = after.members().values().stream().filter(m -> Layout.accepts(m, role)).count();
+    if (left < needed) {
+      throw new InvalidInputException(
+          "draining %s would leave %d %s nodes for %d copies; add a node or lower the copies first"
+              .formatted(node, left, role.label(), needed));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> undrain(NodeId node) {
+    return edit(layout -> draining(layout, node, false));
+  }
+
+  private static Delta.Builder draining(Layout layout, NodeId node, boolean draining) {
+    Member member = layout.members().get(node.address());
+    if (member == null) {
+      throw new InvalidInputException(
+          Names.unknown("node", node.address(), layout.members().keySet()));
+    }
+    return member.getDraining() == draining
+        ? layout.change()
+        : layout.change().addMembers(member.toBuilder().setDraining(draining));
+  }
+
+  @Override
+  public CompletableFuture<Void> setStagingCopies(int copies) {
+    return edit(layout -> {
+      ClusterSettings.checkStagingCopies(copies);
+      return layout.change().setPolicy(layout.policy().toBuilder().setStagingCopies(copies));
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> setSearchCopies(int copies) {
+    return edit(layout -> {
+      ClusterSettings.checkSearchCopies(copies);
+      return layout.change().setPolicy(layout.policy().toBuilder().setSearchCopies(copies));
+    });
+  }
+
+  private CompletableFuture<Void> edit(Function<Layout, Delta.Builder> change) {
+    return Futures.onLoop(env.loop(), () -> edit(change, MAX_ATTEMPTS)).thenRun(() -> {});
+  }
+
+  /** Gives a version that includes the change. */
+  private CompletableFuture<Long> edit(Function<Layout, Delta.Builder> change, int attemptsLeft) {
+    if (attemptsLeft == 0) {
+      return failedFuture(new UnavailableException("the cluster map keeps changing; try again"));
+    }
+    return refresh()
+        .thenCompose(_ -> {
+          Layout layout = local.latest();
+          Delta delta = change.apply(layout).build();
+          if (!layout.isChangedBy(delta)) {
+            return completedFuture(layout.version());
+          }
+          Command.Builder command = Command.newBuilder().setChange(delta);
+          return link.call(Request.newBuilder().setCommand(command), CALL_LIMIT)
+              .thenCompose(reply ->
+                  reply.getAccepted()
+                      ? refresh().thenApply(_ -> delta.getVersion())
+                      : edit(change, attemptsLeft - 1));
+        });
+  }
+
+  /** Brings this node's layout up to every change made before the call. */
+  private CompletableFuture<Reply> refresh() {
+    return link.call(Request.newBuilder().setDeltasAfter(local.latest().version()), CALL_LIMIT);
+  }
+
+  @Override
+  public ControlStatus status() {
+    Layout layout = local.latest();
+    NodeId leader = link.recentLeader();
+    return new ControlStatus(
+        leader,
+        Layout.nodeIds(Layout.holders(layout.controllers())),
+        layout.policy().getStagingCopies(),
+        layout.policy().getSearchCopies(),
+        layout
+            .allCopies()
+            .mapToInt(copies -> Math.max(copies.getJoiningCount(), copies.getLeavingCount()))
+            .sum(),
+        problem(layout, leader));
+  }
+
+  private @Nullable String problem(Layout layout, @Nullable NodeId leader) {
+    String founding = seat.foundingWaitsFor();
+    if (!layout.exists() && founding != null) {
+      return "founding the cluster waits for " + founding;
+    }
+    if (leader == null) {
+      return "no control leader answers: " + link.lastProblem();
+    }
+    String placement = layout.shards().isEmpty() ? layout.placementWaitsFor() : null;
+    return placement == null ? null : "the first placement waits for " + placement;
+  }
+}

@@ -1,0 +1,181 @@
+package io.freshet.control.node;
+
+import io.freshet.consensus.Consensus;
+import io.freshet.consensus.Replica;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.control.group.ControlMachine;
+import io.freshet.control.group.ControlServer;
+import io.freshet.control.group.Protocol;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Bulletin;
+import io.freshet.control.wire.Hello;
+import io.freshet.control.wire.Reply;
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which cluster this node belongs to, and keeps its replica of the control group.
+ *
+ * <p>A founder with an empty disk may be new, or wiped. It founds only with all the other founders,
+ * only once as many nodes as the cluster is to have say that they belong to no cluster, and not
+ * while it hears from one that does.
+ */
+public final class ControlSeat implements ControlServer.Seat {
+  private static final String GROUP = "control";
+  private static final Duration HELLO_PERIOD = Duration.ofMillis(250);
+  private static final int ROUNDS_OF_LISTENING_ALONE = 4;
+  private static final int ROUNDS_OF_DOUBT = 20;
+
+  private final Environment env;
+  private final LocalLayout local;
+  private final LeaderLink link;
+  private final List<NodeId> founders;
+  private final int nodesToFound;
+  private final HostedGroup<ControlMachine, Reply> group;
+  private final Set<NodeId> newNodes = new HashSet<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private int roundsToListen;
+  private volatile @Nullable String foundingWaitsFor;
+
+  public ControlSeat(
+      Environment env,
+      Consensus consensus,
+      LocalLayout local,
+      LeaderLink link,
+      NodeSettings node,
+      ClusterSettings cluster) {
+    this.env = env;
+    this.local = local;
+    this.link = link;
+    founders = node.founders(env.self());
+    nodesToFound = Math.max(cluster.nodes(), founders.size());
+    if (isFounder() && !local.saved().exists() && !node.roles().contains(Role.CONTROL)) {
+      throw new InvalidInputException(
+          env.self()
+              + " is a founder (the first seeds, or a node without any), so it needs the"
+              + " control role");
+    }
+    // Several founders vouch for each other; one alone has only silence to go by.
+    roundsToListen = founders.size() == 1 ? ROUNDS_OF_LISTENING_ALONE : 0;
+    group =
+        new HostedGroup<>(
+            env,
+            consensus,
+            GROUP,
+            store -> new ControlMachine(env.loop(), local.worker(), store),
+            this::replicaChanged);
+    env.rpc().listen(Protocol.BULLETIN, this::read);
+    env.rpc().listen(Protocol.HELLO, (from, _) -> greeted(from));
+    local.onSave(this::followLayout);
+    env.loop().execute(this::start);
+  }
+
+  @Override
+  public @Nullable Replica<ControlMachine, Reply> replica() {
+    return group.replica();
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public @Nullable NodeId leader() {
+    Replica<ControlMachine, Reply> replica = replica();
+    return replica != null && replica.leader() != null ? replica.leader() : link.leader();
+  }
+
+  @Override
+  public @Nullable String refusal(NodeId peer, String cluster) {
+    String own = local.latest().cluster();
+    if (cluster.isEmpty() || cluster.equals(own)) {
+      return null;
+    }
+    if (own.isEmpty()) {
+      roundsToListen = ROUNDS_OF_DOUBT;
+      if (link.leader() == null) {
+        link.follow(peer);
+      }
+      return null;
+    }
+    return "%s belongs to cluster %s, and %s to cluster %s; to move a node, empty its data folder"
+        .formatted(env.self(), own, peer, cluster);
+  }
+
+  /** What this node waits for before it founds the cluster, if it is to. For any thread. */
+  @Nullable String foundingWaitsFor() {
+    return foundingWaitsFor;
+  }
+
+  private void start() {
+    if (local.saved().exists()) {
+      followLayout();
+    } else if (group.isHeld()) {
+      group.open(isFounder() ? founders : List.of());
+    }
+    sayHello();
+  }
+
+  private void followLayout() {
+    group.follow(local.saved().controllers(), List.of());
+  }
+
+  private void sayHello() {
+    if (!local.latest().exists()) {
+      founders.forEach(to -> env.rpc().send(to, Protocol.HELLO, Hello.getDefaultInstance()));
+      env.loop()
+          .schedule(
+              HELLO_PERIOD,
+              () -> {
+                roundsToListen--;
+                sayHello();
+              });
+    }
+  }
+
+  private void greeted(NodeId from) {
+    if (!isFounder() || local.latest().exists() || group.isHeld()) {
+      return;
+    }
+    newNodes.add(from);
+    boolean enough = newNodes.size() >= nodesToFound;
+    foundingWaitsFor =
+        enough ? null : nodesToFound + " new nodes; " + newNodes.size() + " are here";
+    if (enough && roundsToListen <= 0) {
+      group.open(founders);
+    }
+  }
+
+  private boolean isFounder() {
+    return founders.contains(env.self());
+  }
+
+  private void read(NodeId from, Bulletin bulletin) {
+    if (refusal(from, bulletin.getCluster()) == null) {
+      link.follow(from);
+      Layout layout = local.latest();
+      if (layout.exists()) {
+        local.apply(bulletin.getDeltasList());
+      }
+    }
+  }
+
+  private void replicaChanged() {
+    listeners.forEach(Runnable::run);
+    Replica<ControlMachine, Reply> replica = replica();
+    NodeId leader = replica == null ? null : replica.leader();
+    if (leader != null) {
+      link.follow(leader);
+    }
+  }
+}

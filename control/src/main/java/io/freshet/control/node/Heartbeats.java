@@ -1,0 +1,127 @@
+package io.freshet.control.node;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.control.group.Protocol;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Member;
+import io.freshet.control.wire.Request;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the control leader that this node lives, and how its replicas stand. The first heartbeat
+ * joins the cluster, and each reply brings the deltas that the node has missed.
+ */
+public final class Heartbeats {
+  private static final Duration LEAVE_WAIT = Duration.ofMillis(500);
+
+  private final Environment env;
+  private final LocalLayout local;
+  private final LeaderLink link;
+  private final Member self;
+  private final ByteString firstConfiguration;
+  private final Map<Integer, GroupMembers> led = new TreeMap<>();
+  private final Set<Integer> searchReady = new TreeSet<>();
+  private ByteString reportedConfiguration = ByteString.EMPTY;
+  private boolean beatQueued;
+  private boolean left;
+
+  public Heartbeats(
+      Environment env,
+      LocalLayout local,
+      LeaderLink link,
+      NodeSettings settings,
+      @Nullable Configuration first) {
+    this.env = env;
+    this.local = local;
+    this.link = link;
+    String address = env.self().address();
+    self =
+        Member.newBuilder()
+            .setAddress(address)
+            .addAllRoles(settings.roles().stream().sorted().map(Role::name).toList())
+            .setZone(
+                settings.zone().isEmpty() ? address.replaceFirst(":\\d+$", "") : settings.zone())
+            .setUrl(settings.url())
+            .build();
+    firstConfiguration = first == null ? ByteString.EMPTY : first.encode();
+    link.onNewLeader(this::beatSoon);
+    local.onChange(this::layoutChanged);
+    env.loop().execute(this::beatRegularly);
+  }
+
+  public void searchReady(int shard, boolean ready) {
+    if (ready ? searchReady.add(shard) : searchReady.remove(shard)) {
+      beatSoon();
+    }
+  }
+
+  /** Notes a shard's members while this node leads it, and null otherwise. */
+  void leads(int shard, @Nullable GroupMembers members) {
+    if (!Objects.equals(members, members == null ? led.remove(shard) : led.put(shard, members))) {
+      beatSoon();
+    }
+  }
+
+  public CompletableFuture<Void> leave() {
+    left = true;
+    return link.call(request(), LEAVE_WAIT).handle((_, _) -> true).thenRun(() -> {});
+  }
+
+  private void layoutChanged() {
+    Layout layout = local.latest();
+    searchReady.removeIf(shard ->
+        shard < layout.shards().size()
+            && !Layout.holders(layout.shards().get(shard).getSearch()).contains(self.getAddress()));
+    if (!layout.configuration().equals(reportedConfiguration)) {
+      beatSoon(); // Whoever applied it is waiting.
+    }
+  }
+
+  private void beatRegularly() {
+    beat();
+    Duration period = Protocol.heartbeatPeriod(local.latest().members().size());
+    env.loop().schedule(period, this::beatRegularly);
+  }
+
+  private void beatSoon() {
+    if (!beatQueued) {
+      beatQueued = true;
+      env.loop().execute(this::beat);
+    }
+  }
+
+  private void beat() {
+    beatQueued = false;
+    if (!left) {
+      reportedConfiguration = local.latest().configuration();
+      link.attempt(request());
+    }
+  }
+
+  private Request.Builder request() {
+    Layout layout = local.latest();
+    return Request.newBuilder()
+        .setHeartbeat(
+            Heartbeat.newBuilder()
+                .setSelf(self)
+                .setVersion(layout.version())
+                .putAllLed(led)
+                .addAllSearchReady(searchReady)
+                .setLeaving(left)
+                .setFirstConfiguration(
+                    layout.configuration().isEmpty() ? firstConfiguration : ByteString.EMPTY));
+  }
+}

@@ -1,0 +1,152 @@
+package io.freshet.control.node;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Shard;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copy of the layout: the latest in memory, and the latest that is on its disk. */
+public final class LocalLayout implements ClusterView {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalLayout.class);
+  private static final Duration LAZY_SAVE = Duration.ofSeconds(10);
+
+  private final Environment env;
+  private final Executor worker;
+  private final List<Consumer<ClusterMap>> watchers = new ArrayList<>();
+  private final List<Runnable> changeListeners = new ArrayList<>();
+  private final List<Runnable> saveListeners = new ArrayList<>();
+  private volatile Layout latest;
+  private volatile ClusterMap map;
+  private Layout saved;
+  private boolean saving;
+  private boolean saveAgain;
+
+  public LocalLayout(Environment env) {
+    this.env = env;
+    worker = env.workers().serial("control");
+    saved = MapFile.read(env.disk());
+    latest = saved;
+    map = ClusterMaps.with(ClusterMaps.EMPTY, saved.whole());
+    env.loop().repeat(LAZY_SAVE, this::save);
+  }
+
+  /** For any thread. */
+  public Layout latest() {
+    return latest;
+  }
+
+  /** As {@link #latest} in all that concerns this node, once a save has had time to finish. */
+  Layout saved() {
+    return saved;
+  }
+
+  /** The serial worker for the control module's disk work. */
+  Executor worker() {
+    return worker;
+  }
+
+  @Nullable Configuration configuration() {
+    return map.configuration();
+  }
+
+  @Override
+  public @Nullable ClusterMap map() {
+    ClusterMap present = map;
+    return present.shards().isEmpty() ? null : present;
+  }
+
+  @Override
+  public void watch(Consumer<ClusterMap> listener) {
+    // In a task of its own, so that the caller can finish its constructor first.
+    env.loop()
+        .execute(() -> {
+          watchers.add(listener);
+          Optional.ofNullable(map()).ifPresent(listener);
+        });
+  }
+
+  public void onChange(Runnable listener) {
+    changeListeners.add(listener);
+  }
+
+  void onSave(Runnable listener) {
+    saveListeners.add(listener);
+  }
+
+  /** Applies those of the deltas that follow on, and skips the old and the early. */
+  void apply(List<Delta> deltas) {
+    long before = latest.version();
+    boolean concernsThisNode = false;
+    for (Delta delta : deltas) {
+      if (latest.isFollowedBy(delta)) {
+        concernsThisNode |= concernsThisNode(delta);
+        latest = latest.with(delta);
+        map = ClusterMaps.with(map, delta);
+      }
+    }
+    if (latest.version() == before) {
+      return;
+    }
+    if (concernsThisNode) {
+      save();
+    }
+    changeListeners.forEach(Runnable::run);
+    Optional.ofNullable(map()).ifPresent(next -> watchers.forEach(watcher -> watcher.accept(next)));
+  }
+
+  private boolean concernsThisNode(Delta delta) {
+    return delta.getWhole()
+        || delta.hasControllers()
+        || delta.hasConfiguration()
+        || delta.getShardsList().stream()
+            .anyMatch(shard ->
+                shard.getNumber() >= latest.shards().size()
+                    || isHere(shard)
+                    || isHere(latest.shards().get(shard.getNumber())));
+  }
+
+  private boolean isHere(Shard shard) {
+    return Layout.holders(shard.getStaging()).contains(env.self().address())
+        || Layout.holders(shard.getSearch()).contains(env.self().address());
+  }
+
+  private void save() {
+    saveAgain = saving;
+    Layout layout = latest;
+    if (saving || layout.version() == saved.version()) {
+      return;
+    }
+    saving = true;
+    Futures.run(env.loop(), worker, () -> MapFile.write(env.disk(), layout))
+        .whenComplete((_, failure) -> env.loop().execute(() -> saveEnded(layout, failure)));
+  }
+
+  private void saveEnded(Layout layout, @Nullable Throwable failure) {
+    saving = false;
+    if (failure == null) {
+      saved = layout;
+      saveListeners.forEach(Runnable::run);
+    } else if (Futures.cause(failure) instanceof UncheckedIOException cause) {
+      LOG.warn("cannot save the cluster map, and will try again: {}", cause.getMessage());
+    } else {
+      env.loop().fail(Futures.cause(failure));
+    }
+    if (saveAgain) {
+      save();
+    }
+  }
+}

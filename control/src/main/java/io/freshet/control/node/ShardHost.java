@@ -1,0 +1,117 @@
+package io.freshet.control.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.consensus.Consensus;
+import io.freshet.consensus.Replica;
+import io.freshet.consensus.StateMachine;
+import io.freshet.control.ShardReplicas;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Shard;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The staging replicas of this node. It also moves leadership to each shard's preferred node. */
+public final class ShardHost<M extends StateMachine<R>, R> implements ShardReplicas<M, R> {
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+  private static final int CHECKS_BEFORE_TRANSFER = 2;
+  private static final int CHECKS_BETWEEN_TRANSFERS = 8;
+
+  private final Environment env;
+  private final Consensus consensus;
+  private final LocalLayout local;
+  private final Heartbeats heartbeats;
+  private final Machines<M> machines;
+  private final SortedMap<Integer, HostedGroup<M, R>> groups = new TreeMap<>();
+  private final Map<Integer, Integer> checksLeadingForAnother = new HashMap<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private SortedMap<Integer, Replica<M, R>> replicas = Collections.emptySortedMap();
+
+  public ShardHost(
+      Environment env,
+      Consensus consensus,
+      LocalLayout local,
+      Heartbeats heartbeats,
+      Machines<M> machines) {
+    this.env = env;
+    this.consensus = consensus;
+    this.local = local;
+    this.heartbeats = heartbeats;
+    this.machines = machines;
+    local.onSave(this::follow);
+    env.loop().execute(this::follow);
+    env.loop().repeat(CHECK_PERIOD, () -> replicas.forEach(this::yieldToPreferred));
+  }
+
+  @Override
+  public SortedMap<Integer, Replica<M, R>> local() {
+    return replicas;
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void follow() {
+    Layout layout = local.saved();
+    Set<String> onDisk = Set.copyOf(consensus.groupsOnDisk());
+    for (Shard shard : layout.shards()) {
+      int number = shard.getNumber();
+      // With the cluster in its name, a group can never take in a replica of another cluster.
+      String name = "shard-" + number + "-" + layout.cluster();
+      if (onDisk.contains(name)
+          || groups.containsKey(number)
+          || Layout.holders(shard.getStaging()).contains(env.self().address())) {
+        groups
+            .computeIfAbsent(number, _ -> host(number, name))
+            .follow(
+                shard.getStaging(),
+                shard.getFounded()
+                    ? List.of()
+                    : Layout.nodeIds(shard.getStaging().getWantedList()));
+      }
+    }
+  }
+
+  private HostedGroup<M, R> host(int shard, String name) {
+    return new HostedGroup<>(
+        env, consensus, name, store -> machines.create(shard, store), () -> changed(shard));
+  }
+
+  private void changed(int shard) {
+    Replica<M, R> replica = requireNonNull(groups.get(shard)).replica();
+    // A new map each time, so that a caller may iterate while replicas come and go.
+    SortedMap<Integer, Replica<M, R>> next = new TreeMap<>(replicas);
+    next.compute(shard, (_, _) -> replica);
+    replicas = Collections.unmodifiableSortedMap(next);
+    heartbeats.leads(
+        shard, replica != null && replica.isLeader() ? Layout.report(replica.members()) : null);
+    listeners.forEach(Runnable::run);
+  }
+
+  /** A transfer holds up writes, so it waits for a returning node, and is seldom tried again. */
+  private void yieldToPreferred(int shard, Replica<M, R> replica) {
+    Layout layout = local.latest();
+    NodeId preferred = new NodeId(layout.shards().get(shard).getStaging().getWanted(0));
+    if (!replica.isLeader()
+        || preferred.equals(env.self())
+        || !layout.isAlive(preferred.address())
+        || !replica.members().voters().contains(preferred)) {
+      checksLeadingForAnother.remove(shard);
+    } else if (checksLeadingForAnother.merge(shard, 1, Integer::sum) % CHECKS_BETWEEN_TRANSFERS
+        == CHECKS_BEFORE_TRANSFER) {
+      Futures.guard(env.loop(), replica.transferLeadership(preferred));
+    }
+  }
+}
