@@ -1,0 +1,64 @@
+package io.freshet.assembly;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import org.junit.jupiter.api.Test;
+
+class RecordBuilderTest {
+  private static final ItemId ID = ItemId.of("a");
+
+  private final RecordBuilder builder =
+      new RecordBuilder(
+          Configuration.parse(
+              """
+              owner: catalog
+              groups:
+                catalog: {fields: {title: text}}
+                moderation: {fields: {state: keyword}, hide_when: {state: [taken_down]}}
+                tags: {fields: {tags: keyword}, serve_stale: true}
+                rights: {fields: {region: keyword}, required: true}
+              """));
+  private final Row served = Row.EMPTY.with(cell(0, "rye", null)).with(cell(3, "eu", null));
+
+  private static Cell cell(int group, String value, Version owed) {
+    return new Cell(group, 1, Version.of(7), owed, false, 0, Fields.of(value));
+  }
+
+  private Visibility visibility(Row row) {
+    return builder.build(ID, row).visibility();
+  }
+
+  @Test
+  void anItemWaitsOnlyForItsOwnerAndRequiredGroups() {
+    assertThat(visibility(served)).isEqualTo(Visibility.VISIBLE);
+    assertThat(visibility(Row.EMPTY.with(cell(0, "rye", null)))).isEqualTo(Visibility.HIDDEN);
+    assertThat(visibility(Row.EMPTY.with(cell(3, "eu", null)))).isEqualTo(Visibility.HIDDEN);
+    assertThat(visibility(Row.tombstone(2, Version.of(8)))).isEqualTo(Visibility.DELETED);
+  }
+
+  @Test
+  void aGroupThatCanHideDoesSoWhenItMatchesOrIsOwed() {
+    assertThat(visibility(served.with(cell(1, "ok", null)))).isEqualTo(Visibility.VISIBLE);
+    assertThat(visibility(served.with(cell(1, "taken_down", null)))).isEqualTo(Visibility.HIDDEN);
+    assertThat(visibility(served.with(cell(1, "ok", Version.of(9))))).isEqualTo(Visibility.HIDDEN);
+  }
+
+  @Test
+  void anOwedValueIsWithheldUnlessItsGroupServesStale() {
+    Row row =
+        builder
+            .build(
+                ID,
+                served.with(cell(0, "rye", Version.of(9))).with(cell(2, "bread", Version.of(9))))
+            .row();
+    assertThat(row.cell(0)).isEqualTo(new Cell(0, 1, null, Version.of(9), false, 0, null));
+    assertThat(row.cell(2)).isEqualTo(cell(2, "bread", Version.of(9)));
+  }
+}
