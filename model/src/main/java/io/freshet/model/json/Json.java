@@ -6,6 +6,8 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -29,6 +31,7 @@ public final class Json {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .rootValueSeparator("")
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .streamReadConstraints(
               StreamReadConstraints.builder()
@@ -63,6 +66,16 @@ public final class Json {
       content.accept(out);
     }
     return bytes.toByteArray();
+  }
+
+  /** JSON Lines: what {@code line} writes for each element, and a line feed. */
+  public static <T> byte[] renderLines(List<T> elements, BiConsumer<JsonGenerator, T> line) {
+    return render(out -> {
+      for (T element : elements) {
+        line.accept(out, element);
+        out.writeRaw('\n');
+      }
+    });
   }
 
   static JsonParser parser(byte[] utf8, int offset, int length) {

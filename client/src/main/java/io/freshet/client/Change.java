@@ -1,0 +1,86 @@
+package io.freshet.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One write to one item. Fields are anything that Jackson writes as an object, such as a map or a
+ * record; they are copied at once.
+ */
+public final class Change {
+  private final String id;
+  private final byte[] json;
+  private final boolean needsSeq;
+
+  private Change(ObjectNode line, boolean needsSeq) {
+    this.id = line.get("id").stringValue();
+    this.json = Wire.PLAIN.writeValueAsBytes(line);
+    this.needsSeq = needsSeq;
+  }
+
+  /** Replaces a group that its source numbers, if the version is higher than the stored one. */
+  public static Change put(String id, String group, Version version, Object fields) {
+    return new Change(line(id, group).putPOJO("version", version).putPOJO("fields", fields), false);
+  }
+
+  /** Says that the source holds this version, for Freshet to look up. */
+  public static Change announce(String id, String group, Version version) {
+    return new Change(line(id, group).putPOJO("announce", version), false);
+  }
+
+  /** Deletes the item for good. */
+  public static Change delete(String id, Version version) {
+    return new Change(
+        Wire.PLAIN.createObjectNode().put("id", id).put("delete", true).putPOJO("version", version),
+        false);
+  }
+
+  /** Replaces a group that staging numbers, if it is at this version (null: never written). */
+  public static Change expect(String id, String group, @Nullable Version expected, Object fields) {
+    return new Change(line(id, group).putPOJO("expect", expected).putPOJO("fields", fields), true);
+  }
+
+  /** Adds to numbers, exactly once. */
+  public static Change add(String id, String group, Object amounts) {
+    return new Change(line(id, group).putPOJO("add", amounts), true);
+  }
+
+  /** Sets some fields, removes those that are null, and keeps the rest. */
+  public static Change patch(String id, String group, Object fields) {
+    return new Change(line(id, group).putPOJO("patch", fields), true);
+  }
+
+  String id() {
+    return id;
+  }
+
+  int bytes() {
+    return json.length;
+  }
+
+  /** The line to send. A write without a version gets the name that makes its resend harmless. */
+  byte[] toLine(String writer, LongSupplier nextSeq) {
+    if (!needsSeq) {
+      return json;
+    }
+    byte[] ending =
+        (",\"writer\":\"" + writer + "\",\"seq\":" + nextSeq.getAsLong() + "}").getBytes(UTF_8);
+    return ByteBuffer.allocate(json.length - 1 + ending.length)
+        .put(json, 0, json.length - 1)
+        .put(ending)
+        .array();
+  }
+
+  private static ObjectNode line(String id, String group) {
+    return Wire.PLAIN.createObjectNode().put("id", id).put("group", group);
+  }
+
+  @Override
+  public String toString() {
+    return new String(json, UTF_8);
+  }
+}

@@ -1,0 +1,183 @@
+package io.freshet.client;
+
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A connection to a cluster.
+ *
+ * {@snippet :
+ * try (FreshetClient freshet = FreshetClient.builder("http://127.0.0.1:7700").build()) {
+ *   WriteResult written = freshet.write(Change.put("a", "catalog", Version.of(7), Map.of("title", "Rye")));
+ *   SearchReply found = freshet.search(Map.of("q", "rye", "wait_for", written.token()));
+ * }
+ * }
+ */
+public final class FreshetClient implements AutoCloseable {
+  private static final Request CHANGES = Request.of("POST", "/v1/changes");
+  private static final int FEED_WAIT_MILLIS = 5000;
+
+  /** A writer name and the seqs used under it. One call has it at a time. */
+  private record Identity(String name, AtomicLong seq) {}
+
+  private final Gateways gateways;
+  private final Deque<Identity> idleIdentities = new ConcurrentLinkedDeque<>();
+
+  FreshetClient(Gateways gateways) {
+    this.gateways = gateways;
+  }
+
+  /** Give the URLs of several gateways, and a failed one is passed over. */
+  public static ClientBuilder builder(String... urls) {
+    return new ClientBuilder(List.of(urls));
+  }
+
+  /** Sends one change and waits for its answer. For many, a {@link #newWriter writer} is faster. */
+  public WriteResult write(Change change) {
+    // Staging remembers a window of each writer's seqs, which a stalled call must not fall out of.
+    Identity identity =
+        Objects.requireNonNullElseGet(
+            idleIdentities.pollFirst(),
+            () -> new Identity(UUID.randomUUID().toString(), new AtomicLong()));
+    try {
+      return gateways
+          .write(CHANGES, List.of(change.toLine(identity.name(), identity.seq()::incrementAndGet)))
+          .getFirst();
+    } finally {
+      idleIdentities.addFirst(identity);
+    }
+  }
+
+  /**
+   * @param source the name under which these changes get their fair share of a busy cluster
+   */
+  public ChangeWriter newWriter(String source) {
+    return new ChangeWriter(gateways, source);
+  }
+
+  /**
+   * Sends bulk rows, which wait behind live changes, and answers each in order.
+   *
+   * @param asOf the job's fence, for a group that staging numbers
+   * @param lines each a JSON object on one line, as {@code /v1/changes} takes it
+   */
+  public List<WriteResult> writeBulk(String job, @Nullable String asOf, List<byte[]> lines) {
+    return gateways.write(CHANGES.with("bulk", job).with("as_of", asOf), lines);
+  }
+
+  /**
+   * Reads, changes and writes a group that staging numbers, again if another writer came between.
+   *
+   * @param modify takes the stored fields (empty if there are none), and may be called many times
+   */
+  public WriteResult update(String id, String group, Function<ObjectNode, Object> modify) {
+    Item.Group stored =
+        stagingRow(id)
+            .map(row -> row.groups().get(group))
+            .orElse(new Item.Group(null, null, null, false));
+    Version version = stored.version();
+    JsonNode fields = stored.fields();
+    Patience patience = gateways.newPatience();
+    for (int attempt = 1; ; attempt++) {
+      ObjectNode current =
+          fields instanceof ObjectNode object ? object : Wire.PLAIN.createObjectNode();
+      WriteResult result = write(Change.expect(id, group, version, modify.apply(current)));
+      if (result.outcome() != WriteResult.Outcome.CONFLICT) {
+        return result;
+      }
+      // A conflict brings the stored value. It is worth most at once, so only every third waits.
+      if (attempt % 3 == 0 && !patience.waitForNextAttempt()) {
+        return result;
+      }
+      version = result.version();
+      fields = result.fields();
+    }
+  }
+
+  /**
+   * @param query anything that Jackson writes as the body of {@code /v1/search}
+   */
+  public SearchReply search(Object query) {
+    return Wire.REPLIES.readValue(
+        gateways.call(Request.of("POST", "/v1/search").withJson(query).safeToRepeat()),
+        SearchReply.class);
+  }
+
+  /** The served record; empty if the item is absent, deleted or hidden. */
+  public Optional<Item> item(String id) {
+    return find(Request.of("GET", "/v1/items/%s", id))
+        .map(json -> Wire.REPLIES.treeToValue(json, Item.class));
+  }
+
+  /** The acknowledged row, which search may not show yet; empty if nothing was ever written. */
+  public Optional<Item> stagingRow(String id) {
+    return find(Request.of("GET", "/v1/staging/%s", id))
+        .map(json -> Wire.REPLIES.treeToValue(json, Item.class));
+  }
+
+  /** A fence past every write acknowledged so far. Take it before an export begins. */
+  public String fence() {
+    return call(Request.of("GET", "/v1/fence")).required("fence").asString();
+  }
+
+  /** Returns once every query, on any node, reflects the writes that the token covers. */
+  public void awaitSearchable(String token) {
+    call(Request.of("GET", "/v1/cut").with("wait_for", token));
+  }
+
+  /**
+   * The notices after a cursor. If there are none, it waits some seconds for the next.
+   *
+   * @param cursor from the last page, or a {@link #fence}; null to start with every existing item
+   */
+  public FeedPage<FeedPage.Notice> notices(@Nullable String cursor) {
+    return feed("notices", cursor, FeedPage.Notice.class);
+  }
+
+  /** As {@link #notices}, but with each changed item's complete record. */
+  public FeedPage<Item> records(@Nullable String cursor) {
+    return feed("records", cursor, Item.class);
+  }
+
+  /** Any other operation of the API. */
+  public JsonNode call(Request request) {
+    return Wire.REPLIES.readTree(gateways.call(request));
+  }
+
+  /** As {@link #call}, but empty if the answer is {@code not_found}. */
+  public Optional<JsonNode> find(Request request) {
+    try {
+      return Optional.of(call(request));
+    } catch (FreshetException e) {
+      if (e.code().equals("not_found")) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Close the client's writers first. */
+  @Override
+  public void close() {
+    gateways.close();
+  }
+
+  private <T> FeedPage<T> feed(String kind, @Nullable String cursor, Class<T> type) {
+    byte[] page =
+        gateways.call(
+            Request.of("GET", "/v1/feed/%s", kind)
+                .with("cursor", cursor)
+                .with("wait_ms", FEED_WAIT_MILLIS));
+    return Wire.REPLIES.readValue(
+        page, Wire.REPLIES.getTypeFactory().constructParametricType(FeedPage.class, type));
+  }
+}

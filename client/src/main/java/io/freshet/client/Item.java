@@ -1,0 +1,43 @@
+package io.freshet.client;
+
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An item's record, as a query or the feed shows it.
+ *
+ * @param score a search hit's score
+ * @param visibility in the feed: {@code visible}, {@code hidden} or {@code deleted}
+ */
+public record Item(
+    String id,
+    Map<String, Group> groups,
+    double score,
+    @Nullable JsonNode highlights,
+    @Nullable String visibility) {
+  public Item {
+    groups = Objects.requireNonNullElse(groups, Map.of());
+  }
+
+  /**
+   * One source's part of a record.
+   *
+   * @param pending a version that was announced and has not arrived yet
+   * @param stale whether the fields are older than {@code pending}; a group must opt in to that
+   */
+  public record Group(
+      @Nullable Version version,
+      @Nullable JsonNode fields,
+      @Nullable Version pending,
+      boolean stale) {}
+
+  /** A field's value, or a missing node. */
+  public JsonNode field(String group, String name) {
+    Group part = groups.get(group);
+    return part == null || part.fields() == null
+        ? Wire.PLAIN.missingNode()
+        : part.fields().path(name);
+  }
+}

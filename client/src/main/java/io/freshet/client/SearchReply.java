@@ -1,0 +1,21 @@
+package io.freshet.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The answer to a search.
+ *
+ * @param next the {@code after} of the next page
+ * @param total how many items match, if the query asked for a count
+ * @param partial whether shards are missing; only a query that allows it gets such an answer
+ * @param lagging whether staging is down, so that newer changes cannot come in
+ */
+public record SearchReply(
+    List<Item> hits,
+    @Nullable String next,
+    @Nullable Long total,
+    @Nullable JsonNode facets,
+    boolean partial,
+    boolean lagging) {}
