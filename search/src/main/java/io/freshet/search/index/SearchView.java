@@ -35,6 +35,9 @@ public interface SearchView extends IndexView {
    */
   IndexReader reader();
 
+  /** The items with these ids. */
+  Query idIn(Collection<ItemId> ids);
+
   /** Items that hold any of these values in a keyword field. */
   Query keywordIn(FieldRef field, Collection<String> values);
 

@@ -28,6 +28,7 @@ import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
@@ -103,6 +104,12 @@ final class WholeRecordView implements SearchView {
   @Override
   public IndexReader reader() {
     return visible;
+  }
+
+  @Override
+  public Query idIn(Collection<ItemId> ids) {
+    return new TermInSetQuery(
+        RecordDocument.ID, ids.stream().map(id -> new BytesRef(id.utf8())).toList());
   }
 
   @Override
