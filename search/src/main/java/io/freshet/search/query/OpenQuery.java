@@ -1,0 +1,125 @@
+package io.freshet.search.query;
+
+import static io.freshet.runtime.Futures.cause;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.control.ClusterView;
+import io.freshet.model.Fence;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.ShardsUnansweredException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One query from its arrival to its answer or its deadline. It waits for a cut that covers the
+ * awaited writes, does its work at that cut, and starts over with a newer cut if no replica of some
+ * shard could answer.
+ */
+final class OpenQuery<T> {
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
+  private static final int MOST_DOUBLINGS = 5;
+
+  private final Loop loop;
+  private final ClusterView cluster;
+  private final CutReader cuts;
+  private final Fence waitFor;
+  private final Duration timeout;
+  private final long deadlineNanos;
+  private final Function<Attempt, CompletableFuture<T>> work;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+
+  private int failedAttempts;
+
+  /** What to report if the deadline comes now. */
+  private Supplier<UnavailableException> obstacle = () -> late("the cut could not be read");
+
+  OpenQuery(
+      Loop loop,
+      ClusterView cluster,
+      CutReader cuts,
+      Fence waitFor,
+      Duration timeout,
+      Function<Attempt, CompletableFuture<T>> work) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.cuts = cuts;
+    this.waitFor = waitFor;
+    this.timeout = timeout;
+    this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
+    this.work = work;
+  }
+
+  CompletableFuture<T> result() {
+    return result;
+  }
+
+  /** Call it on the loop, which then runs everything else. */
+  void start(Runnable whenDone) {
+    Loop.Timer deadline =
+        loop.schedule(timeout, () -> result.completeExceptionally(obstacle.get()));
+    // The caller may cancel the result from its own thread.
+    result.whenCompleteAsync(
+        (_, _) -> {
+          deadline.cancel();
+          whenDone.run();
+        },
+        loop);
+    useCut(cuts.now());
+  }
+
+  private void useCut(CompletableFuture<Fence> read) {
+    read.thenAccept(this::atCut)
+        .exceptionally(failure -> {
+          if (cause(failure) instanceof UnavailableException unread) {
+            startOver("the cut could not be read: " + unread.getMessage());
+          } else {
+            result.completeExceptionally(cause(failure));
+          }
+          return null;
+        });
+  }
+
+  private void atCut(Fence cut) {
+    if (result.isDone()) {
+      return;
+    }
+    if (!cut.covers(waitFor)) {
+      obstacle = () -> new CutTimeoutException(waitFor, cut, timeout);
+      useCut(cuts.soon());
+      return;
+    }
+    if (failedAttempts == 0) {
+      obstacle = () -> late("the search replicas were too slow");
+    }
+    work.apply(new Attempt(requireNonNull(cluster.map()), cut, deadlineNanos, failedAttempts))
+        .whenComplete((answer, failure) -> {
+          if (failure == null) {
+            result.complete(answer);
+          } else if (cause(failure) instanceof ShardsUnansweredException unanswered) {
+            startOver(String.valueOf(unanswered.getMessage()));
+          } else {
+            result.completeExceptionally(cause(failure));
+          }
+        });
+  }
+
+  private void startOver(String why) {
+    obstacle = () -> late(why);
+    Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(failedAttempts++, MOST_DOUBLINGS));
+    loop.schedule(
+        pause,
+        () -> {
+          if (!result.isDone()) {
+            useCut(cuts.now());
+          }
+        });
+  }
+
+  private UnavailableException late(String why) {
+    return new UnavailableException("no answer within " + timeout.toMillis() + " ms: " + why);
+  }
+}

@@ -1,0 +1,132 @@
+package io.freshet.search.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Cuts;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.request.RequestParser;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.ShardItem;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Answers a gateway's queries from the search replicas, at exactly the cut.
+ *
+ * <p>Any thread may call. A future fails with {@link InvalidInputException} for a request that can
+ * never work, with {@link CutTimeoutException} if awaited writes did not become searchable in time,
+ * and with {@link UnavailableException} if no whole answer could be had by the deadline.
+ */
+public final class QueryCoordinator {
+  private static final int MAX_OPEN_QUERIES = 8192;
+
+  private final Loop loop;
+  private final ClusterView cluster;
+  private final CutReader cuts;
+  private final ReplicaChooser replicas;
+  private final AtomicInteger open = new AtomicInteger();
+
+  public QueryCoordinator(Environment environment, ClusterView cluster, Cuts cuts) {
+    this.loop = environment.loop();
+    this.cluster = cluster;
+    this.cuts = new CutReader(loop, cuts);
+    this.replicas = new ReplicaChooser(environment);
+  }
+
+  /** Runs the search that {@code docs/search.md} describes. It parses on the calling thread. */
+  public CompletableFuture<SearchResult> search(JsonNode body) {
+    ClusterMap map = cluster.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    if (configuration == null) {
+      return failedFuture(new UnavailableException("the cluster has no configuration yet"));
+    }
+    SearchRequest request;
+    try {
+      request = RequestParser.parse(body, configuration);
+    } catch (InvalidInputException e) {
+      return failedFuture(e);
+    }
+    return atCut(
+        request.waitFor(),
+        request.timeout(),
+        attempt -> new SearchRun(request, replicas, attempt).run());
+  }
+
+  /** The served record: none if the item is absent, hidden or deleted. */
+  public CompletableFuture<ItemLookup> get(ItemId id, Fence waitFor) {
+    return lookUp(id, waitFor, Fetch.getDefaultInstance());
+  }
+
+  /** The record as the index holds it, also if it is hidden or deleted. For administrators. */
+  public CompletableFuture<ItemLookup> inspect(ItemId id) {
+    return lookUp(id, Fence.NONE, Fetch.newBuilder().setUnserved(true).build());
+  }
+
+  /** Gives a cut that covers the fence. From then on, every query reflects the fence. */
+  public CompletableFuture<Fence> await(Fence fence, Duration timeout) {
+    return atCut(fence, timeout, attempt -> completedFuture(attempt.cut()));
+  }
+
+  private CompletableFuture<ItemLookup> lookUp(ItemId id, Fence waitFor, Fetch fetch) {
+    Duration timeout =
+        waitFor.equals(Fence.NONE)
+            ? RequestParser.DEFAULT_TIMEOUT
+            : RequestParser.DEFAULT_WAITING_TIMEOUT;
+    return atCut(waitFor, timeout, attempt -> lookUp(id, fetch, attempt));
+  }
+
+  private CompletableFuture<ItemLookup> lookUp(ItemId id, Fetch fetch, Attempt attempt) {
+    int shard = attempt.map().shardOf(id);
+    ShardItem item =
+        ShardItem.newBuilder().setShard(shard).setId(ByteString.copyFrom(id.utf8())).build();
+    return Scatter.fetch(replicas, attempt, fetch, List.of(item))
+        .thenApply(gathered -> {
+          List<FetchedItem> found = gathered.whole().replies().getFirst().getItemsList();
+          ItemRecord record = found.isEmpty() ? null : RecordFetcher.decode(found.getFirst());
+          return new ItemLookup(record, shard, attempt.cut().sequence(shard));
+        });
+  }
+
+  private <T> CompletableFuture<T> atCut(
+      Fence waitFor, Duration timeout, Function<Attempt, CompletableFuture<T>> work) {
+    ClusterMap map = cluster.map();
+    if (map == null) {
+      return failedFuture(new UnavailableException("this node has not joined a cluster yet"));
+    }
+    if (!waitFor.sequences().isEmpty() && waitFor.sequences().lastKey() >= map.shards().size()) {
+      return failedFuture(
+          new InvalidInputException(
+              "the token names shard %d, but this cluster has only %d"
+                  .formatted(waitFor.sequences().lastKey(), map.shards().size())));
+    }
+    if (open.incrementAndGet() > MAX_OPEN_QUERIES) {
+      open.decrementAndGet();
+      return failedFuture(
+          new UnavailableException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
+    }
+    OpenQuery<T> query = new OpenQuery<>(loop, cluster, cuts, waitFor, timeout, work);
+    loop.execute(() -> query.start(open::decrementAndGet));
+    return query.result();
+  }
+}

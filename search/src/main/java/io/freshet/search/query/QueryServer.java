@@ -1,0 +1,132 @@
+package io.freshet.search.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.IndexView;
+import io.freshet.search.Views;
+import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.NodeSearch;
+import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.RefusedException;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryReply.Refusal;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.ShardCut;
+import io.freshet.search.query.wire.ShardItem;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers gateways from this node's views. A shard answers from its view at exactly the asked
+ * sequence, or is reported missing. Work waits in a bounded queue, and stops at its deadline.
+ */
+public final class QueryServer {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
+
+  /** Each waiting call holds its views open, and past this many it would only wait too long. */
+  static final int MAX_OPEN_CALLS = 1024;
+
+  private final Environment environment;
+  private final Views views;
+  private final AtomicInteger open = new AtomicInteger();
+  private final Counter refused;
+
+  /** Starts to serve. */
+  public QueryServer(Environment environment, Views views) {
+    this.environment = environment;
+    this.views = views;
+    this.refused = environment.meters().counter("freshet.query.refused");
+    environment.meters().gauge("freshet.query.open.calls", open);
+    environment.rpc().serve(Scatter.QUERY, (_, request) -> admit(request));
+  }
+
+  private CompletableFuture<QueryReply> admit(QueryRequest request) {
+    if (request.getShardsCount() > 0 && open.get() >= MAX_OPEN_CALLS) {
+      return completedFuture(refusal(Refusal.BUSY));
+    }
+    QueryReply.Builder reply = QueryReply.newBuilder();
+    SortedMap<Integer, IndexView> held = new TreeMap<>();
+    for (ShardCut cut : request.getShardsList()) {
+      IndexView view = views.acquire(cut.getShard(), cut.getSequence());
+      if (view == null) {
+        reply.addMissingShards(cut.getShard());
+      } else {
+        held.put(cut.getShard(), view);
+      }
+    }
+    if (held.isEmpty()) {
+      return completedFuture(reply.build());
+    }
+    Deadline deadline =
+        new Deadline(environment.loop()::nanoTime, Duration.ofMillis(request.getTimeoutMillis()));
+    CompletableFuture<QueryReply> answer = new CompletableFuture<>();
+    open.incrementAndGet();
+    environment
+        .workers()
+        .queries()
+        .execute(() -> {
+          try {
+            answer.complete(run(request, held, deadline, reply));
+          } catch (RefusedException e) {
+            answer.complete(refusal(e.refusal()));
+          } catch (IOException | RuntimeException e) {
+            // A dropped replica closes under its queries. Another replica answers, so the node
+            // stays up.
+            LOG.warn("A query failed on shards {}", held.keySet(), e);
+            answer.completeExceptionally(new UnavailableException("the query failed: " + e));
+          } finally {
+            held.values().forEach(IndexView::release);
+            open.decrementAndGet();
+          }
+        });
+    return answer;
+  }
+
+  private static QueryReply run(
+      QueryRequest request,
+      SortedMap<Integer, IndexView> held,
+      Deadline deadline,
+      QueryReply.Builder reply)
+      throws IOException {
+    deadline.check();
+    RecordFetcher fetcher = new RecordFetcher(request.getFetch(), deadline);
+    if (request.hasSearch()) {
+      new NodeSearch(request.getSearch(), held, deadline).answer(reply);
+      if (request.hasFetch() && reply.getMissingShardsCount() == 0) {
+        List<RankedItem> ranked =
+            request.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
+        for (RankedItem hit :
+            ranked.subList(Math.min(request.getFirstHit(), ranked.size()), ranked.size())) {
+          fetcher
+              .fetch(requireNonNull(held.get(hit.getShard())), hit.getId())
+              .ifPresent(reply::addItems);
+        }
+      }
+    }
+    for (ShardItem item : request.getItemsList()) {
+      IndexView view = held.get(item.getShard());
+      if (view != null) {
+        fetcher.fetch(view, item.getId()).ifPresent(reply::addItems);
+      }
+    }
+    return reply.build();
+  }
+
+  private QueryReply refusal(Refusal why) {
+    refused.increment();
+    return QueryReply.newBuilder().setRefusal(why).build();
+  }
+}

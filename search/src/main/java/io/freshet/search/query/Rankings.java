@@ -1,0 +1,62 @@
+package io.freshet.search.query;
+
+import com.google.protobuf.ByteString;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.RankedItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Merges the rankings of several nodes into one page. */
+final class Rankings {
+  /** The usual constant of reciprocal rank fusion. It keeps one first place from deciding alone. */
+  private static final float FUSION_OFFSET = 60;
+
+  private static final Comparator<RankedItem> BY_ID =
+      Comparator.comparing(RankedItem::getId, ByteString.unsignedLexicographicalComparator());
+  private static final Comparator<RankedItem> BY_KEY =
+      Comparator.comparing(RankedItem::getKey, ByteString.unsignedLexicographicalComparator())
+          .thenComparing(BY_ID);
+
+  private Rankings() {}
+
+  static List<RankedItem> page(SearchRequest request, List<QueryReply> replies) {
+    int depth = request.search().getDepth();
+    List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
+    List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
+    List<RankedItem> all =
+        request.isHybrid()
+            ? fuse(List.of(byWords, byVector))
+            : request.search().hasVector() ? byVector : byWords;
+    int end = Math.min(all.size(), request.offset() + request.limit());
+    return all.subList(Math.min(request.offset(), end), end);
+  }
+
+  private static List<RankedItem> merge(
+      List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
+    List<RankedItem> merged = new ArrayList<>();
+    replies.forEach(reply -> merged.addAll(ranking.apply(reply)));
+    merged.sort(BY_KEY);
+    return merged.subList(0, Math.min(depth, merged.size()));
+  }
+
+  /** Scores by ranks alone, since BM25 and cosines share no scale. */
+  private static List<RankedItem> fuse(List<List<RankedItem>> rankings) {
+    Map<ByteString, RankedItem> fused = new LinkedHashMap<>();
+    for (List<RankedItem> ranking : rankings) {
+      for (int place = 0; place < ranking.size(); place++) {
+        RankedItem item = ranking.get(place);
+        RankedItem earlier = fused.get(item.getId());
+        float score = 1 / (FUSION_OFFSET + place + 1) + (earlier == null ? 0 : earlier.getScore());
+        fused.put(item.getId(), item.toBuilder().setScore(score).build());
+      }
+    }
+    return fused.values().stream()
+        .sorted(Comparator.comparingDouble(RankedItem::getScore).reversed().thenComparing(BY_ID))
+        .toList();
+  }
+}

@@ -1,0 +1,135 @@
+package io.freshet.search.query;
+
+import io.freshet.model.Fence;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.request.NamedField;
+import io.freshet.search.query.wire.Highlight;
+import io.freshet.search.query.wire.Piece;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The answer to a search.
+ *
+ * @param cut where every shard was read
+ * @param next the cursor of the following page, if there may be one
+ * @param total how many items match, if that was asked
+ * @param missingShards what a partial answer lacks; empty for a whole one
+ * @param laggingShards shards whose cut cannot move, because too many of their nodes are down
+ */
+public record SearchResult(
+    Configuration configuration,
+    Fence cut,
+    List<Hit> hits,
+    @Nullable String next,
+    @Nullable Long total,
+    List<Facet> facets,
+    List<Integer> missingShards,
+    List<Integer> laggingShards) {
+
+  /**
+   * @param record holds only the fields that the request chose
+   */
+  public record Hit(ItemRecord record, float score, List<Highlight> highlights) {}
+
+  /**
+   * @param exact false if a count may be too low, because some node held too many values to send
+   */
+  public record Facet(NamedField field, List<Bucket> buckets, boolean exact) {}
+
+  /** The matching items that hold one value, or a number in [from, to). A null end is open. */
+  public record Bucket(
+      @Nullable Object value, @Nullable Object from, @Nullable Object to, long count) {}
+
+  /**
+   * Writes the reply's JSON object.
+   *
+   * @param recordProperties writes a record's id and groups into the open object of its hit
+   */
+  public void writeTo(JsonGenerator out, Consumer<ItemRecord> recordProperties) {
+    out.writeStartObject();
+    out.writeArrayPropertyStart("hits");
+    for (Hit hit : hits) {
+      out.writeStartObject();
+      recordProperties.accept(hit.record());
+      out.writeNumberProperty("score", hit.score());
+      writeHighlights(out, hit.highlights());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+    if (total != null) {
+      out.writeNumberProperty("total", total);
+    }
+    writeFacets(out);
+    if (next != null) {
+      out.writeStringProperty("next", next);
+    }
+    out.writeStringProperty("cut", cut.toString());
+    writeShards(out, "partial", "missing_shards", missingShards);
+    writeShards(out, "lagging", "lagging_shards", laggingShards);
+    out.writeEndObject();
+  }
+
+  private void writeHighlights(JsonGenerator out, List<Highlight> highlights) {
+    if (highlights.isEmpty()) {
+      return;
+    }
+    out.writeObjectPropertyStart("highlights");
+    for (Highlight highlight : highlights) {
+      out.writeArrayPropertyStart(NamedField.of(configuration, highlight.getField()).name());
+      for (Piece piece : highlight.getPiecesList()) {
+        out.writeStartObject();
+        out.writeStringProperty("text", piece.getText());
+        out.writeBooleanProperty("match", piece.getMatch());
+        out.writeEndObject();
+      }
+      out.writeEndArray();
+    }
+    out.writeEndObject();
+  }
+
+  private void writeFacets(JsonGenerator out) {
+    if (facets.isEmpty()) {
+      return;
+    }
+    out.writeObjectPropertyStart("facets");
+    for (Facet facet : facets) {
+      out.writeObjectPropertyStart(facet.field().name());
+      out.writeArrayPropertyStart("buckets");
+      for (Bucket bucket : facet.buckets()) {
+        out.writeStartObject();
+        writeValue(out, "value", facet.field(), bucket.value());
+        writeValue(out, "from", facet.field(), bucket.from());
+        writeValue(out, "to", facet.field(), bucket.to());
+        out.writeNumberProperty("count", bucket.count());
+        out.writeEndObject();
+      }
+      out.writeEndArray();
+      out.writeBooleanProperty("exact", facet.exact());
+      out.writeEndObject();
+    }
+    out.writeEndObject();
+  }
+
+  private static void writeValue(
+      JsonGenerator out, String name, NamedField field, @Nullable Object value) {
+    if (value != null) {
+      out.writeName(name);
+      RecordWriter.writeValue(out, field.spec(), value);
+    }
+  }
+
+  private static void writeShards(
+      JsonGenerator out, String mark, String name, List<Integer> shards) {
+    if (!shards.isEmpty()) {
+      out.writeBooleanProperty(mark, true);
+      out.writeArrayPropertyStart(name);
+      shards.forEach(shard -> out.writeNumber(shard.intValue()));
+      out.writeEndArray();
+    }
+  }
+}

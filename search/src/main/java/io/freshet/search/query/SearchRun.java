@@ -1,0 +1,130 @@
+package io.freshet.search.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.search.query.SearchResult.Hit;
+import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.request.Cursors;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.Gathered;
+import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.ShardItem;
+import io.freshet.search.query.wire.WordStatistics;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a search, at one cut. The replicas rank first, and only the hits that survive the
+ * merge are fetched. A node that answers for every shard does both in one call.
+ */
+final class SearchRun {
+  private final SearchRequest request;
+  private final ReplicaChooser replicas;
+  private final Attempt attempt;
+  private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
+
+  SearchRun(SearchRequest request, ReplicaChooser replicas, Attempt attempt) {
+    this.request = request;
+    this.replicas = replicas;
+    this.attempt = attempt;
+  }
+
+  CompletableFuture<SearchResult> run() {
+    BitSet shards = new BitSet();
+    shards.set(0, attempt.map().shards().size());
+    return new Scatter(replicas, attempt, this::searchOf, request.partial())
+        .ask(shards)
+        .thenCompose(this::fetchPage);
+  }
+
+  private QueryRequest.Builder searchOf(BitSet shards) {
+    QueryRequest.Builder call = QueryRequest.newBuilder().setSearch(request.search());
+    Fetch fetch = request.fetch();
+    boolean decidesAlone =
+        shards.cardinality() == attempt.map().shards().size() && !request.isHybrid();
+    return fetch != null && decidesAlone
+        ? call.setFetch(fetch).setFirstHit(request.offset())
+        : call;
+  }
+
+  private CompletableFuture<SearchResult> fetchPage(Gathered answers) {
+    // A missing view is usually a matter of milliseconds, so a partial answer is not the first try.
+    boolean mayLackShards = request.partial() && attempt.earlierFailures() > 0;
+    Gathered ranked = mayLackShards ? answers : answers.whole();
+    List<RankedItem> page = Rankings.page(request, ranked.replies());
+    remember(ranked);
+    List<ShardItem> unfetched =
+        page.stream()
+            .filter(hit -> !fetched.containsKey(hit.getId()))
+            .map(hit -> ShardItem.newBuilder().setShard(hit.getShard()).setId(hit.getId()).build())
+            .toList();
+    Fetch fetch = request.fetch();
+    if (fetch == null || unfetched.isEmpty()) {
+      return completedFuture(result(ranked, page));
+    }
+    return Scatter.fetch(replicas, attempt, fetch, unfetched)
+        .thenApply(records -> {
+          remember(records.whole());
+          return result(ranked, page);
+        });
+  }
+
+  private void remember(Gathered gathered) {
+    for (QueryReply reply : gathered.replies()) {
+      reply.getItemsList().forEach(item -> fetched.put(item.getId(), item));
+    }
+  }
+
+  private SearchResult result(Gathered ranked, List<RankedItem> page) {
+    List<QueryReply> replies = ranked.replies();
+    Long total =
+        request.search().getCount() ? replies.stream().mapToLong(QueryReply::getTotal).sum() : null;
+    return new SearchResult(
+        request.configuration(),
+        attempt.cut(),
+        page.stream().map(this::hit).filter(Objects::nonNull).toList(),
+        next(replies, page),
+        total,
+        FacetMerger.merge(request.facets(), replies),
+        ranked.missing().stream().boxed().toList(),
+        replicas.laggingShards(attempt.map()));
+  }
+
+  /** Null only where the testbed has taken away the exact cut, so that two views differ. */
+  private @Nullable Hit hit(RankedItem ranked) {
+    if (request.fetch() == null) {
+      ItemId id = ItemId.fromUtf8(ranked.getId().toByteArray());
+      ItemRecord bare = new ItemRecord(id, ItemRecord.Visibility.VISIBLE, Row.EMPTY);
+      return new Hit(bare, ranked.getScore(), List.of());
+    }
+    FetchedItem item = fetched.get(ranked.getId());
+    return item == null
+        ? null
+        : new Hit(RecordFetcher.decode(item), ranked.getScore(), item.getHighlightsList());
+  }
+
+  private @Nullable String next(List<QueryReply> replies, List<RankedItem> page) {
+    if (page.isEmpty() || page.size() < request.limit() || request.search().hasVector()) {
+      return null;
+    }
+    List<WordStatistics> statistics =
+        replies.stream().flatMap(reply -> reply.getStatisticsList().stream()).toList();
+    return Cursors.write(request.search(), page.getLast(), statistics);
+  }
+}

@@ -1,0 +1,67 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.query.request.Cursors;
+import io.freshet.search.query.wire.TextField;
+import io.freshet.search.query.wire.WordStatistics;
+import io.freshet.search.query.wire.Words;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.TermStatistics;
+
+/**
+ * Scores by BM25 from a handful of statistics that can travel in a cursor.
+ *
+ * <p>Lucene's own statistics count superseded documents, so they differ between replicas and after
+ * each merge. A word has one rarity for all fields, that of the field where it is most common, so
+ * that a common word does not look rare in a short field.
+ */
+final class Bm25 extends IndexSearcher {
+  private final WordStatistics statistics;
+  private final List<String> fields;
+  private final List<String> terms;
+
+  Bm25(IndexReader reader, Words words, WordStatistics statistics) {
+    super(reader);
+    setQueryCache(null);
+    this.statistics = statistics;
+    this.fields = words.getFieldsList().stream().map(at -> Segment.name(at.getField())).toList();
+    this.terms = Cursors.scoredTerms(words);
+  }
+
+  static WordStatistics measure(IndexReader reader, Words words, TermLookups lookups)
+      throws IOException {
+    WordStatistics.Builder measured =
+        WordStatistics.newBuilder().setItems(Math.max(1, reader.maxDoc()));
+    for (TextField field : words.getFieldsList()) {
+      String name = Segment.name(field.getField());
+      float length =
+          (float) reader.getSumTotalTermFreq(name) / Math.max(1, reader.getDocCount(name));
+      measured.addAverageLengths(Math.max(1, length));
+    }
+    for (String term : Cursors.scoredTerms(words)) {
+      int most = 1;
+      for (TextField field : words.getFieldsList()) {
+        most = Math.max(most, lookups.find(Segment.name(field.getField()), term).docFreq());
+      }
+      measured.addItemsWithTerm(most);
+    }
+    return measured.build();
+  }
+
+  @Override
+  public CollectionStatistics collectionStatistics(String field) {
+    long items = statistics.getItems();
+    long length = (long) (items * (double) statistics.getAverageLengths(fields.indexOf(field)));
+    return new CollectionStatistics(field, items, items, length, items);
+  }
+
+  @Override
+  public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq) {
+    long items = statistics.getItemsWithTerm(terms.indexOf(term.text()));
+    return new TermStatistics(term.bytes(), items, items);
+  }
+}

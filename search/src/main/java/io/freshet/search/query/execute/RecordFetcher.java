@@ -1,0 +1,109 @@
+package io.freshet.search.query.execute;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.search.IndexView;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.FieldId;
+import io.freshet.search.query.wire.QueryReply.Refusal;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of one reply, cut down to the chosen fields, with their highlights. */
+public final class RecordFetcher {
+  /** Half of what a message between nodes may hold. */
+  private static final int MAX_REPLY_BYTES = 32 << 20;
+
+  private final Fetch fetch;
+  private final Deadline deadline;
+  private final @Nullable Highlighter highlighter;
+  private final Map<Integer, BitSet> chosen = new HashMap<>();
+  private long bytes;
+
+  public RecordFetcher(Fetch fetch, Deadline deadline) {
+    this.fetch = fetch;
+    this.deadline = deadline;
+    this.highlighter = fetch.hasHighlight() ? new Highlighter(fetch.getHighlight()) : null;
+    for (FieldId field : fetch.getChosen().getFieldsList()) {
+      chosen.computeIfAbsent(field.getGroup(), _ -> new BitSet()).set(field.getField());
+    }
+  }
+
+  /** The record that {@link #fetch} sent. */
+  public static ItemRecord decode(FetchedItem item) {
+    ItemRecord.Visibility visibility =
+        switch (item.getState()) {
+          case VISIBLE -> ItemRecord.Visibility.VISIBLE;
+          case HIDDEN, UNRECOGNIZED -> ItemRecord.Visibility.HIDDEN;
+          case DELETED -> ItemRecord.Visibility.DELETED;
+        };
+    return new ItemRecord(
+        ItemId.fromUtf8(item.getId().toByteArray()),
+        visibility,
+        Row.wrap(item.getRow().toByteArray()));
+  }
+
+  /**
+   * @throws RefusedException if the reply has grown too large, or the time is up
+   */
+  public Optional<FetchedItem> fetch(IndexView view, ByteString id) {
+    deadline.check();
+    ItemRecord record = view.get(ItemId.fromUtf8(id.toByteArray()));
+    if (record == null
+        || (record.visibility() != ItemRecord.Visibility.VISIBLE && !fetch.getUnserved())) {
+      return Optional.empty();
+    }
+    Row row = fetch.hasChosen() ? chosenPart(record.row()) : record.row();
+    bytes += row.bytes().length;
+    if (bytes > MAX_REPLY_BYTES) {
+      throw new RefusedException(Refusal.TOO_LARGE);
+    }
+    FetchedItem.Builder item =
+        FetchedItem.newBuilder()
+            .setId(id)
+            .setRow(UnsafeByteOperations.unsafeWrap(row.bytes()))
+            .setState(
+                switch (record.visibility()) {
+                  case VISIBLE -> FetchedItem.State.VISIBLE;
+                  case HIDDEN -> FetchedItem.State.HIDDEN;
+                  case DELETED -> FetchedItem.State.DELETED;
+                });
+    if (highlighter != null) {
+      item.addAllHighlights(highlighter.highlight(record.row()));
+    }
+    return Optional.of(item.build());
+  }
+
+  private Row chosenPart(Row whole) {
+    Row part = Row.EMPTY;
+    for (Map.Entry<Integer, BitSet> group : chosen.entrySet()) {
+      Cell cell = whole.cell(group.getKey());
+      Fields fields = cell.fields();
+      if (fields != null) {
+        part = part.with(cell.withFields(only(fields, group.getValue())));
+      } else if (cell.owed() != null) {
+        part = part.with(cell);
+      }
+    }
+    return part;
+  }
+
+  private static Fields only(Fields fields, BitSet wanted) {
+    @Nullable Object[] values = fields.toArray(0);
+    for (int field = 0; field < values.length; field++) {
+      if (!wanted.get(field)) {
+        values[field] = null;
+      }
+    }
+    return Fields.of(values);
+  }
+}

@@ -1,0 +1,38 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.IndexFields;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.query.wire.FieldId;
+import java.io.IOException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+
+/**
+ * One leaf of one shard's view.
+ *
+ * @param inView its place in the view's own reader
+ * @param inAll its place in the reader over all the shards that are searched together
+ */
+record Segment(int shard, SearchView view, LeafReaderContext inView, LeafReaderContext inAll) {
+  static FieldRef ref(FieldId field) {
+    return new FieldRef(field.getGroup(), field.getField());
+  }
+
+  static String name(FieldId field) {
+    return IndexFields.name(ref(field));
+  }
+
+  NumericDocValues numbers(String field) throws IOException {
+    return DocValues.getNumeric(inView.reader(), field);
+  }
+
+  SearchView.KeywordValues keywords(FieldId field) throws IOException {
+    return view.keywords(inView, ref(field));
+  }
+
+  int ordinal(int doc) {
+    return view.ordinal(inView.docBase + doc);
+  }
+}

@@ -1,0 +1,97 @@
+package io.freshet.search.query.execute;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.query.wire.PageCursor;
+import io.freshet.search.query.wire.RankedItem;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.apache.lucene.util.NumericUtils;
+
+/**
+ * The best hits of all of a node's shards so far, in the order of their keys and then their ids.
+ *
+ * <p>A hit also has a <em>lead</em>: an unsigned long that orders as the start of its key does.
+ * Most matches lose on their lead, before a key is made for them.
+ */
+final class TopHits {
+  private static final Comparator<Candidate> ORDER =
+      Comparator.<Candidate, byte[]>comparing(Candidate::key, Arrays::compareUnsigned)
+          .thenComparing(Candidate::id, Arrays::compareUnsigned);
+
+  /** The key ends with the id's hash, so the id itself is hardly ever needed to break a tie. */
+  record Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal) {
+    byte[] id() {
+      return view.id(ordinal).utf8();
+    }
+
+    RankedItem toWire() {
+      return RankedItem.newBuilder()
+          .setShard(shard)
+          .setId(UnsafeByteOperations.unsafeWrap(id()))
+          .setKey(UnsafeByteOperations.unsafeWrap(key))
+          .setScore(score)
+          .build();
+    }
+  }
+
+  private final int depth;
+  private final byte[] afterKey;
+  private final byte[] afterId;
+  private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(ORDER.reversed());
+  private long worstLead = -1;
+  private float worstScore = Float.NEGATIVE_INFINITY;
+
+  /**
+   * @param after only hits past it count; the default instance lies before every hit
+   */
+  TopHits(int depth, PageCursor after) {
+    this.depth = depth;
+    this.afterKey = after.getKey().toByteArray();
+    this.afterId = after.getId().toByteArray();
+  }
+
+  boolean admits(long lead) {
+    return Long.compareUnsigned(lead, worstLead) <= 0;
+  }
+
+  /** The score of the last hit, once there are enough. */
+  float worstScore() {
+    return worstScore;
+  }
+
+  void offer(Candidate hit) {
+    int againstCursor = Arrays.compareUnsigned(hit.key(), afterKey);
+    if (againstCursor < 0
+        || (againstCursor == 0 && Arrays.compareUnsigned(hit.id(), afterId) <= 0)) {
+      return;
+    }
+    worstFirst.add(hit);
+    if (worstFirst.size() > depth) {
+      worstFirst.remove();
+    }
+    if (worstFirst.size() == depth) {
+      worstLead = worstFirst.element().lead();
+      worstScore = worstFirst.element().score();
+    }
+  }
+
+  /** Offers a hit of a ranking by score. */
+  void offerScored(float score, int idHash, int shard, SearchView view, int ordinal) {
+    long lead = leadOf(score, idHash);
+    offer(new Candidate(lead, Longs.toByteArray(lead), score, shard, view, ordinal));
+  }
+
+  /** Higher scores first, then lower hashes. */
+  static long leadOf(float score, int idHash) {
+    int falling = NumericUtils.floatToSortableInt(score) ^ Integer.MAX_VALUE;
+    return (long) falling << Integer.SIZE | Integer.toUnsignedLong(idHash);
+  }
+
+  List<RankedItem> inOrder() {
+    return worstFirst.stream().sorted(ORDER).map(Candidate::toWire).toList();
+  }
+}

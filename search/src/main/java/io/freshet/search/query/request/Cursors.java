@@ -1,0 +1,86 @@
+package io.freshet.search.query.request;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.model.InvalidInputException;
+import io.freshet.search.query.wire.PageCursor;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.WordStatistics;
+import io.freshet.search.query.wire.Words;
+import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Writes and checks the text that leads from one page to the next. */
+public final class Cursors {
+  private static final int FORMAT = 1;
+  private static final long MOST_ITEMS = 1L << 40;
+  private static final float LONGEST_TEXT = 1 << 21;
+
+  private Cursors() {}
+
+  public static String write(Search search, RankedItem last, List<WordStatistics> statistics) {
+    PageCursor cursor =
+        PageCursor.newBuilder()
+            .setFormat(FORMAT)
+            .setQueryHash(hash(search))
+            .setKey(last.getKey())
+            .setId(last.getId())
+            .addAllStatistics(statistics)
+            .build();
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
+  }
+
+  static PageCursor read(Input text, Search search) {
+    PageCursor cursor;
+    try {
+      cursor = PageCursor.parseFrom(Base64.getUrlDecoder().decode(text.text(Limits.CURSOR_CHARS)));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+      throw notACursor(text);
+    }
+    if (cursor.getFormat() != FORMAT) {
+      throw notACursor(text);
+    }
+    if (cursor.getQueryHash() != hash(search)) {
+      throw text.refuse("this cursor is from a search with other words, boosts or sort keys");
+    }
+    if (!cursor.getStatisticsList().stream().allMatch(held -> fits(held, search.getWords()))) {
+      throw notACursor(text);
+    }
+    return cursor;
+  }
+
+  /** The terms that {@link WordStatistics} counts, in its order. */
+  public static List<String> scoredTerms(Words words) {
+    Set<String> terms = new LinkedHashSet<>();
+    words.getWantedList().forEach(clause -> terms.addAll(clause.getTermsList()));
+    return List.copyOf(terms);
+  }
+
+  /** A cursor comes from the client, so its numbers are checked before a replica scores by them. */
+  private static boolean fits(WordStatistics held, Words words) {
+    return held.getItems() >= 1
+        && held.getItems() <= MOST_ITEMS
+        && held.getAverageLengthsCount() == words.getFieldsCount()
+        && held.getAverageLengthsList().stream().allMatch(at -> at >= 1 && at <= LONGEST_TEXT)
+        && held.getItemsWithTermCount() == scoredTerms(words).size()
+        && held.getItemsWithTermList().stream().allMatch(at -> at >= 1 && at <= held.getItems());
+  }
+
+  /** Covers what gives a hit its key. The filter does not, so it may change between pages. */
+  private static int hash(Search search) {
+    Search order =
+        Search.newBuilder()
+            .setWords(search.getWords())
+            .addAllBoosts(search.getBoostsList())
+            .addAllSort(search.getSortList())
+            .build();
+    return Hashing.murmur3_32_fixed().hashBytes(order.toByteArray()).asInt();
+  }
+
+  private static InvalidInputException notACursor(Input text) {
+    return text.refuse("expected the 'next' of an earlier reply from this release");
+  }
+}

@@ -1,0 +1,205 @@
+package io.freshet.search.query.request;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldType;
+import io.freshet.search.index.IndexFields;
+import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.Filters;
+import io.freshet.search.query.wire.IdSet;
+import io.freshet.search.query.wire.KeywordBound;
+import io.freshet.search.query.wire.KeywordRange;
+import io.freshet.search.query.wire.KeywordSet;
+import io.freshet.search.query.wire.NumberRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one search's filter, counting its size as it goes. */
+final class FilterParser {
+  private static final List<String> OPERATORS =
+      List.of("gt", "gte", "lt", "lte", "in", "all", "not", "exists");
+
+  private final Configuration configuration;
+  private int conditions;
+  private int values;
+  private int nesting;
+
+  FilterParser(Configuration configuration) {
+    this.configuration = configuration;
+  }
+
+  /** An object asks for all of its members, and an array for all of its elements. */
+  Filter parse(Input filter) {
+    return nested(
+        filter,
+        () -> {
+          List<Filter> parts = new ArrayList<>();
+          if (filter.json().isArray()) {
+            filter.elements(Limits.FILTER_CONDITIONS).forEach(element -> parts.add(parse(element)));
+          } else {
+            filter
+                .members(Limits.FILTER_CONDITIONS)
+                .forEach((key, value) -> parts.add(member(key, value, filter)));
+          }
+          return all(parts, filter);
+        });
+  }
+
+  private Filter member(String key, Input value, Input parent) {
+    return switch (key) {
+      case "any" ->
+          any(value.elements(Limits.FILTER_CONDITIONS).stream().map(this::parse).toList(), value);
+      case "not" -> not(parse(value), value);
+      case "id" -> ids(value);
+      default ->
+          condition(NamedField.indexed(configuration, key, NamedField.COMPARABLE, parent), value);
+    };
+  }
+
+  private Filter ids(Input given) {
+    IdSet.Builder ids = IdSet.newBuilder();
+    for (Input id : values(given)) {
+      String text = id.text();
+      ids.addIds(ByteString.copyFrom(id.placed(() -> ItemId.of(text)).utf8()));
+    }
+    return counted(Filter.newBuilder().setIds(ids), given);
+  }
+
+  private Filter condition(NamedField field, Input condition) {
+    if (condition.json().isNull()) {
+      throw condition.refuse("null is no value; use {\"exists\": false} to ask for none");
+    }
+    return condition.json().isObject()
+        ? nested(condition, () -> operators(field, condition.withKeys(OPERATORS)))
+        : oneOf(field, condition);
+  }
+
+  private Filter operators(NamedField field, Input condition) {
+    List<Filter> parts = new ArrayList<>();
+    if (Stream.of("gt", "gte", "lt", "lte").anyMatch(key -> condition.optional(key).isPresent())) {
+      parts.add(
+          range(field, bound(condition, "gt", "gte"), bound(condition, "lt", "lte"), condition));
+    }
+    condition.optional("in").ifPresent(set -> parts.add(oneOf(field, set)));
+    condition
+        .optional("all")
+        .ifPresent(set ->
+            parts.add(all(values(set).stream().map(value -> oneOf(field, value)).toList(), set)));
+    condition.optional("not").ifPresent(inner -> parts.add(not(condition(field, inner), inner)));
+    condition
+        .optional("exists")
+        .ifPresent(exists -> {
+          Filter present = range(field, null, null, exists);
+          parts.add(exists.flag() ? present : not(present, exists));
+        });
+    if (parts.isEmpty()) {
+      throw condition.refuse("expected a value for one of " + String.join(", ", OPERATORS));
+    }
+    return all(parts, condition);
+  }
+
+  private Filter oneOf(NamedField field, Input set) {
+    List<Input> choices = values(set);
+    if (field.spec().type() == FieldType.KEYWORD) {
+      KeywordSet.Builder keywords = KeywordSet.newBuilder().setField(field.id());
+      choices.forEach(choice -> keywords.addValues(choice.text()));
+      return counted(Filter.newBuilder().setKeywords(keywords), set);
+    }
+    List<Filter> equals = new ArrayList<>();
+    for (Input choice : choices) {
+      equals.add(range(field, new Bound(choice, true), new Bound(choice, true), set));
+    }
+    return any(equals, set);
+  }
+
+  private record Bound(Input value, boolean inclusive) {
+    KeywordBound keyword() {
+      return KeywordBound.newBuilder().setValue(value.text()).setInclusive(inclusive).build();
+    }
+
+    long number(NamedField field) {
+      return IndexFields.toLong(value.value(field.spec()));
+    }
+  }
+
+  private static @Nullable Bound bound(Input condition, String exclusive, String inclusive) {
+    Optional<Bound> open = condition.optional(exclusive).map(at -> new Bound(at, false));
+    Optional<Bound> closed = condition.optional(inclusive).map(at -> new Bound(at, true));
+    if (open.isPresent() && closed.isPresent()) {
+      throw condition.refuse("give '" + exclusive + "' or '" + inclusive + "', not both");
+    }
+    return open.or(() -> closed).orElse(null);
+  }
+
+  private Filter range(NamedField field, @Nullable Bound lower, @Nullable Bound upper, Input at) {
+    if (field.spec().type() == FieldType.KEYWORD) {
+      KeywordRange.Builder range = KeywordRange.newBuilder().setField(field.id());
+      if (lower != null) {
+        range.setLower(lower.keyword());
+      }
+      if (upper != null) {
+        range.setUpper(upper.keyword());
+      }
+      return counted(Filter.newBuilder().setKeywordRange(range), at);
+    }
+    long min = lower == null ? Long.MIN_VALUE : lower.number(field);
+    long max = upper == null ? Long.MAX_VALUE : upper.number(field);
+    boolean above = lower != null && !lower.inclusive();
+    boolean below = upper != null && !upper.inclusive();
+    if ((above && min == Long.MAX_VALUE) || (below && max == Long.MIN_VALUE)) {
+      return any(List.of(), at);
+    }
+    NumberRange.Builder range =
+        NumberRange.newBuilder()
+            .setField(field.id())
+            .setMin(above ? min + 1 : min)
+            .setMax(below ? max - 1 : max);
+    return counted(Filter.newBuilder().setNumbers(range), at);
+  }
+
+  private Filter all(List<Filter> parts, Input at) {
+    return parts.size() == 1
+        ? parts.getFirst()
+        : counted(Filter.newBuilder().setAll(Filters.newBuilder().addAllFilters(parts)), at);
+  }
+
+  private Filter any(List<Filter> parts, Input at) {
+    return parts.size() == 1
+        ? parts.getFirst()
+        : counted(Filter.newBuilder().setAny(Filters.newBuilder().addAllFilters(parts)), at);
+  }
+
+  private Filter not(Filter inner, Input at) {
+    return counted(Filter.newBuilder().setNot(inner), at);
+  }
+
+  private Filter counted(Filter.Builder filter, Input at) {
+    if (++conditions > Limits.FILTER_CONDITIONS) {
+      throw at.refuse("a filter may have at most " + Limits.FILTER_CONDITIONS + " conditions");
+    }
+    return filter.build();
+  }
+
+  private List<Input> values(Input set) {
+    List<Input> elements = set.elements(Limits.FILTER_VALUES);
+    values += elements.size();
+    if (values > Limits.FILTER_VALUES) {
+      throw set.refuse("a filter may name at most " + Limits.FILTER_VALUES + " values");
+    }
+    return elements;
+  }
+
+  private Filter nested(Input at, Supplier<Filter> inner) {
+    if (++nesting > Limits.FILTER_NESTING) {
+      throw at.refuse("a filter may be nested at most " + Limits.FILTER_NESTING + " deep");
+    }
+    Filter filter = inner.get();
+    nesting--;
+    return filter;
+  }
+}

@@ -1,0 +1,142 @@
+package io.freshet.search.query.request;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.Names;
+import io.freshet.model.json.ValueReader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/** A piece of the request's JSON that knows its place, so that every refusal can name it. */
+record Input(JsonNode json, String place) {
+  private static final FieldSpec TEXT = plain(FieldType.TEXT);
+  private static final FieldSpec LONG = plain(FieldType.LONG);
+  private static final FieldSpec DOUBLE = plain(FieldType.DOUBLE);
+  private static final FieldSpec BOOLEAN = plain(FieldType.BOOLEAN);
+
+  InvalidInputException refuse(String why) {
+    return new InvalidInputException(place.isEmpty() ? why : place + ": " + why);
+  }
+
+  /** Runs a reader that knows no places, and adds this one to its refusal. */
+  <T> T placed(Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (InvalidInputException e) {
+      throw refuse(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Checks that this is an object with only these keys. */
+  Input withKeys(List<String> known) {
+    for (String key : members().keySet()) {
+      if (!known.contains(key)) {
+        throw refuse(Names.unknown("key", key, known));
+      }
+    }
+    return this;
+  }
+
+  /** The member of an object, unless it is absent or null. */
+  Optional<Input> optional(String key) {
+    JsonNode member = json.get(key);
+    return member == null || member.isNull() ? Optional.empty() : Optional.of(child(key, member));
+  }
+
+  Input required(String key) {
+    return optional(key).orElseThrow(() -> refuse("'" + key + "' is missing"));
+  }
+
+  boolean flag(String key) {
+    return optional(key).map(Input::flag).orElse(false);
+  }
+
+  boolean flag() {
+    return (Boolean) value(BOOLEAN);
+  }
+
+  Map<String, Input> members() {
+    if (!json.isObject()) {
+      throw refuse("expected a JSON object");
+    }
+    Map<String, Input> members = new LinkedHashMap<>();
+    json.properties().forEach(at -> members.put(at.getKey(), child(at.getKey(), at.getValue())));
+    return members;
+  }
+
+  Map<String, Input> members(int most) {
+    requireAtMost(most);
+    return members();
+  }
+
+  /** The elements of an array. A lone value counts as an array of one. */
+  List<Input> elements(int most) {
+    if (!json.isArray()) {
+      return List.of(this);
+    }
+    requireAtMost(most);
+    List<Input> elements = new ArrayList<>(json.size());
+    for (int i = 0; i < json.size(); i++) {
+      elements.add(new Input(json.get(i), place + "[" + i + "]"));
+    }
+    return elements;
+  }
+
+  String text() {
+    return (String) value(TEXT);
+  }
+
+  String text(int mostChars) {
+    String text = text();
+    if (text.length() > mostChars) {
+      throw refuse("at most " + mostChars + " characters are allowed, not " + text.length());
+    }
+    return text;
+  }
+
+  int integer(int min, int max) {
+    long value = (Long) value(LONG);
+    if (value < min || value > max) {
+      throw refuse("expected a number from " + min + " to " + max + ", but found " + value);
+    }
+    return (int) value;
+  }
+
+  double number() {
+    return (Double) value(DOUBLE);
+  }
+
+  double weight(int max) {
+    double value = number();
+    if (value < 0 || value > max) {
+      throw refuse("expected a weight from 0 to " + max + ", but found " + value);
+    }
+    return value;
+  }
+
+  Object value(FieldSpec field) {
+    return placed(() -> ValueReader.read(json, field));
+  }
+
+  private void requireAtMost(int most) {
+    if (json.size() > most) {
+      throw refuse("at most " + most + " entries are allowed, not " + json.size());
+    }
+  }
+
+  private Input child(String key, JsonNode member) {
+    String step =
+        key.length() <= 128 && key.chars().allMatch(c -> c < 127) ? key : Names.quote(key);
+    return new Input(member, place.isEmpty() ? step : place + "." + step);
+  }
+
+  private static FieldSpec plain(FieldType type) {
+    return new FieldSpec(0, "", type, false, 1, false, 0);
+  }
+}

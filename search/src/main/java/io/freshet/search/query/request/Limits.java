@@ -1,0 +1,28 @@
+package io.freshet.search.query.request;
+
+/** How large a search may be. */
+final class Limits {
+  static final int QUERY_CHARS = 2048;
+  static final int TERMS = 128;
+  static final int LOOSE_WORDS = 16;
+  static final int HITS = 1000;
+  static final int PAGE_DEPTH = 10_000;
+  static final int FILTER_CONDITIONS = 256;
+  static final int FILTER_NESTING = 8;
+  static final int FILTER_VALUES = 10_000;
+  static final int SORT_KEYS = 8;
+  static final int BOOSTS = 8;
+  static final int BOOST_WEIGHT = 10;
+  static final int FIELD_WEIGHT = 1000;
+  static final int FACETS = 16;
+  static final int FACET_VALUES = 1000;
+  static final int FACET_EDGES = 100;
+  static final int NAMED_FIELDS = 1024;
+  static final int CURSOR_CHARS = 256 << 10;
+  static final int TIMEOUT_MILLIS = 60_000;
+
+  /** Terms times fields. With the filter's conditions it stays under Lucene's 1,024 clauses. */
+  static final int TERM_LOOKUPS = 640;
+
+  private Limits() {}
+}

@@ -1,0 +1,207 @@
+package io.freshet.search.query.request;
+
+import com.google.common.primitives.Floats;
+import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Json;
+import io.freshet.search.query.request.SearchRequest.FacetRequest;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.FieldChoice;
+import io.freshet.search.query.wire.FieldId;
+import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.Filters;
+import io.freshet.search.query.wire.NearVector;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.TextField;
+import io.freshet.search.query.wire.Words;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the body of a search. {@code docs/search.md} describes it. */
+public final class RequestParser {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+  public static final Duration DEFAULT_WAITING_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int DEFAULT_LIMIT = 10;
+
+  /** Both rankings of a hybrid search go at least this deep, so that its first pages agree. */
+  private static final int FUSION_DEPTH = 100;
+
+  private static final List<String> KEYS =
+      List.of(
+          "q",
+          "match",
+          "search_in",
+          "without",
+          "prefix",
+          "typos",
+          "filter",
+          "boost",
+          "sort",
+          "limit",
+          "offset",
+          "after",
+          "count",
+          "facets",
+          "highlight",
+          "fields",
+          "vector",
+          "wait_for",
+          "timeout_ms",
+          "partial");
+
+  private final Configuration configuration;
+  private final Input body;
+
+  private RequestParser(Configuration configuration, Input body) {
+    this.configuration = configuration;
+    this.body = body;
+  }
+
+  /**
+   * @param body a JSON object; a missing node counts as an empty one
+   * @throws InvalidInputException naming the cause and the place
+   */
+  public static SearchRequest parse(JsonNode body, Configuration configuration) {
+    JsonNode object = body.isMissingNode() ? Json.MAPPER.createObjectNode() : body;
+    return new RequestParser(configuration, new Input(object, "").withKeys(KEYS)).parse();
+  }
+
+  private SearchRequest parse() {
+    Search.Builder search = Search.newBuilder();
+    Words words = new WordsParser(configuration).parse(body);
+    search.setWords(words);
+    body.optional("filter")
+        .map(new FilterParser(configuration)::parse)
+        .ifPresent(search::setFilter);
+    if (words.getWantedCount() == 0
+        && body.optional("q").filter(q -> !q.text().isBlank()).isPresent()) {
+      // Only punctuation was typed, which no item holds as a word.
+      search.setFilter(Filter.newBuilder().setAny(Filters.getDefaultInstance()));
+    }
+    RankingParser ranking = new RankingParser(configuration);
+    body.optional("boost").map(ranking::boosts).ifPresent(search::addAllBoosts);
+    body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);
+    body.optional("vector").map(this::vector).ifPresent(search::setVector);
+    body.optional("after").ifPresent(at -> search.setAfter(Cursors.read(at, search.build())));
+    refuseWhatVectorsCannotDo(search);
+
+    int limit = body.optional("limit").map(at -> at.integer(0, Limits.HITS)).orElse(DEFAULT_LIMIT);
+    int offset = body.optional("offset").map(at -> offset(at, limit)).orElse(0);
+    boolean hybrid = search.hasVector() && words.getWantedCount() > 0;
+    search.setDepth(limit == 0 ? 0 : Math.max(offset + limit, hybrid ? FUSION_DEPTH : 0));
+
+    search.setCount(body.flag("count"));
+    List<FacetRequest> facets =
+        body.optional("facets").map(new FacetParser(configuration)::parse).orElse(List.of());
+    facets.forEach(facet -> search.addFacets(FacetParser.toWire(facet)));
+
+    Optional<Fence> waitFor = body.optional("wait_for").map(RequestParser::fence);
+    Duration timeout =
+        body.optional("timeout_ms")
+            .map(at -> Duration.ofMillis(at.integer(1, Limits.TIMEOUT_MILLIS)))
+            .orElse(waitFor.isPresent() ? DEFAULT_WAITING_TIMEOUT : DEFAULT_TIMEOUT);
+    return new SearchRequest(
+        configuration,
+        search.build(),
+        fetch(words),
+        offset,
+        limit,
+        facets,
+        waitFor.orElse(Fence.NONE),
+        timeout,
+        body.flag("partial"));
+  }
+
+  private static int offset(Input at, int limit) {
+    int offset = at.integer(0, Integer.MAX_VALUE);
+    if (offset > Limits.PAGE_DEPTH - limit) {
+      throw at.refuse(
+          "offset plus limit may be at most " + Limits.PAGE_DEPTH + "; page deeper with 'after'");
+    }
+    return offset;
+  }
+
+  private static Fence fence(Input tokens) {
+    SortedMap<Integer, Long> highest = new TreeMap<>();
+    for (Input token : tokens.elements(Limits.FILTER_VALUES)) {
+      String text = token.text();
+      token
+          .placed(() -> Fence.parse(text))
+          .sequences()
+          .forEach((shard, sequence) -> highest.merge(shard, sequence, Math::max));
+    }
+    return new Fence(highest);
+  }
+
+  private NearVector vector(Input vector) {
+    vector.withKeys(List.of("field", "values"));
+    Input name = vector.required("field");
+    NamedField field =
+        NamedField.indexed(configuration, name.text(), EnumSet.of(FieldType.VECTOR), name);
+    Input given = vector.required("values");
+    List<Float> values = Floats.asList((float[]) given.value(field.spec()));
+    if (values.stream().allMatch(value -> value == 0)) {
+      throw given.refuse("a vector of zeros has no direction to compare");
+    }
+    return NearVector.newBuilder().setField(field.id()).addAllValues(values).build();
+  }
+
+  private void refuseWhatVectorsCannotDo(Search.Builder search) {
+    if (!search.hasVector()) {
+      return;
+    }
+    if (search.getSortCount() > 0) {
+      throw body.required("sort").refuse("a vector search is ordered by nearness");
+    }
+    if (search.hasAfter()) {
+      throw body.required("after").refuse("a vector search is paged with 'offset'");
+    }
+    if (search.getBoostsCount() > 0 && search.getWords().getWantedCount() == 0) {
+      throw body.required("boost").refuse("beside a vector, a boost needs words in 'q' to act on");
+    }
+  }
+
+  private @Nullable Fetch fetch(Words words) {
+    Fetch.Builder fetch = Fetch.newBuilder();
+    body.optional("fields").map(this::chosenFields).ifPresent(fetch::setChosen);
+    body.optional("highlight").map(at -> highlight(at, words)).ifPresent(fetch::setHighlight);
+    boolean idsOnly =
+        fetch.hasChosen() && fetch.getChosen().getFieldsCount() == 0 && !fetch.hasHighlight();
+    return idsOnly ? null : fetch.build();
+  }
+
+  private FieldChoice chosenFields(Input names) {
+    Set<FieldId> chosen = new LinkedHashSet<>();
+    for (Input name : names.elements(Limits.NAMED_FIELDS)) {
+      GroupSpec group = configuration.group(name.text());
+      if (group != null) {
+        NamedField.all(group).forEach(field -> chosen.add(field.id()));
+      } else {
+        chosen.add(NamedField.find(configuration, name.text(), name).id());
+      }
+    }
+    return FieldChoice.newBuilder().addAllFields(chosen).build();
+  }
+
+  private Words highlight(Input names, Words words) {
+    Set<TextField> fields = new LinkedHashSet<>();
+    for (Input name : names.elements(Limits.NAMED_FIELDS)) {
+      NamedField field =
+          NamedField.find(configuration, name.text(), name)
+              .requireType(EnumSet.of(FieldType.TEXT), name);
+      fields.add(TextField.newBuilder().setField(field.id()).build());
+    }
+    return Words.newBuilder().addAllWanted(words.getWantedList()).addAllFields(fields).build();
+  }
+}

@@ -1,0 +1,40 @@
+package io.freshet.search.query.request;
+
+import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.Search;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A checked search.
+ *
+ * @param search what each replica ranks and counts
+ * @param fetch what to read of the final hits; null if their ids are enough
+ * @param facets in the order of the search's own
+ * @param partial whether an answer that lacks some shards will do
+ */
+public record SearchRequest(
+    Configuration configuration,
+    Search search,
+    @Nullable Fetch fetch,
+    int offset,
+    int limit,
+    List<FacetRequest> facets,
+    Fence waitFor,
+    Duration timeout,
+    boolean partial) {
+
+  /**
+   * @param size how many keywords to show
+   * @param edges the values at which ranges meet, as the user gave them; empty for other facets
+   */
+  public record FacetRequest(NamedField field, int size, List<Object> edges) {}
+
+  /** Whether a ranking by words and one by a vector are fused. */
+  public boolean isHybrid() {
+    return search.hasVector() && search.getWords().getWantedCount() > 0;
+  }
+}

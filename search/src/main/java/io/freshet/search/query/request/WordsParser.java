@@ -1,0 +1,185 @@
+package io.freshet.search.query.request;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.TextField;
+import io.freshet.search.query.wire.Words;
+import io.freshet.search.query.wire.WordsOrBuilder;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads the words of a search. A pair of double quotes makes a phrase; no other character is an
+ * operator, so any text that a viewer types is a valid query.
+ */
+final class WordsParser {
+  private static final int LETTERS_FOR_ONE_TYPO = 5;
+  private static final int LETTERS_FOR_TWO_TYPOS = 9;
+  private static final int MOST_LETTERS_FOR_TYPOS = 40;
+
+  private final Configuration configuration;
+
+  WordsParser(Configuration configuration) {
+    this.configuration = configuration;
+  }
+
+  Words parse(Input body) {
+    Words.Builder words = Words.newBuilder();
+    words.addAllFields(body.optional("search_in").map(this::fields).orElseGet(this::allFields));
+    words.setAny(body.optional("match").map(WordsParser::matchesAny).orElse(false));
+    boolean prefix = body.flag("prefix");
+    boolean typos = body.flag("typos");
+    body.optional("q")
+        .ifPresent(q -> words.addAllWanted(loosen(clauses(q, words), q, prefix, typos)));
+    body.optional("without").ifPresent(without -> words.addAllUnwanted(unwanted(without, words)));
+    int lookups =
+        words.getFieldsCount()
+            * (lookups(words.getWantedList()) + lookups(words.getUnwantedList()));
+    if (lookups > Limits.TERM_LOOKUPS) {
+      throw body.refuse(
+          "words times searched fields may be at most "
+              + Limits.TERM_LOOKUPS
+              + ", not "
+              + lookups
+              + "; use fewer words, or name fewer fields in 'search_in'");
+    }
+    return words.build();
+  }
+
+  private static int lookups(List<Clause> clauses) {
+    int lookups = 0;
+    for (Clause clause : clauses) {
+      lookups +=
+          clause.getTermsCount() + (clause.getPrefix() ? 1 : 0) + Math.min(1, clause.getTypos());
+    }
+    return lookups;
+  }
+
+  private static boolean matchesAny(Input match) {
+    return switch (match.text()) {
+      case "all" -> false;
+      case "any" -> true;
+      default -> throw match.refuse(Names.unknown("choice", match.text(), List.of("all", "any")));
+    };
+  }
+
+  private List<TextField> allFields() {
+    List<TextField> fields = new ArrayList<>();
+    for (GroupSpec group : configuration.groups()) {
+      for (FieldSpec field : group.fields()) {
+        if (field.type() == FieldType.TEXT && field.indexed()) {
+          fields.add(textField(new NamedField(group, field), field.weight()));
+        }
+      }
+    }
+    return fields;
+  }
+
+  private List<TextField> fields(Input names) {
+    Map<String, TextField> fields = new LinkedHashMap<>();
+    if (names.json().isObject()) {
+      names
+          .members(Limits.NAMED_FIELDS)
+          .forEach((name, weight) ->
+              fields.put(
+                  name, textField(find(name, names), (float) weight.weight(Limits.FIELD_WEIGHT))));
+    } else {
+      for (Input name : names.elements(Limits.NAMED_FIELDS)) {
+        NamedField field = find(name.text(), name);
+        fields.put(field.name(), textField(field, field.spec().weight()));
+      }
+    }
+    if (fields.isEmpty()) {
+      throw names.refuse("name at least one text field");
+    }
+    return List.copyOf(fields.values());
+  }
+
+  private NamedField find(String name, Input at) {
+    return NamedField.indexed(configuration, name, EnumSet.of(FieldType.TEXT), at);
+  }
+
+  private static TextField textField(NamedField field, float weight) {
+    return TextField.newBuilder()
+        .setField(field.id())
+        .setWeight(weight)
+        .setPhrases(field.spec().phrases())
+        .build();
+  }
+
+  private static List<Clause> unwanted(Input without, WordsOrBuilder words) {
+    return clauses(without, words).stream().map(Typed::clause).distinct().toList();
+  }
+
+  /**
+   * @param open whether the text ends inside this word, so that more letters may follow
+   */
+  private record Typed(Clause clause, boolean quoted, boolean open) {}
+
+  private static List<Typed> clauses(Input input, WordsOrBuilder words) {
+    String[] parts = input.text(Limits.QUERY_CHARS).split("\"", -1);
+    List<Typed> clauses = new ArrayList<>();
+    int terms = 0;
+    for (int i = 0; i < parts.length; i++) {
+      boolean last = i == parts.length - 1;
+      List<Token> tokens = Token.longestOf(parts[i]);
+      terms += tokens.size();
+      if (i % 2 == 0 || last) {
+        for (Token token : tokens) {
+          boolean open = last && token.end() == parts[i].length();
+          clauses.add(new Typed(clause(List.of(token)), false, open));
+        }
+      } else if (!tokens.isEmpty()) {
+        if (tokens.size() > 1 && words.getFieldsList().stream().noneMatch(TextField::getPhrases)) {
+          throw input.refuse("a phrase needs a searched field that has phrases: true");
+        }
+        clauses.add(new Typed(clause(tokens), true, false));
+      }
+    }
+    if (terms > Limits.TERMS) {
+      throw input.refuse("at most " + Limits.TERMS + " words are allowed, not " + terms);
+    }
+    return clauses;
+  }
+
+  private static Clause clause(List<Token> tokens) {
+    Clause.Builder clause = Clause.newBuilder();
+    for (Token token : tokens) {
+      clause.addTerms(token.term()).addPositions(token.position() - tokens.getFirst().position());
+    }
+    return clause.build();
+  }
+
+  private static Set<Clause> loosen(List<Typed> typed, Input q, boolean prefix, boolean typos) {
+    Set<Clause> clauses = new LinkedHashSet<>();
+    for (Typed word : typed) {
+      int allowed = typos && !word.quoted() ? allowedTypos(word.clause().getTerms(0)) : 0;
+      clauses.add(
+          word.clause().toBuilder().setPrefix(prefix && word.open()).setTypos(allowed).build());
+    }
+    if (clauses.stream().filter(clause -> clause.getTypos() > 0).count() > Limits.LOOSE_WORDS) {
+      throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");
+    }
+    return clauses;
+  }
+
+  /** A word with a digit is a number or a code, in which a different character is no typo. */
+  private static int allowedTypos(String word) {
+    int letters = word.codePointCount(0, word.length());
+    if (letters < LETTERS_FOR_ONE_TYPO
+        || letters > MOST_LETTERS_FOR_TYPOS
+        || word.codePoints().anyMatch(Character::isDigit)) {
+      return 0;
+    }
+    return letters < LETTERS_FOR_TWO_TYPOS ? 1 : 2;
+  }
+}

@@ -1,0 +1,50 @@
+package io.freshet.search.query.route;
+
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.wire.QueryReply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The replies to a question about some shards. No shard is covered by two of them.
+ *
+ * @param missing the shards that none covers
+ * @param obstacle what the last replica asked for those did instead
+ */
+public record Gathered(List<QueryReply> replies, BitSet missing, Obstacle obstacle) {
+  /**
+   * @param overload whether asking again at once would only make it worse
+   */
+  public record Obstacle(String description, boolean overload) {
+    static final Obstacle NO_REPLICA = new Obstacle("it has none", false);
+  }
+
+  static Gathered of(QueryReply reply) {
+    return new Gathered(List.of(reply), new BitSet(), Obstacle.NO_REPLICA);
+  }
+
+  /** This, if it covers every shard. */
+  public Gathered whole() {
+    if (missing.isEmpty()) {
+      return this;
+    }
+    String message =
+        "no search replica of shard "
+            + missing.nextSetBit(0)
+            + " answered ("
+            + obstacle.description()
+            + ")";
+    throw obstacle.overload()
+        ? new UnavailableException(message)
+        : new ShardsUnansweredException(message);
+  }
+
+  Gathered plus(Gathered other) {
+    List<QueryReply> both = new ArrayList<>(replies);
+    both.addAll(other.replies);
+    BitSet lacking = (BitSet) missing.clone();
+    lacking.or(other.missing);
+    return new Gathered(both, lacking, missing.isEmpty() ? other.obstacle : obstacle);
+  }
+}

@@ -1,0 +1,144 @@
+package io.freshet.search.query.route;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which node answers for which shard, and when a call is worth hedging. */
+public final class ReplicaChooser {
+  /** A local call costs no encoding and no network, so it is kept until it is this much slower. */
+  private static final double LOCAL_ADVANTAGE = 3;
+
+  /** Puts a node behind all that are not known to be in trouble. */
+  private static final double LAST_RESORT = 1e6;
+
+  /**
+   * Hedges of calls to live nodes add at most this share of calls, so overload does not feed
+   * itself.
+   */
+  private static final double HEDGES_PER_CALL = 0.05;
+
+  private static final double MOST_SAVED_HEDGES = 20;
+  private static final int SLOW_FACTOR = 4;
+  private static final Duration REVIVAL_PERIOD = Duration.ofMillis(100);
+
+  private final Environment environment;
+  private final Counter hedges;
+  private final Map<NodeId, SearchNode> nodes = new HashMap<>();
+  private final Map<NodeId, BitSet> placed = new HashMap<>();
+  private List<Integer> lagging = List.of();
+  private long mapVersion = Long.MIN_VALUE;
+  private double savedHedges = MOST_SAVED_HEDGES;
+
+  public ReplicaChooser(Environment environment) {
+    this.environment = environment;
+    this.hedges = environment.meters().counter("freshet.query.hedges");
+  }
+
+  /** The shards that take no writes or have no assembler, as far as the control group knows. */
+  public List<Integer> laggingShards(ClusterMap map) {
+    follow(map);
+    return lagging;
+  }
+
+  Loop loop() {
+    return environment.loop();
+  }
+
+  /**
+   * Covers the shards greedily, the local ones first, each time with the node whose expected time
+   * is lowest for each shard that it covers. A shard whose replicas were all tried is left out.
+   */
+  Map<SearchNode, BitSet> choose(ClusterMap map, BitSet shards, List<NodeId> tried) {
+    follow(map);
+    Map<SearchNode, BitSet> chosen = new LinkedHashMap<>();
+    BitSet left = (BitSet) shards.clone();
+    BitSet local = placedOn(environment.self(), shards);
+    long now = loop().nanoTime();
+    while (!left.isEmpty()) {
+      local.and(left);
+      int shard = (local.isEmpty() ? left : local).nextSetBit(0);
+      Offer best = null;
+      for (NodeId id : map.placement(shard).search()) {
+        Offer offer = tried.contains(id) ? null : offer(map, id, shard, left, now);
+        if (offer != null && (best == null || offer.price() < best.price())) {
+          best = offer;
+        }
+      }
+      left.clear(shard);
+      if (best != null) {
+        left.andNot(best.shards());
+        chosen.computeIfAbsent(best.node(), _ -> new BitSet()).or(best.shards());
+      }
+    }
+    savedHedges = Math.min(MOST_SAVED_HEDGES, savedHedges + HEDGES_PER_CALL * chosen.size());
+    return chosen;
+  }
+
+  boolean shouldHedge(SearchNode node, Duration waited) {
+    if (!node.isDown()) {
+      boolean unusual = waited.compareTo(node.usualCallTime().multipliedBy(SLOW_FACTOR)) > 0;
+      if (!unusual || savedHedges < 1) {
+        return false;
+      }
+      savedHedges--;
+    }
+    hedges.increment();
+    return true;
+  }
+
+  private record Offer(SearchNode node, BitSet shards, double price) {}
+
+  private Offer offer(ClusterMap map, NodeId id, int shard, BitSet left, long now) {
+    SearchNode node = nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
+    BitSet shards = placedOn(id, left);
+    node.removeLacking(shards, now);
+    double price = node.expectedNanos(now) / (node.isLocal() ? LOCAL_ADVANTAGE : 1);
+    boolean gone = node.isDown() || !(node.isLocal() || map.isAlive(id));
+    if (node.isDown()) {
+      node.probeIfQuietFor(REVIVAL_PERIOD);
+    }
+    if (gone || !shards.get(shard)) {
+      price *= gone ? LAST_RESORT * LAST_RESORT : LAST_RESORT;
+      shards.clear();
+      shards.set(shard);
+    }
+    return new Offer(node, shards, price / shards.cardinality());
+  }
+
+  private BitSet placedOn(NodeId node, BitSet among) {
+    BitSet shards = (BitSet) among.clone();
+    shards.and(placed.getOrDefault(node, new BitSet(0)));
+    return shards;
+  }
+
+  private void follow(ClusterMap map) {
+    if (map.version() <= mapVersion) {
+      return;
+    }
+    mapVersion = map.version();
+    placed.clear();
+    for (Placement placement : map.shards()) {
+      for (NodeId node : placement.search()) {
+        placed.computeIfAbsent(node, _ -> new BitSet()).set(placement.shard());
+      }
+    }
+    nodes.keySet().retainAll(placed.keySet());
+    lagging = map.shards().stream().filter(at -> lags(map, at)).map(Placement::shard).toList();
+  }
+
+  private static boolean lags(ClusterMap map, Placement placement) {
+    long alive = placement.staging().stream().filter(map::isAlive).count();
+    return 2 * alive <= placement.staging().size()
+        || placement.assemblers().stream().noneMatch(map::isAlive);
+  }
+}

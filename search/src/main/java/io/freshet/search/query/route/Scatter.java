@@ -1,0 +1,208 @@
+package io.freshet.search.query.route;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.route.Gathered.Obstacle;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.ShardCut;
+import io.freshet.search.query.wire.ShardItem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts one question to one replica of each of some shards, with one call a node.
+ *
+ * <p>If a node fails, is slow or lacks a view, the other replicas are asked, each at most once. A
+ * reply merges all the shards of its call, so a call and its hedge are rivals as wholes: the first
+ * to cover those shards is taken, and nothing of the other.
+ */
+public final class Scatter {
+  public static final Rpc.Method<QueryRequest, QueryReply> QUERY =
+      new Rpc.Method<>("query.v1", QueryRequest.parser(), QueryReply.parser());
+
+  private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
+
+  private final ReplicaChooser replicas;
+  private final Loop loop;
+  private final Attempt attempt;
+  private final Function<BitSet, QueryRequest.Builder> question;
+  private final boolean partial;
+
+  /**
+   * @param question makes the call for some of the shards
+   * @param partial whether to give up on a node early enough to answer without it
+   */
+  public Scatter(
+      ReplicaChooser replicas,
+      Attempt attempt,
+      Function<BitSet, QueryRequest.Builder> question,
+      boolean partial) {
+    this.replicas = replicas;
+    this.loop = replicas.loop();
+    this.attempt = attempt;
+    this.question = question;
+    this.partial = partial;
+  }
+
+  public static CompletableFuture<Gathered> fetch(
+      ReplicaChooser replicas, Attempt attempt, Fetch fetch, List<ShardItem> items) {
+    BitSet shards = new BitSet();
+    items.forEach(item -> shards.set(item.getShard()));
+    Function<BitSet, QueryRequest.Builder> question =
+        some ->
+            QueryRequest.newBuilder()
+                .setFetch(fetch)
+                .addAllItems(items.stream().filter(item -> some.get(item.getShard())).toList());
+    return new Scatter(replicas, attempt, question, false).ask(shards);
+  }
+
+  /** Fails only if the question itself is too costly to answer. */
+  public CompletableFuture<Gathered> ask(BitSet shards) {
+    return ask(shards, List.of(), Obstacle.NO_REPLICA);
+  }
+
+  private CompletableFuture<Gathered> ask(BitSet shards, List<NodeId> tried, Obstacle obstacle) {
+    BitSet unplaced = (BitSet) shards.clone();
+    List<Call> calls = new ArrayList<>();
+    if (remaining().isPositive()) {
+      replicas
+          .choose(attempt.map(), shards, tried)
+          .forEach((node, some) -> {
+            unplaced.andNot(some);
+            calls.add(new Call(node, some, tried));
+          });
+    }
+    CompletableFuture<Gathered> all = completedFuture(new Gathered(List.of(), unplaced, obstacle));
+    for (Call call : calls) {
+      all = all.thenCombine(call.start(), Gathered::plus);
+    }
+    return all;
+  }
+
+  private Duration remaining() {
+    return Duration.ofNanos(attempt.deadlineNanos() - loop.nanoTime());
+  }
+
+  /** One call, and the hedge that may stand in for it. */
+  private final class Call {
+    private final SearchNode node;
+    private final BitSet shards;
+    private final List<NodeId> tried;
+    private final long sentNanos = loop.nanoTime();
+    private final CompletableFuture<Gathered> outcome = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Gathered> hedge;
+    private Loop.@Nullable Timer watch;
+
+    Call(SearchNode node, BitSet shards, List<NodeId> triedBefore) {
+      this.node = node;
+      this.shards = shards;
+      this.tried = Stream.concat(triedBefore.stream(), Stream.of(node.id())).toList();
+    }
+
+    CompletableFuture<Gathered> start() {
+      Duration timeout = partial ? remaining().dividedBy(4) : remaining();
+      QueryRequest.Builder request =
+          question.apply(shards).setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
+      shards.stream()
+          .forEach(shard ->
+              request.addShards(
+                  ShardCut.newBuilder()
+                      .setShard(shard)
+                      .setSequence(attempt.cut().sequence(shard))));
+      watch = loop.schedule(HEDGE_CHECK, this::hedgeIfSlow);
+      node.call(request.build(), timeout)
+          .handle(this::answered)
+          .thenCompose(Function.identity())
+          .whenComplete(this::settle);
+      return outcome;
+    }
+
+    private CompletableFuture<Gathered> answered(
+        @Nullable QueryReply reply, @Nullable Throwable failure) {
+      requireNonNull(watch).cancel();
+      if (outcome.isDone()) {
+        return outcome;
+      }
+      if (reply == null) {
+        String why = Futures.cause(requireNonNull(failure)).getMessage();
+        return askOthers(new Obstacle(node.id() + ": " + why, false));
+      }
+      return switch (reply.getRefusal()) {
+        case NONE -> askForMissing(reply);
+        case BUSY -> askOthers(new Obstacle(node.id() + " has too many queries waiting", true));
+        case TOO_SLOW ->
+            failedFuture(
+                new UnavailableException("the query reached its time limit on " + node.id()));
+        case TOO_LARGE ->
+            failedFuture(
+                new InvalidInputException(
+                    "the hits are too large for one reply; lower 'limit', or choose fewer 'fields'"));
+        case UNRECOGNIZED -> askOthers(new Obstacle(node.id() + " runs a newer release", false));
+      };
+    }
+
+    private CompletableFuture<Gathered> askForMissing(QueryReply reply) {
+      if (reply.getMissingShardsCount() == 0) {
+        return completedFuture(Gathered.of(reply));
+      }
+      Obstacle obstacle = new Obstacle(node.id() + " has no view at the cut", false);
+      BitSet missing = new BitSet();
+      reply.getMissingShardsList().forEach(missing::set);
+      return missing.equals(shards)
+          ? askOthers(obstacle)
+          : ask(missing, tried, obstacle).thenApply(Gathered.of(reply)::plus);
+    }
+
+    private CompletableFuture<Gathered> askOthers(Obstacle obstacle) {
+      return hedge != null ? hedge : ask(shards, tried, obstacle);
+    }
+
+    private void hedgeIfSlow() {
+      Duration waited = Duration.ofNanos(loop.nanoTime() - sentNanos);
+      if (!replicas.shouldHedge(node, waited)) {
+        node.probeIfQuietFor(HEDGE_CHECK);
+        watch = loop.schedule(HEDGE_CHECK, this::hedgeIfSlow);
+        return;
+      }
+      hedge = ask(shards, tried, new Obstacle(node.id() + " is slow", false));
+      hedge.thenAccept(this::hedgeAnswered);
+    }
+
+    /**
+     * A hedge that lacks shards is worth less than waiting, unless this node seems to be gone. Then
+     * the query starts over, since the others may hold a newer cut.
+     */
+    private void hedgeAnswered(Gathered gathered) {
+      if (gathered.missing().isEmpty() || node.isDown()) {
+        outcome.complete(gathered);
+      } else if (!outcome.isDone()) {
+        node.probeIfQuietFor(HEDGE_CHECK);
+        loop.schedule(HEDGE_CHECK, () -> hedgeAnswered(gathered));
+      }
+    }
+
+    private void settle(@Nullable Gathered gathered, @Nullable Throwable failure) {
+      if (gathered != null) {
+        outcome.complete(gathered);
+      } else {
+        outcome.completeExceptionally(requireNonNull(failure));
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.freshet.search.query.route;
+
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.ShardCut;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One search node as this gateway has lately found it: how fast, how busy, and whether it is up.
+ */
+final class SearchNode {
+  /** The weight of the newest call in the averages. */
+  private static final double RECENCY = 0.1;
+
+  /** Differences below this are noise, and should not move queries off the local node. */
+  private static final double LEAST_CALL_NANOS = 1e6;
+
+  /** What is known of an unused node fades, so that a node that was slow is tried again. */
+  private static final double HALF_LIFE_NANOS = 1e9;
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
+  private static final Duration REVIVAL_TIMEOUT = Duration.ofSeconds(1);
+  private static final long FIRST_SHUN_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int MOST_SHUN_DOUBLINGS = 7;
+
+  /** A shard whose view the node lacked in its last {@code streak} answers. */
+  private record Lack(int streak, long untilNanos) {}
+
+  private final NodeId id;
+  private final Loop loop;
+  private final Rpc rpc;
+  private final SortedMap<Integer, Lack> lacks = new TreeMap<>();
+
+  private int openCalls;
+  private double callNanos;
+  private double nanosPerOpenCall;
+  private long heardNanos;
+  private long timedNanos;
+  private boolean down;
+  private boolean probing;
+  private long probedNanos;
+
+  SearchNode(NodeId id, Environment environment) {
+    this.id = id;
+    this.loop = environment.loop();
+    this.rpc = environment.rpc();
+    this.heardNanos = loop.nanoTime();
+    this.timedNanos = heardNanos;
+    this.probedNanos = heardNanos;
+  }
+
+  NodeId id() {
+    return id;
+  }
+
+  boolean isLocal() {
+    return id.equals(rpc.self());
+  }
+
+  /** Whether its last call or probe failed. */
+  boolean isDown() {
+    return down;
+  }
+
+  Duration usualCallTime() {
+    return Duration.ofNanos((long) callNanos);
+  }
+
+  /** How long a call sent now would take, given those that it would queue behind. */
+  double expectedNanos(long now) {
+    return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now) * (1 + openCalls);
+  }
+
+  /** Takes out the shards whose views it lacked just now, and for longer the more often it did. */
+  void removeLacking(BitSet shards, long now) {
+    lacks.forEach((shard, lack) -> {
+      if (lack.untilNanos() - now > 0) {
+        shards.clear(shard);
+      }
+    });
+  }
+
+  CompletableFuture<QueryReply> call(QueryRequest request, Duration timeout) {
+    long sent = loop.nanoTime();
+    int ahead = openCalls++;
+    return rpc.call(id, Scatter.QUERY, request, timeout)
+        .whenComplete((reply, failure) -> {
+          openCalls--;
+          if (failure == null) {
+            heard();
+            learn(request, reply, heardNanos - sent, ahead);
+          } else if (heardNanos - sent <= 0 && !isLocal()) {
+            down = true;
+          }
+        });
+  }
+
+  /**
+   * Asks whether the node is alive. Its loop answers at once, however long its queries take, which
+   * tells a frozen node from one that works hard.
+   */
+  void probeIfQuietFor(Duration quiet) {
+    long now = loop.nanoTime();
+    if (probing || isLocal() || Math.min(now - heardNanos, now - probedNanos) < quiet.toNanos()) {
+      return;
+    }
+    probing = true;
+    rpc.call(
+            id,
+            Scatter.QUERY,
+            QueryRequest.getDefaultInstance(),
+            down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT)
+        .whenComplete((_, failure) -> {
+          probing = false;
+          probedNanos = loop.nanoTime();
+          if (failure == null) {
+            heard();
+          } else if (heardNanos - now <= 0) {
+            down = true;
+          }
+        });
+  }
+
+  private void heard() {
+    heardNanos = loop.nanoTime();
+    down = false;
+  }
+
+  private void learn(QueryRequest request, QueryReply reply, long tookNanos, int ahead) {
+    if (reply.getRefusal() == QueryReply.Refusal.BUSY) {
+      request.getShardsList().forEach(cut -> lacked(cut.getShard()));
+      return;
+    }
+    for (ShardCut cut : request.getShardsList()) {
+      if (reply.getMissingShardsList().contains(cut.getShard())) {
+        lacked(cut.getShard());
+      } else {
+        lacks.remove(cut.getShard());
+      }
+    }
+    if (reply.getMissingShardsCount() < request.getShardsCount()) {
+      double kept = (1 - RECENCY) * fade(heardNanos);
+      callNanos = kept * callNanos + (1 - kept) * tookNanos;
+      nanosPerOpenCall = kept * nanosPerOpenCall + (1 - kept) * tookNanos / (1 + ahead);
+      timedNanos = heardNanos;
+    }
+  }
+
+  private void lacked(int shard) {
+    Lack earlier = lacks.get(shard);
+    if (earlier == null || earlier.untilNanos() - heardNanos <= 0) {
+      int streak = earlier == null ? 0 : Math.min(earlier.streak() + 1, MOST_SHUN_DOUBLINGS);
+      lacks.put(shard, new Lack(streak, heardNanos + (FIRST_SHUN_NANOS << streak)));
+    }
+  }
+
+  private double fade(long now) {
+    return StrictMath.pow(0.5, (now - timedNanos) / HALF_LIFE_NANOS);
+  }
+}

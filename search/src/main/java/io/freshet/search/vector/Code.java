@@ -1,0 +1,78 @@
+package io.freshet.search.vector;
+
+import io.freshet.model.config.FieldSpec;
+import java.util.Random;
+import org.apache.lucene.util.VectorUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A vector's direction, rotated and rounded to one byte a component.
+ *
+ * <p>The rotation is fixed and part of the disk format. It keeps angles, and spreads any vector's
+ * length evenly over the components, which is what the error bounds of a scan assume.
+ *
+ * @param scale what a component of 1 stands for
+ */
+record Code(byte[] components, float scale) {
+  private static final long ROTATION_SEED = 0x5EED;
+  private static final int ROTATION_ROUNDS = 2;
+  private static final float[] SIGNS = new float[ROTATION_ROUNDS * FieldSpec.MAX_DIMENSIONS];
+
+  static {
+    Random random = new Random(ROTATION_SEED);
+    for (int i = 0; i < SIGNS.length; i++) {
+      SIGNS[i] = random.nextBoolean() ? 1 : -1;
+    }
+  }
+
+  /** How many components the code of a vector has: a power of two, and whole words of bits. */
+  static int widthFor(int dimensions) {
+    return Math.max(Long.SIZE, Integer.highestOneBit(2 * dimensions - 1));
+  }
+
+  /** Null for a vector of zeros, which has no direction. */
+  static @Nullable Code of(float[] vector) {
+    float largest = largest(vector);
+    if (largest == 0) {
+      return null;
+    }
+    float[] rotated = new float[widthFor(vector.length)];
+    for (int i = 0; i < vector.length; i++) {
+      rotated[i] = vector[i] / largest;
+    }
+    for (int round = 0; round < ROTATION_ROUNDS; round++) {
+      for (int i = 0; i < rotated.length; i++) {
+        rotated[i] *= SIGNS[round * rotated.length + i];
+      }
+      hadamard(rotated);
+    }
+    VectorUtil.l2normalize(rotated);
+    float scale = largest(rotated) / Byte.MAX_VALUE;
+    float inverse = 1 / scale;
+    byte[] components = new byte[rotated.length];
+    for (int i = 0; i < rotated.length; i++) {
+      components[i] = (byte) Math.round(rotated[i] * inverse);
+    }
+    return new Code(components, scale);
+  }
+
+  static float largest(float[] vector) {
+    float largest = 0;
+    for (float component : vector) {
+      largest = Math.max(largest, Math.abs(component));
+    }
+    return largest;
+  }
+
+  private static void hadamard(float[] values) {
+    for (int half = 1; half < values.length; half *= 2) {
+      for (int start = 0; start < values.length; start += 2 * half) {
+        for (int i = start; i < start + half; i++) {
+          float sum = values[i] + values[i + half];
+          values[i + half] = values[i] - values[i + half];
+          values[i] = sum;
+        }
+      }
+    }
+  }
+}
