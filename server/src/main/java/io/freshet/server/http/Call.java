@@ -1,0 +1,169 @@
+package io.freshet.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.primitives.Ints;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.server.security.Grant;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One request, as an endpoint sees it. Read the body before leaving the endpoint's first call. */
+public final class Call {
+  /** The most that a JSON body may hold, unless its route says otherwise. */
+  public static final int MAX_JSON_BYTES = 1 << 20;
+
+  static final Duration MAX_BODY_TIME = Duration.ofSeconds(60);
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  private final RoutingContext routing;
+  private final Context context;
+  private final MemoryBudget budget;
+  private final Grant grant;
+  private long heldBytes;
+
+  Call(RoutingContext routing, Context context, MemoryBudget budget, Grant grant) {
+    this.routing = routing;
+    this.context = context;
+    this.budget = budget;
+    this.grant = grant;
+  }
+
+  /** Checks the name of a source, a job or a key. */
+  public static String name(String kind, @Nullable String name) {
+    if (name == null || !NAME.matcher(name).matches()) {
+      throw new InvalidInputException(
+          "the name of a "
+              + kind
+              + " must be 1 to 64 letters, digits, '_', '.' or '-'"
+              + (name == null ? "" : ", not " + Names.quote(name)));
+    }
+    return name;
+  }
+
+  public Grant grant() {
+    return grant;
+  }
+
+  /** The request's event loop, for work that is too heavy for the node's loop. */
+  public Executor eventLoop() {
+    return task -> context.runOnContext(_ -> task.run());
+  }
+
+  public String path(String name) {
+    return requireNonNull(routing.pathParam(name));
+  }
+
+  public @Nullable String parameter(String name) {
+    return routing.queryParams().get(name);
+  }
+
+  /** A whole number from {@code min} to {@code max}. */
+  public int number(String name, int fallback, int min, int max) {
+    String text = parameter(name);
+    if (text == null) {
+      return fallback;
+    }
+    Integer number = Ints.tryParse(text);
+    if (number == null || number < min || number > max) {
+      throw new InvalidInputException(
+          name
+              + " must be a whole number from "
+              + min
+              + " to "
+              + max
+              + ", not "
+              + Names.quote(text));
+    }
+    return number;
+  }
+
+  /** A token, fence or cut; {@link Fence#NONE} if the parameter is absent. */
+  public Fence fence(String name) {
+    String text = parameter(name);
+    return text == null ? Fence.NONE : Fence.parse(text);
+  }
+
+  /** Counts memory against the node's budget until the request ends, if there is room. */
+  public boolean tryHold(long bytes, MemoryBudget.Priority priority) {
+    boolean taken = budget.tryTake(bytes, heldBytes, priority);
+    if (taken) {
+      heldBytes += bytes;
+    }
+    return taken;
+  }
+
+  /** The whole body. The future completes on the event loop. */
+  public CompletableFuture<byte[]> body() {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(256);
+    return stream(
+            MAX_JSON_BYTES,
+            chunk -> {
+              if (!tryHold(chunk.length, MemoryBudget.Priority.URGENT)) {
+                throw new Refusal(ErrorCode.THROTTLED, "this node is busy; try again shortly");
+              }
+              body.writeBytes(chunk);
+            })
+        .thenApply(_ -> body.toByteArray());
+  }
+
+  /**
+   * Hands over the body in chunks, on the event loop. Whatever the receiver throws fails the
+   * future, and the rest of the body is dropped.
+   */
+  public CompletableFuture<Long> stream(int maxBytes, Consumer<byte[]> receiver) {
+    HttpServerRequest request = routing.request();
+    String declared = request.getHeader("Content-Length");
+    if (declared != null && Long.parseLong(declared) > maxBytes) {
+      return failedFuture(tooLarge(maxBytes));
+    }
+    CompletableFuture<Long> ended = new CompletableFuture<>();
+    long timer =
+        routing
+            .vertx()
+            .setTimer(
+                MAX_BODY_TIME.toMillis(),
+                _ ->
+                    ended.completeExceptionally(
+                        new Refusal(
+                            ErrorCode.TOO_SLOW,
+                            "the body took over " + MAX_BODY_TIME.toSeconds() + " s to arrive")));
+    request.handler(chunk -> {
+      try {
+        if (request.bytesRead() > maxBytes) {
+          throw tooLarge(maxBytes);
+        }
+        if (!ended.isDone()) {
+          receiver.accept(chunk.getBytes());
+        }
+      } catch (RuntimeException e) {
+        ended.completeExceptionally(e);
+      }
+    });
+    request.exceptionHandler(
+        _ -> ended.completeExceptionally(new InvalidInputException("the body broke off")));
+    request.endHandler(_ -> ended.complete(request.bytesRead()));
+    return ended.whenComplete((_, _) -> routing.vertx().cancelTimer(timer));
+  }
+
+  void release() {
+    budget.giveBack(heldBytes);
+    heldBytes = 0;
+  }
+
+  private static Refusal tooLarge(int maxBytes) {
+    return new Refusal(
+        ErrorCode.TOO_LARGE, "this request's body may have at most " + (maxBytes >> 20) + " MiB");
+  }
+}

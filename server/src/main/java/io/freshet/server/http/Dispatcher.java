@@ -1,0 +1,219 @@
+package io.freshet.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.CutTimeoutException;
+import io.freshet.server.security.Grant;
+import io.freshet.server.security.Permission;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a request through the door to its endpoint, and writes the reply or the error. */
+final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+  /** How long a refused body may go on arriving. Closing at once could lose the reply. */
+  private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
+
+  private final List<Route> routes;
+  private final Door door;
+  private final MemoryBudget budget;
+  private final MeterRegistry meters;
+
+  Dispatcher(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
+    this.routes = routes;
+    this.door = door;
+    this.budget = budget;
+    this.meters = meters;
+  }
+
+  Router newRouter(Vertx vertx) {
+    Router router = Router.router(vertx);
+    for (Route route : routes) {
+      Map<Integer, Timer> timers = new ConcurrentHashMap<>();
+      router
+          .route(route.method(), route.path().replaceAll("\\{(\\w+)}", ":$1"))
+          // An id is data: "." and ".." must not be resolved as they are in a file's path.
+          .useNormalizedPath(false)
+          .handler(routing ->
+              handle(
+                  route,
+                  routing,
+                  status -> timers.computeIfAbsent(status, _ -> timer(route, status))));
+    }
+    List<String> paths = routes.stream().map(Route::path).distinct().toList();
+    router.errorHandler(
+        400,
+        routing -> refuse(routing, ErrorCode.INVALID, "the URL or the Host header is malformed"));
+    router.errorHandler(
+        404,
+        routing ->
+            refuse(
+                routing,
+                ErrorCode.NOT_FOUND,
+                Names.unknown("path", String.valueOf(routing.request().path()), paths)));
+    router.errorHandler(
+        405,
+        routing ->
+            refuse(
+                routing,
+                ErrorCode.METHOD_NOT_ALLOWED,
+                "this path does not take " + routing.request().method()));
+    router.errorHandler(
+        500,
+        routing -> send(routing.request(), errorReply(Objects.requireNonNull(routing.failure()))));
+    return router;
+  }
+
+  private void handle(Route route, RoutingContext routing, IntFunction<Timer> timers) {
+    long startedAt = System.nanoTime();
+    HttpServerRequest request = routing.request();
+    Context context = routing.vertx().getOrCreateContext();
+    Executor eventLoop = task -> context.runOnContext(_ -> task.run());
+    CompletableFuture<Grant> admitted =
+        route.permissions().isEmpty() ? completedFuture(Grant.NOTHING) : door.admit(request);
+    if (!admitted.isDone()) {
+      request.pause();
+      admitted = admitted.whenCompleteAsync((_, _) -> request.resume(), eventLoop);
+    }
+    admitted.whenComplete((grant, refused) -> {
+      Call call = new Call(routing, context, budget, refused == null ? grant : Grant.NOTHING);
+      CompletableFuture<Reply> answered =
+          refused == null ? answer(route, routing, call) : failedFuture(refused);
+      answered.whenCompleteAsync(
+          (reply, failure) -> {
+            call.release();
+            int status = send(request, failure == null ? reply : errorReply(failure));
+            timers.apply(status).record(System.nanoTime() - startedAt, TimeUnit.NANOSECONDS);
+          },
+          eventLoop);
+    });
+  }
+
+  private static CompletableFuture<Reply> answer(Route route, RoutingContext routing, Call call) {
+    try {
+      authorize(route, call.grant());
+      checkParameters(route, routing);
+      return route.endpoint().answer(call);
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+  }
+
+  private static void authorize(Route route, Grant grant) {
+    if (!route.permissions().isEmpty() && route.permissions().stream().noneMatch(grant::allows)) {
+      String needed =
+          route.permissions().stream().map(Permission::label).collect(Collectors.joining(" or "));
+      throw new Refusal(
+          ErrorCode.FORBIDDEN,
+          "the key " + Names.quote(grant.name()) + " lacks the role " + needed);
+    }
+  }
+
+  private static void checkParameters(Route route, RoutingContext routing) {
+    if (routing.request().query() == null) {
+      return;
+    }
+    for (String name : routing.queryParams().names()) {
+      if (!route.parameters().contains(name)) {
+        throw new InvalidInputException(Names.unknown("parameter", name, route.parameters()));
+      }
+      if (routing.queryParams().getAll(name).size() > 1) {
+        throw new InvalidInputException("the parameter " + name + " is given twice");
+      }
+    }
+  }
+
+  private static Reply errorReply(Throwable failure) {
+    Throwable cause = Futures.cause(failure);
+    String message = String.valueOf(cause.getMessage());
+    Refusal refusal =
+        switch (cause) {
+          case Refusal given -> given;
+          case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
+          case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
+          case UnavailableException _ -> new Refusal(ErrorCode.UNAVAILABLE, message);
+          case HttpException _ -> new Refusal(ErrorCode.INVALID, "the URL is malformed");
+          default -> {
+            LOG.error("A request failed unexpectedly", cause);
+            yield new Refusal(
+                ErrorCode.INTERNAL, "an unexpected error; the node's log has the details");
+          }
+        };
+    return refusal.toReply();
+  }
+
+  private static void refuse(RoutingContext routing, ErrorCode code, String message) {
+    send(routing.request(), new Refusal(code, message).toReply());
+  }
+
+  /** Renders and writes a reply, and gives the status that was sent. */
+  static int send(HttpServerRequest request, Reply reply) {
+    byte[] body;
+    try {
+      body = reply.body().get();
+    } catch (RuntimeException e) {
+      return send(request, errorReply(e));
+    }
+    HttpServerResponse response = request.response();
+    if (!response.closed()) {
+      response.setStatusCode(reply.status());
+      response.putHeader("Content-Type", reply.contentType());
+      response.putHeader("X-Content-Type-Options", "nosniff");
+      reply.headers().forEach(response::putHeader);
+      if (ErrorCode.asksForRetry(reply.status())) {
+        response.putHeader("Retry-After", "1");
+      } else if (reply.status() == ErrorCode.UNAUTHENTICATED.status()) {
+        response.putHeader("WWW-Authenticate", "Bearer");
+      }
+      response.end(Buffer.buffer(body));
+      closeIfBodyGoesOn(request);
+    }
+    return reply.status();
+  }
+
+  private static void closeIfBodyGoesOn(HttpServerRequest request) {
+    if (!request.isEnded()) {
+      Vertx vertx = Objects.requireNonNull(Vertx.currentContext()).owner();
+      long timer = vertx.setTimer(DRAIN_TIME.toMillis(), _ -> request.connection().close());
+      request.endHandler(_ -> vertx.cancelTimer(timer));
+    }
+  }
+
+  private Timer timer(Route route, int status) {
+    return Timer.builder("freshet.http.requests")
+        .description("Time from a request's first line to its reply")
+        .tags("route", route.method() + " " + route.path(), "status", Integer.toString(status))
+        .serviceLevelObjectives(
+            LongStream.of(5, 25, 100, 250, 1000, 5000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new))
+        .register(meters);
+  }
+}

@@ -1,0 +1,69 @@
+package io.freshet.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.net.InetAddresses;
+import io.freshet.model.config.Names;
+import io.freshet.server.security.Grant;
+import io.freshet.server.security.Keys;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.HostAndPort;
+import java.util.concurrent.CompletableFuture;
+
+/** Decides who a request is from. The future fails with a {@link Refusal} if that is nobody. */
+public interface Door {
+  CompletableFuture<Grant> admit(HttpServerRequest request);
+
+  /** Asks for an API key. Browsers never attach one by themselves, so no origin check is needed. */
+  static Door withKeys(Keys keys) {
+    String scheme = "Bearer ";
+    return request -> {
+      String header = request.getHeader("Authorization");
+      if (header == null || !header.regionMatches(true, 0, scheme, 0, scheme.length())) {
+        return failedFuture(
+            new Refusal(
+                ErrorCode.UNAUTHENTICATED,
+                "send an API key in the header 'Authorization: Bearer KEY'"));
+      }
+      return keys.check(header.substring(scheme.length()).strip())
+          .thenApply(grant ->
+              grant.orElseThrow(() ->
+                  new Refusal(
+                      ErrorCode.UNAUTHENTICATED, "the API key is unknown or has been revoked")));
+    };
+  }
+
+  /**
+   * Admits every program on this machine, but no web page other than the node's own. A foreign page
+   * gives itself away by its Origin, or by its Host if it has pointed its name at loopback.
+   */
+  static Door forLoopback() {
+    return request -> {
+      String host = request.getHeader("Host");
+      String origin = request.getHeader("Origin");
+      if (host != null && !namesLoopback(host)) {
+        return failedFuture(
+            new Refusal(
+                ErrorCode.FORBIDDEN,
+                "a node without credentials answers only to localhost or a loopback address, not to "
+                    + Names.quote(host)));
+      }
+      if (origin != null && !origin.equals("http://" + host)) {
+        return failedFuture(
+            new Refusal(
+                ErrorCode.FORBIDDEN,
+                "a page from " + Names.quote(origin) + " may not use this node"));
+      }
+      return completedFuture(Grant.LOOPBACK);
+    };
+  }
+
+  private static boolean namesLoopback(String authority) {
+    HostAndPort parsed = HostAndPort.parseAuthority(authority, -1);
+    return parsed != null
+        && (parsed.host().equalsIgnoreCase("localhost")
+            || (InetAddresses.isUriInetAddress(parsed.host())
+                && InetAddresses.forUriString(parsed.host()).isLoopbackAddress()));
+  }
+}

@@ -1,0 +1,142 @@
+package io.freshet.server.http;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.server.security.NodeCredentials;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.TooLongFrameException;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP port, with one event loop for every four cores. */
+public final class HttpListener implements AutoCloseable {
+  public static final int MAX_CONNECTIONS = 10_000;
+  private static final int MAX_HEAD_BYTES = 32 << 10;
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final Duration IDLE_TIME = Duration.ofMinutes(2);
+  private static final Duration STOP_TIME = Duration.ofSeconds(5);
+  private static final int HEAP_SHARE = 8;
+  private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
+
+  private final int eventLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+  private final Vertx vertx;
+  private final Dispatcher dispatcher;
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+  private final AtomicInteger connections = new AtomicInteger();
+
+  public HttpListener(List<Route> routes, Door door, long heapBytes, MeterRegistry meters) {
+    MemoryBudget budget = new MemoryBudget(heapBytes / HEAP_SHARE);
+    dispatcher = new Dispatcher(routes, door, budget, meters);
+    meters.gauge("freshet.http.connections", connections);
+    meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(eventLoops)
+                .setWorkerPoolSize(1)
+                .setInternalBlockingPoolSize(1)
+                .setPreferNativeTransport(true)
+                .setMaxEventLoopExecuteTime(Duration.ofSeconds(10).toNanos())
+                .setBlockedThreadCheckInterval(Duration.ofSeconds(10).toMillis())
+                .setFileSystemOptions(
+                    new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
+  }
+
+  /** Returns once the port is open. With credentials it speaks only TLS. */
+  public void listen(InetSocketAddress address, @Nullable NodeCredentials credentials) {
+    HttpServerOptions options = options(address, credentials);
+    try {
+      for (int i = 0; i < eventLoops; i++) {
+        vertx.deployVerticle(_ -> listenOnThisEventLoop(options)).await();
+      }
+    } catch (Exception e) {
+      throw new InvalidInputException(
+          "cannot serve HTTP on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + e.getMessage());
+    }
+  }
+
+  /** Takes no new connections, and gives the requests under way some seconds to finish. */
+  @Override
+  public void close() {
+    Future.join(servers.stream().map(server -> server.shutdown(STOP_TIME)).toList()).await();
+    vertx.close().await();
+  }
+
+  private Future<HttpServer> listenOnThisEventLoop(HttpServerOptions options) {
+    return vertx
+        .createHttpServer(options)
+        .connectionHandler(this::count)
+        .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
+        .invalidRequestHandler(HttpListener::refuseMalformed)
+        .requestHandler(dispatcher.newRouter(vertx))
+        .listen()
+        .onSuccess(servers::add);
+  }
+
+  private void count(HttpConnection connection) {
+    connection.closeHandler(_ -> connections.decrementAndGet());
+    connection.exceptionHandler(failure -> LOG.debug("A connection failed", failure));
+    if (connections.incrementAndGet() > MAX_CONNECTIONS) {
+      connection.close();
+    }
+  }
+
+  private static void refuseMalformed(HttpServerRequest request) {
+    Refusal refusal =
+        request.decoderResult().cause() instanceof TooLongFrameException
+            ? new Refusal(
+                ErrorCode.TOO_LARGE,
+                "the URL and the headers may each have at most " + MAX_HEAD_BYTES + " bytes")
+            : new Refusal(ErrorCode.INVALID, "the request is not well-formed HTTP");
+    Dispatcher.send(request, refusal.toReply().withHeaders(Map.of("Connection", "close")));
+    request.connection().close();
+  }
+
+  private static HttpServerOptions options(
+      InetSocketAddress address, @Nullable NodeCredentials credentials) {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setHost(address.getAddress().getHostAddress())
+            .setPort(address.getPort())
+            .setAcceptBacklog(4096)
+            .setHttp2ClearTextEnabled(false)
+            .setHandle100ContinueAutomatically(true)
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false)
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(CHUNK_BYTES)
+            .setIdleTimeout((int) IDLE_TIME.toSeconds());
+    if (credentials != null) {
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(credentials.certificate().toString())
+                  .setKeyPath(credentials.privateKey().toString()));
+    }
+    return options;
+  }
+}

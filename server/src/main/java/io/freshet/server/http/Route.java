@@ -1,0 +1,67 @@
+package io.freshet.server.http;
+
+import io.freshet.server.security.Permission;
+import io.vertx.core.http.HttpMethod;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One operation of the API. A new route is for admins only, and takes no query parameters.
+ *
+ * @param path as in OpenAPI, such as {@code /v1/items/{id}}
+ * @param permissions a caller needs one of them; if there are none, the route is public
+ * @param parameters the query parameters that it takes; any other is refused
+ */
+public record Route(
+    HttpMethod method,
+    String path,
+    Set<Permission> permissions,
+    List<String> parameters,
+    Endpoint endpoint) {
+
+  /**
+   * Answers a request. It may throw, or fail with, a {@link Refusal}, an {@link
+   * InvalidInputException} or an {@link UnavailableException}. It must not block.
+   */
+  public interface Endpoint {
+    CompletableFuture<Reply> answer(Call call);
+  }
+
+  public static Route get(String path, Endpoint endpoint) {
+    return of(HttpMethod.GET, path, endpoint);
+  }
+
+  public static Route post(String path, Endpoint endpoint) {
+    return of(HttpMethod.POST, path, endpoint);
+  }
+
+  public static Route put(String path, Endpoint endpoint) {
+    return of(HttpMethod.PUT, path, endpoint);
+  }
+
+  public static Route delete(String path, Endpoint endpoint) {
+    return of(HttpMethod.DELETE, path, endpoint);
+  }
+
+  public Route allow(Permission first, Permission... others) {
+    return new Route(method, path, EnumSet.of(first, others), parameters, endpoint);
+  }
+
+  public Route allowAnyKey() {
+    return new Route(method, path, EnumSet.allOf(Permission.class), parameters, endpoint);
+  }
+
+  public Route allowEveryone() {
+    return new Route(method, path, Set.of(), parameters, endpoint);
+  }
+
+  public Route taking(String... names) {
+    return new Route(method, path, permissions, List.of(names), endpoint);
+  }
+
+  private static Route of(HttpMethod method, String path, Endpoint endpoint) {
+    return new Route(method, path, Set.of(Permission.ADMIN), List.of(), endpoint);
+  }
+}

@@ -1,0 +1,77 @@
+package io.freshet.server.routes;
+
+import io.freshet.control.Admin;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Metadata;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.QueryCoordinator;
+import io.freshet.sources.Sources;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The parts of a node that routes call. */
+public record Backend(
+    Environment environment,
+    ClusterView view,
+    Admin admin,
+    Metadata metadata,
+    Staging staging,
+    QueryCoordinator queries,
+    Sources sources) {
+
+  /** The node's newest map. */
+  ClusterMap map() {
+    ClusterMap map = view.map();
+    if (map == null) {
+      throw new UnavailableException("this node has not joined its cluster yet");
+    }
+    return map;
+  }
+
+  /** The newest configuration that this node has heard of. */
+  Configuration configuration() {
+    Configuration configuration = map().configuration();
+    if (configuration == null) {
+      throw new InvalidInputException(
+          "the cluster has no configuration yet; run `freshet config apply`");
+    }
+    return configuration;
+  }
+
+  /** Completes after a delay, on the loop. Any thread may call. */
+  CompletableFuture<Void> pause(Duration delay) {
+    Loop loop = environment.loop();
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    loop.execute(() -> loop.schedule(delay, () -> over.complete(true)));
+    return over.thenRun(() -> {});
+  }
+
+  /** Each shard's status in the order of the shards; empty where no leader answers in time. */
+  CompletableFuture<List<Optional<Staging.ShardStatus>>> shardStatuses() {
+    return all(
+        map().shards().stream()
+            .map(placement -> attempt(staging.status(placement.shard())))
+            .toList());
+  }
+
+  /** The result, or nothing if the future fails or takes over two seconds. */
+  <T> CompletableFuture<Optional<T>> attempt(CompletableFuture<T> future) {
+    CompletableFuture<Optional<T>> result =
+        future.thenApply(Optional::of).exceptionally(_ -> Optional.empty());
+    return result.completeOnTimeout(Optional.empty(), 2, TimeUnit.SECONDS);
+  }
+
+  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,216 @@
+package io.freshet.server.routes;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.Outcome;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.model.json.ChangeReader;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.RecordWriter;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.MemoryBudget;
+import io.freshet.server.http.Refusal;
+import io.freshet.server.http.Reply;
+import io.freshet.server.security.Grant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The lines of one request to {@code /v1/changes}, from their bytes to their answers. */
+final class ChangeBatch {
+  static final int MAX_BODY_BYTES = 32 << 20;
+  static final int MAX_LINES = 200_000;
+
+  /** What a parsed line and its answer take on the heap, for each byte of an average line. */
+  private static final int HEAP_PER_BYTE = 4;
+
+  /** The start of a live request may use the reserve, since takedowns come in small requests. */
+  private static final int URGENT_BYTES = 16 << 10;
+
+  private static final Map<Outcome, String> LABELS =
+      Maps.toMap(List.of(Outcome.values()), Outcome::label);
+
+  private static final WriteResult BUSY =
+      WriteResult.refused(Outcome.THROTTLED, "the cluster is busy; send this line again");
+
+  /** One line that is not blank. It has a change, or else it has its result from the start. */
+  static final class Line {
+    final int number;
+    final int bytes;
+    final @Nullable Change change;
+    WriteResult result;
+
+    Line(int number, int bytes, @Nullable Change change, WriteResult result) {
+      this.number = number;
+      this.bytes = bytes;
+      this.change = change;
+      this.result = result;
+    }
+  }
+
+  private final Call call;
+  private final Configuration configuration;
+  private final ChangeReader reader;
+  private final boolean bulk;
+  private final LineSplitter splitter = new LineSplitter(this::add);
+  private final List<Line> lines = new ArrayList<>();
+  private int lineNumber;
+  private int bytesRead;
+  private boolean outOfRoom;
+  private boolean forbidden;
+
+  ChangeBatch(Call call, Configuration configuration, ChangeReader reader, boolean bulk) {
+    this.call = call;
+    this.configuration = configuration;
+    this.reader = reader;
+    this.bulk = bulk;
+  }
+
+  /** Parses the body as it arrives, and gives the lines that hold a change. */
+  CompletableFuture<List<Line>> read() {
+    return call.stream(MAX_BODY_BYTES, this::accept)
+        .thenApply(_ -> {
+          splitter.finish();
+          return lines.stream().filter(line -> line.change != null).toList();
+        });
+  }
+
+  /** Once memory runs out, all later lines are throttled, so one item's changes stay in order. */
+  private void accept(byte[] chunk) {
+    bytesRead += chunk.length;
+    MemoryBudget.Priority priority =
+        bulk
+            ? MemoryBudget.Priority.BULK
+            : bytesRead <= URGENT_BYTES ? MemoryBudget.Priority.URGENT : MemoryBudget.Priority.LIVE;
+    outOfRoom = outOfRoom || !call.tryHold((long) chunk.length * HEAP_PER_BYTE, priority);
+    splitter.accept(chunk);
+    if (outOfRoom) {
+      splitter.dropUnfinished();
+    }
+  }
+
+  private void add(byte[] bytes, int offset, int length) {
+    if (++lineNumber > MAX_LINES) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "a request may have at most " + MAX_LINES + " lines; nothing was applied");
+    }
+    if (isBlank(bytes, offset, length)) {
+      return;
+    }
+    try {
+      Change change = outOfRoom ? null : permitted(reader.read(bytes, offset, length));
+      lines.add(new Line(lineNumber, length, change, BUSY));
+    } catch (InvalidInputException e) {
+      lines.add(
+          new Line(
+              lineNumber,
+              length,
+              null,
+              WriteResult.refused(Outcome.INVALID, String.valueOf(e.getMessage()))));
+    }
+  }
+
+  private Change permitted(Change change) {
+    Grant grant = call.grant();
+    if (!grant.isAdmin() && !grant.mayWrite(groupOf(change).name())) {
+      forbidden = true;
+      throw new InvalidInputException(
+          "the key "
+              + Names.quote(grant.name())
+              + " may not write group "
+              + groupOf(change).name());
+    }
+    if (bulk
+        && !(change instanceof Change.Put
+            || change instanceof Change.AsOf
+            || change instanceof Change.Delete)) {
+      throw new InvalidInputException(
+          "a bulk row needs a \"version\", or the request an as_of fence");
+    }
+    return change;
+  }
+
+  Reply reply() {
+    Set<Outcome> seen = EnumSet.noneOf(Outcome.class);
+    SortedMap<Integer, Long> token = new TreeMap<>();
+    int failed = 0;
+    for (Line line : lines) {
+      WriteResult result = line.result;
+      seen.add(result.outcome());
+      failed += result.outcome().isFailure() ? 1 : 0;
+      if (result.sequence() > 0) {
+        token.merge(result.shard(), result.sequence(), Math::max);
+      }
+    }
+    Map<String, String> headers = new TreeMap<>(Map.of("Freshet-Failed", Integer.toString(failed)));
+    if (!token.isEmpty()) {
+      headers.put("Freshet-Token", new Fence(token).toString());
+    }
+    return new Reply(
+        status(seen), "application/x-ndjson", headers, () -> Json.renderLines(lines, this::write));
+  }
+
+  private int status(Set<Outcome> seen) {
+    if (seen.contains(Outcome.UNAVAILABLE)) {
+      return ErrorCode.UNAVAILABLE.status();
+    }
+    if (seen.contains(Outcome.THROTTLED)) {
+      return ErrorCode.THROTTLED.status();
+    }
+    if (seen.contains(Outcome.INVALID)) {
+      return (forbidden ? ErrorCode.FORBIDDEN : ErrorCode.INVALID).status();
+    }
+    return seen.contains(Outcome.CONFLICT) ? ErrorCode.CONFLICT.status() : 200;
+  }
+
+  private void write(JsonGenerator out, Line line) {
+    WriteResult result = line.result;
+    out.writeStartObject();
+    out.writeStringProperty("outcome", LABELS.get(result.outcome()));
+    RecordWriter.writeVersion(out, "version", result.version());
+    if (result.sequence() > 0) {
+      // The text of result.token(), without a map for each line.
+      out.writeStringProperty("token", result.shard() + "." + result.sequence());
+    }
+    if (result.current() != null && line.change != null) {
+      out.writeName("fields");
+      RecordWriter.writeFields(out, groupOf(line.change), result.current());
+    }
+    if (result.outcome().isFailure()) {
+      out.writeNumberProperty("line", line.number);
+    }
+    if (result.reason() != null) {
+      out.writeStringProperty("reason", result.reason());
+    }
+    out.writeEndObject();
+  }
+
+  private GroupSpec groupOf(Change change) {
+    return requireNonNull(configuration.group(change.group()));
+  }
+
+  private static boolean isBlank(byte[] bytes, int offset, int length) {
+    for (int at = offset; at < offset + length; at++) {
+      if (bytes[at] != ' ' && bytes[at] != '\t' && bytes[at] != '\r') {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,139 @@
+package io.freshet.server.routes;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.json.ChangeReader;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Permission;
+import io.freshet.staging.Origin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes. */
+final class ChangeRoutes {
+  /** A large request goes to staging in slices, so that it does not overflow a shard's queue. */
+  private static final int SLICE_LINES = 8192;
+
+  private static final int SLICE_BYTES = 2 << 20;
+
+  private final Backend backend;
+
+  /** Shards' sequences that staging has been seen to reach. */
+  private volatile Fence reached = Fence.NONE;
+
+  ChangeRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.post("/v1/changes", this::write)
+            .allow(Permission.WRITE)
+            .taking("source", "bulk", "as_of"));
+  }
+
+  private CompletableFuture<Reply> write(Call call) {
+    Configuration configuration = backend.configuration();
+    Origin origin = origin(call);
+    Fence asOf = call.fence("as_of");
+    ChangeBatch batch =
+        new ChangeBatch(call, configuration, reader(configuration, origin, asOf), origin.bulk());
+    return batch
+        .read()
+        .thenCompose(lines ->
+            requireReached(asOf).thenCompose(_ -> submit(call, configuration, origin, lines)))
+        .thenApply(_ -> batch.reply());
+  }
+
+  private static Origin origin(Call call) {
+    String job = call.parameter("bulk");
+    if (job != null) {
+      return Origin.bulk(Call.name("job", job));
+    }
+    // A key that could name its own source could take many fair shares.
+    String source = call.parameter("source");
+    return Origin.live(
+        source != null && call.grant().isAdmin()
+            ? Call.name("source", source)
+            : call.grant().name());
+  }
+
+  private ChangeReader reader(Configuration configuration, Origin origin, Fence asOf) {
+    if (asOf.sequences().isEmpty()) {
+      return new ChangeReader(configuration);
+    }
+    if (!origin.bulk()) {
+      throw new InvalidInputException("as_of is for bulk rows; name the job with bulk=NAME");
+    }
+    ClusterMap map = backend.map();
+    if (asOf.sequences().size() != map.shards().size()
+        || asOf.sequences().lastKey() >= map.shards().size()) {
+      throw new InvalidInputException(
+          "as_of must name each of the "
+              + map.shards().size()
+              + " shards; take it from `freshet fence`");
+    }
+    return new ChangeReader(configuration, id -> asOf.sequence(map.shardOf(id)));
+  }
+
+  /** A fence from the future would let bulk rows overwrite live writes that the file lacks. */
+  private CompletableFuture<Fence> requireReached(Fence asOf) {
+    if (reached.covers(asOf)) {
+      return completedFuture(asOf);
+    }
+    return backend
+        .staging()
+        .fence()
+        .thenApply(now -> {
+          reached = now;
+          if (!now.covers(asOf)) {
+            throw new InvalidInputException(
+                "as_of is ahead of this cluster, so it is not from this cluster's `freshet fence`");
+          }
+          return asOf;
+        });
+  }
+
+  /**
+   * Writes the lines a slice at a time. After a slice that must be resent, the rest stay throttled.
+   */
+  private CompletableFuture<Boolean> submit(
+      Call call, Configuration configuration, Origin origin, List<ChangeBatch.Line> lines) {
+    if (lines.isEmpty()) {
+      return completedFuture(true);
+    }
+    List<Change> slice = new ArrayList<>(Math.min(lines.size(), SLICE_LINES));
+    for (int bytes = 0;
+        slice.size() < Math.min(lines.size(), SLICE_LINES) && bytes < SLICE_BYTES; ) {
+      ChangeBatch.Line line = lines.get(slice.size());
+      bytes += line.bytes;
+      slice.add(requireNonNull(line.change));
+    }
+    return backend
+        .sources()
+        .write(configuration, origin, slice)
+        .thenComposeAsync(
+            results -> {
+              boolean resend = false;
+              for (int i = 0; i < results.size(); i++) {
+                lines.get(i).result = results.get(i);
+                resend |= results.get(i).outcome().asksForResend();
+              }
+              return submit(
+                  call,
+                  configuration,
+                  origin,
+                  resend ? List.of() : lines.subList(slice.size(), lines.size()));
+            },
+            call.eventLoop());
+  }
+}

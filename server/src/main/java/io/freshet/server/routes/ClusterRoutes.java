@@ -1,0 +1,51 @@
+package io.freshet.server.routes;
+
+import io.freshet.control.Admin;
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.NodeId;
+import io.freshet.server.http.Bodies;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Changing where replicas live. */
+final class ClusterRoutes {
+  private record Copies(@Nullable Integer staging, @Nullable Integer search) {}
+
+  private final Admin admin;
+
+  ClusterRoutes(Admin admin) {
+    this.admin = admin;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.put(
+            "/v1/nodes/{node}/drain",
+            call -> admin.drain(new NodeId(call.path("node"))).thenApply(_ -> draining(true))),
+        Route.delete(
+            "/v1/nodes/{node}/drain",
+            call -> admin.undrain(new NodeId(call.path("node"))).thenApply(_ -> draining(false))),
+        Route.put(
+            "/v1/copies",
+            call -> call.body().thenCompose(body -> setCopies(Bodies.read(body, Copies.class)))));
+  }
+
+  private static Reply draining(boolean draining) {
+    return Reply.value(Map.of("draining", draining));
+  }
+
+  private CompletableFuture<Reply> setCopies(Copies copies) {
+    if (copies.staging() != null && copies.search() == null) {
+      return admin.setStagingCopies(copies.staging()).thenApply(_ -> Reply.value(copies));
+    }
+    if (copies.search() != null && copies.staging() == null) {
+      return admin.setSearchCopies(copies.search()).thenApply(_ -> Reply.value(copies));
+    }
+    throw new InvalidInputException(
+        "give the number of copies for one of \"staging\" and \"search\"");
+  }
+}

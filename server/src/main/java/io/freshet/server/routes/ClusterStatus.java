@@ -1,0 +1,222 @@
+package io.freshet.server.routes;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ControlStatus;
+import io.freshet.control.NodeInfo;
+import io.freshet.control.Placement;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.NodeId;
+import io.freshet.sources.SourceStatus;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply of {@code /v1/status}.
+ *
+ * @param healthy whether there are no problems
+ * @param configuration the version in force; 0 if there is none
+ */
+record ClusterStatus(
+    boolean healthy,
+    List<String> problems,
+    String cluster,
+    long configuration,
+    long items,
+    NodeRoutes.Usage node,
+    @Nullable Control control,
+    List<Node> nodes,
+    List<Shard> shards,
+    Map<String, Freshness> groups,
+    List<SourceStatus> sources) {
+
+  /** The delay within which a healthy cluster promises to serve a change. */
+  private static final Duration PROMISED = Duration.ofSeconds(5);
+
+  private static final int MAX_PROBLEMS = 50;
+  private static final Set<String> WORKING_SOURCE_STATES =
+      Set.of("starting", "snapshot", "running");
+
+  record Control(@Nullable String leader, int stagingCopies, int searchCopies, int moving) {}
+
+  record Node(
+      String id, String url, List<String> roles, String zone, boolean alive, boolean draining) {}
+
+  /** The leader and the numbers are absent for a shard that did not answer. */
+  record Shard(
+      int shard,
+      @Nullable String leader,
+      @Nullable Long head,
+      @Nullable Long cut,
+      @Nullable Long items,
+      List<String> staging,
+      List<String> search) {}
+
+  /**
+   * A group's watermark over all shards.
+   *
+   * @param unservedMs every change acknowledged longer ago than this is searchable
+   * @param owed how many items wait for a lookup or a derivation
+   * @param owedMs about how long the oldest of those has waited
+   */
+  record Freshness(long unservedMs, long owed, long owedMs) {}
+
+  static ClusterStatus notJoined(NodeId self, ControlStatus control) {
+    String why =
+        control.problem() == null ? "this node has not joined its cluster yet" : control.problem();
+    return new ClusterStatus(
+        false,
+        List.of(why),
+        "",
+        0,
+        0,
+        NodeRoutes.Usage.of(self),
+        null,
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of());
+  }
+
+  static ClusterStatus of(
+      NodeId self,
+      ClusterMap map,
+      ControlStatus control,
+      List<Optional<Staging.ShardStatus>> statuses,
+      @Nullable List<SourceStatus> sources) {
+    List<Staging.ShardStatus> answered = statuses.stream().flatMap(Optional::stream).toList();
+    Configuration configuration = map.configuration();
+    Map<String, Freshness> groups = new LinkedHashMap<>();
+    if (configuration != null) {
+      configuration
+          .groups()
+          .forEach(group -> groups.put(group.name(), freshness(group.id(), answered)));
+    }
+    List<Shard> shards =
+        map.shards().stream()
+            .map(placement -> shard(placement, statuses.get(placement.shard()).orElse(null)))
+            .toList();
+    List<String> problems =
+        Stream.of(
+                Stream.ofNullable(control.problem()).toList(),
+                placementProblems(map, shards),
+                groupProblems(groups),
+                sourceProblems(sources))
+            .flatMap(List::stream)
+            .limit(MAX_PROBLEMS)
+            .toList();
+    return new ClusterStatus(
+        problems.isEmpty(),
+        problems,
+        map.clusterId(),
+        configuration == null ? 0 : configuration.version(),
+        answered.stream().mapToLong(Staging.ShardStatus::items).sum(),
+        NodeRoutes.Usage.of(self),
+        new Control(
+            Objects.toString(control.leader(), null),
+            control.stagingCopies(),
+            control.searchCopies(),
+            control.moving()),
+        map.nodes().values().stream().map(ClusterStatus::node).toList(),
+        shards,
+        groups,
+        sources == null ? List.of() : sources);
+  }
+
+  private static Node node(NodeInfo info) {
+    List<String> roles =
+        info.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
+    return new Node(
+        info.id().address(), info.url(), roles, info.zone(), info.alive(), info.draining());
+  }
+
+  private static Shard shard(Placement placement, Staging.@Nullable ShardStatus status) {
+    List<String> staging = placement.staging().stream().map(NodeId::address).toList();
+    List<String> search = placement.search().stream().map(NodeId::address).toList();
+    return status == null
+        ? new Shard(placement.shard(), null, null, null, null, staging, search)
+        : new Shard(
+            placement.shard(),
+            status.leader().address(),
+            status.head(),
+            status.released(),
+            status.items(),
+            staging,
+            search);
+  }
+
+  private static Freshness freshness(int group, List<Staging.ShardStatus> shards) {
+    return new Freshness(
+        shards.stream()
+            .mapToLong(shard -> shard.unservedFor().getOrDefault(group, Duration.ZERO).toMillis())
+            .max()
+            .orElse(0),
+        shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group, 0L)).sum(),
+        shards.stream()
+            .mapToLong(shard -> shard.owedFor().getOrDefault(group, Duration.ZERO).toMillis())
+            .max()
+            .orElse(0));
+  }
+
+  private static List<String> placementProblems(ClusterMap map, List<Shard> shards) {
+    List<String> problems = new ArrayList<>();
+    for (Shard shard : shards) {
+      if (shard.leader() == null) {
+        problems.add(
+            "shard " + shard.shard() + " has no leader that answers, so it takes no writes");
+      }
+      if (map.placement(shard.shard()).search().stream().noneMatch(map::isAlive)) {
+        problems.add("shard " + shard.shard() + " has no live search replica");
+      }
+    }
+    map.nodes().values().stream()
+        .filter(node -> !node.alive() && !node.draining())
+        .forEach(node -> problems.add("node " + node.id() + " is down"));
+    return problems;
+  }
+
+  private static List<String> groupProblems(Map<String, Freshness> groups) {
+    List<String> problems = new ArrayList<>();
+    groups.forEach((name, group) -> {
+      if (group.unservedMs() > PROMISED.toMillis()) {
+        problems.add("group " + name + " is " + group.unservedMs() / 1000 + " s behind in search");
+      }
+      if (group.owedMs() > PROMISED.toMillis()) {
+        problems.add(
+            "group "
+                + name
+                + " is owed for "
+                + group.owed()
+                + " items, the oldest for "
+                + group.owedMs() / 1000
+                + " s");
+      }
+    });
+    return problems;
+  }
+
+  private static List<String> sourceProblems(@Nullable List<SourceStatus> sources) {
+    if (sources == null) {
+      return List.of("the state of the sources cannot be read");
+    }
+    List<String> problems = new ArrayList<>();
+    for (SourceStatus source : sources) {
+      if (!WORKING_SOURCE_STATES.contains(source.state())) {
+        problems.add("source " + source.name() + " is " + source.state() + ": " + source.detail());
+      }
+      if (source.deadLetters() > 0) {
+        problems.add("source " + source.name() + " has " + source.deadLetters() + " dead letters");
+      }
+    }
+    return problems;
+  }
+}

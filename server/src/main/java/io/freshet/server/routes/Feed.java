@@ -1,0 +1,151 @@
+package io.freshet.server.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.Notice;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.Staging;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Reads the changes after a cursor, from the shards' recent notices or else by a scan.
+ *
+ * <p>Nothing is skipped, but an entry may come twice, and a scan gives only each group's newest
+ * version. Every row is at or past all writes acknowledged before the page was asked for.
+ */
+final class Feed {
+  /**
+   * @param notices from the shards' rings
+   * @param scanned rows that changed after {@code scannedAfter}
+   */
+  record Page(
+      List<Notice> notices, List<Staging.Item> scanned, long scannedAfter, FeedCursor next) {
+    /** Whether a reader would gain nothing by this page. */
+    boolean isIdle(FeedCursor asked) {
+      return notices.isEmpty() && next.scan() == null && asked.scan() == null && scanned.isEmpty();
+    }
+  }
+
+  private final Staging staging;
+
+  Feed(Staging staging) {
+    this.staging = staging;
+  }
+
+  CompletableFuture<Page> read(FeedCursor cursor, int limit) {
+    return staging
+        .fence()
+        .thenCompose(heads -> {
+          FeedCursor.Scan scan = cursor.scan();
+          if (!isWithin(cursor.read(), heads)
+              || (scan != null && !isWithin(Fence.of(scan.shard(), scan.through()), heads))) {
+            throw new InvalidInputException(
+                "the cursor is ahead of this cluster, so it comes from another");
+          }
+          List<Integer> behind =
+              heads.sequences().keySet().stream()
+                  .filter(shard -> heads.sequence(shard) > cursor.read().sequence(shard))
+                  .filter(shard -> scan == null || scan.shard() != shard)
+                  .toList();
+          int share = Math.max(1, limit / (behind.size() + 1));
+          return Backend.all(
+                  behind.stream()
+                      .map(shard -> staging.notices(shard, cursor.read().sequence(shard), share))
+                      .toList())
+              .thenCompose(
+                  replies -> continueScan(gather(cursor, heads, behind, replies), heads, limit));
+        });
+  }
+
+  /** The notices of a page, those that its scanned rows stand for included. */
+  static List<Notice> noticesOf(Page page, Configuration configuration) {
+    List<Notice> notices = new ArrayList<>(page.notices());
+    for (Staging.Item item : page.scanned()) {
+      Version deletedAt = item.row().deletedAt();
+      if (deletedAt != null) {
+        notices.add(new Notice(item.row().sequence(), item.id(), configuration.owner(), deletedAt));
+      }
+      for (Cell cell : item.row().cellsChangedAfter(page.scannedAfter())) {
+        Version newest = cell.owed() != null ? cell.owed() : cell.version();
+        if (newest != null) {
+          notices.add(new Notice(cell.changedAt(), item.id(), cell.group(), newest));
+        }
+      }
+    }
+    return notices;
+  }
+
+  /** The whole row of each item of a page. */
+  CompletableFuture<List<Staging.Item>> rowsOf(Page page) {
+    Stream<CompletableFuture<Staging.Item>> noticed =
+        page.notices().stream()
+            .map(Notice::id)
+            .distinct()
+            .map(id -> staging.read(id).thenApply(row -> new Staging.Item(id, row)));
+    return Backend.all(
+        Stream.concat(page.scanned().stream().map(CompletableFuture::completedFuture), noticed)
+            .toList());
+  }
+
+  private static boolean isWithin(Fence fence, Fence heads) {
+    return heads.covers(fence)
+        && heads.sequences().keySet().containsAll(fence.sequences().keySet());
+  }
+
+  private static Page gather(
+      FeedCursor cursor, Fence heads, List<Integer> shards, List<Optional<List<Notice>>> replies) {
+    SortedMap<Integer, Long> read = new TreeMap<>();
+    heads.sequences().keySet().forEach(shard -> read.put(shard, cursor.read().sequence(shard)));
+    List<Notice> notices = new ArrayList<>();
+    FeedCursor.Scan scan = cursor.scan();
+    long oldest = Long.MAX_VALUE;
+    for (int i = 0; i < shards.size(); i++) {
+      int shard = shards.get(i);
+      List<Notice> recent = replies.get(i).orElse(null);
+      if (recent != null && !recent.isEmpty()) {
+        notices.addAll(recent);
+        read.put(shard, recent.getLast().sequence());
+      } else if (recent == null
+          && cursor.scan() == null
+          && cursor.read().sequence(shard) - heads.sequence(shard) < oldest) {
+        // The shard furthest behind goes first, so that one which overflows again starves no other.
+        oldest = cursor.read().sequence(shard) - heads.sequence(shard);
+        scan = new FeedCursor.Scan(shard, heads.sequence(shard), null);
+      }
+    }
+    return new Page(notices, List.of(), 0, new FeedCursor(new Fence(read), scan));
+  }
+
+  private CompletableFuture<Page> continueScan(Page page, Fence heads, int limit) {
+    FeedCursor.Scan scan = page.next().scan();
+    if (scan == null) {
+      return completedFuture(page);
+    }
+    Fence read = page.next().read();
+    long after = read.sequence(scan.shard());
+    return staging
+        .scan(scan.shard(), after, scan.from(), Math.max(1, limit - page.notices().size()))
+        .thenApply(rows -> {
+          if (rows.sequence() < heads.sequence(scan.shard())) {
+            throw new UnavailableException("shard " + scan.shard() + " is changing its leader");
+          }
+          FeedCursor next =
+              rows.next() == null
+                  ? new FeedCursor(read.merge(Fence.of(scan.shard(), scan.through())), null)
+                  : new FeedCursor(
+                      read, new FeedCursor.Scan(scan.shard(), scan.through(), rows.next()));
+          return new Page(page.notices(), rows.items(), after, next);
+        });
+  }
+}

@@ -1,0 +1,102 @@
+package io.freshet.server.routes;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.server.http.Bodies;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.Refusal;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Grant;
+import io.freshet.server.security.Keys;
+import io.freshet.server.security.Permission;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Making, listing and revoking API keys. */
+final class KeyRoutes {
+  private static final int MAX_GROUPS = 64;
+
+  /** A key as users describe it. Its secret is shown once, when it is made. */
+  private record Key(
+      @Nullable String name, @Nullable List<String> roles, @Nullable List<String> groups) {}
+
+  private final @Nullable Keys keys;
+
+  KeyRoutes(@Nullable Keys keys) {
+    this.keys = keys;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get(
+            "/v1/keys",
+            _ ->
+                keys()
+                    .list()
+                    .thenApply(grants ->
+                        Reply.value(
+                            Map.of("keys", grants.stream().map(KeyRoutes::describe).toList())))),
+        Route.post(
+            "/v1/keys",
+            call -> call.body().thenCompose(body -> create(toGrant(Bodies.read(body, Key.class))))),
+        Route.delete("/v1/keys/{name}", call -> revoke(call.path("name"))));
+  }
+
+  private CompletableFuture<Reply> create(Grant grant) {
+    return keys()
+        .create(grant)
+        .thenApply(secret ->
+            Reply.value(Map.of("key", secret)).withHeaders(Map.of("Cache-Control", "no-store")));
+  }
+
+  private CompletableFuture<Reply> revoke(String name) {
+    return keys()
+        .revoke(name)
+        .thenApply(existed -> {
+          if (!existed) {
+            throw new Refusal(ErrorCode.NOT_FOUND, "there is no key named " + Names.quote(name));
+          }
+          return Reply.value(Map.of("revoked", name));
+        });
+  }
+
+  private static Grant toGrant(Key key) {
+    if (key.roles() == null || key.roles().isEmpty()) {
+      throw new InvalidInputException("a key needs at least one of \"roles\"");
+    }
+    Set<Permission> permissions =
+        key.roles().stream()
+            .map(role -> Permission.parse(String.valueOf(role)))
+            .collect(Collectors.toSet());
+    List<String> groups = Objects.requireNonNullElse(key.groups(), List.of());
+    if (permissions.contains(Permission.WRITE) == groups.isEmpty() || groups.size() > MAX_GROUPS) {
+      throw new InvalidInputException(
+          "the role write, and only that role, needs 1 to " + MAX_GROUPS + " \"groups\"");
+    }
+    groups.forEach(group -> Call.name("group", group));
+    return new Grant(Call.name("key", key.name()), permissions, Set.copyOf(groups));
+  }
+
+  private static Key describe(Grant grant) {
+    return new Key(
+        grant.name(),
+        grant.permissions().stream().sorted().map(Permission::label).toList(),
+        grant.groups().stream().sorted().toList());
+  }
+
+  private Keys keys() {
+    if (keys == null) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "this node runs on loopback without credentials, so it checks no keys");
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,101 @@
+package io.freshet.server.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.io.Resources;
+import io.freshet.model.Fence;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Permission;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** What a node says about itself alone. */
+final class NodeRoutes {
+  /** This process's use of its machine. */
+  record Usage(String id, double cpuSeconds, long heapUsedBytes, double uptimeSeconds) {
+    static Usage of(NodeId self) {
+      Runtime jvm = Runtime.getRuntime();
+      Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+      return new Usage(
+          self.address(),
+          cpu.toMillis() / 1e3,
+          jvm.totalMemory() - jvm.freeMemory(),
+          ManagementFactory.getRuntimeMXBean().getUptime() / 1e3);
+    }
+  }
+
+  private final Backend backend;
+  private final PrometheusMeterRegistry meters;
+
+  NodeRoutes(Backend backend, PrometheusMeterRegistry meters) {
+    this.backend = backend;
+    this.meters = meters;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/health/live", _ -> live()).allowEveryone(),
+        Route.get("/health/ready", _ -> ready()).allowEveryone(),
+        Route.get(
+                "/v1/openapi.yaml",
+                _ -> completedFuture(Reply.of("application/yaml", NodeRoutes::openApi)))
+            .allowEveryone(),
+        Route.get(
+                "/v1/node",
+                _ -> completedFuture(Reply.value(Usage.of(backend.environment().self()))))
+            .allow(Permission.MONITOR),
+        Route.get(
+                "/metrics",
+                _ ->
+                    completedFuture(
+                        Reply.of(
+                            "text/plain; version=0.0.4; charset=utf-8",
+                            () -> meters.scrape().getBytes(UTF_8))))
+            .allow(Permission.MONITOR));
+  }
+
+  /** The node lives if its loop still takes turns. */
+  private CompletableFuture<Reply> live() {
+    return require("live", backend.pause(Duration.ZERO).thenApply(_ -> true));
+  }
+
+  /** The node is ready if it has joined and can read the cut, which every query needs. */
+  private CompletableFuture<Reply> ready() {
+    return require(
+        "ready",
+        backend.view().map() == null
+            ? failedFuture(new UnavailableException("no map"))
+            : backend.queries().await(Fence.NONE, Duration.ofSeconds(1)));
+  }
+
+  /** These routes are public, so they give no reason. */
+  private <T> CompletableFuture<Reply> require(String state, CompletableFuture<T> proof) {
+    return backend
+        .attempt(proof)
+        .thenApply(result -> {
+          if (result.isEmpty()) {
+            throw new UnavailableException("this node is not " + state + "; /v1/status says why");
+          }
+          return Reply.value(Map.of(state, true));
+        });
+  }
+
+  private static byte[] openApi() {
+    try {
+      return Resources.toByteArray(Resources.getResource(NodeRoutes.class, "openapi.yaml"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

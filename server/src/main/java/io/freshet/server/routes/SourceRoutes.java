@@ -1,0 +1,54 @@
+package io.freshet.server.routes;
+
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Permission;
+import io.freshet.sources.Sources;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Connectors and their dead letters. */
+final class SourceRoutes {
+  private final Sources sources;
+
+  SourceRoutes(Sources sources) {
+    this.sources = sources;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/sources", _ -> named("sources", sources.status())).allow(Permission.MONITOR),
+        Route.post(
+            "/v1/sources/{source}/resume",
+            call -> named("resumed", sources.resume(call.path("source")).thenApply(_ -> true))),
+        Route.get("/v1/sources/{source}/dead-letters", this::list).taking("after", "limit"),
+        Route.delete(
+                "/v1/sources/{source}/dead-letters",
+                call ->
+                    named(
+                        "discarded",
+                        sources.discard(call.path("source"), call.parameter("position"))))
+            .taking("position"),
+        Route.post(
+                "/v1/sources/{source}/dead-letters/replay",
+                call ->
+                    sources
+                        .replay(call.path("source"), call.parameter("position"))
+                        .thenApply(Reply::value))
+            .taking("position"));
+  }
+
+  private CompletableFuture<Reply> list(Call call) {
+    String after = Objects.requireNonNullElse(call.parameter("after"), "");
+    return named(
+        "dead_letters",
+        sources.deadLetters(call.path("source"), after, call.number("limit", 100, 1, 1000)));
+  }
+
+  private static <T> CompletableFuture<Reply> named(String name, CompletableFuture<T> value) {
+    return value.thenApply(present -> Reply.value(Map.of(name, present)));
+  }
+}

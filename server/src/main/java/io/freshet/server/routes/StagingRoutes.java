@@ -1,0 +1,71 @@
+package io.freshet.server.routes;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.model.json.RecordWriter;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.Refusal;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Grant;
+import io.freshet.server.security.Permission;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The writers' view: acknowledged rows and fences, read linearizably. */
+final class StagingRoutes {
+  private final Backend backend;
+
+  StagingRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/staging/{id}", this::row).allow(Permission.WRITE),
+        Route.get("/v1/fence", _ -> fence()).allow(Permission.WRITE, Permission.FEED));
+  }
+
+  private CompletableFuture<Reply> row(Call call) {
+    ItemId id = ItemId.of(call.path("id"));
+    return backend
+        .staging()
+        .read(id)
+        .thenApply(row -> {
+          if (row.sequence() == 0) {
+            throw new Refusal(
+                ErrorCode.NOT_FOUND, "nothing was ever written to " + Names.quote(id.toString()));
+          }
+          Configuration configuration = backend.configuration();
+          return Reply.json(out ->
+              RecordWriter.writeStagingRow(
+                  out, configuration, id, visiblePart(row, configuration, call.grant())));
+        });
+  }
+
+  /** A writer sees only the groups that it may write. */
+  private static Row visiblePart(Row row, Configuration configuration, Grant grant) {
+    if (grant.isAdmin() || row.isDeleted()) {
+      return row;
+    }
+    Row visible = Row.EMPTY;
+    for (GroupSpec group : configuration.groups()) {
+      if (grant.mayWrite(group.name())) {
+        visible = visible.with(row.cell(group.id()));
+      }
+    }
+    return visible;
+  }
+
+  private CompletableFuture<Reply> fence() {
+    return backend
+        .staging()
+        .fence()
+        .thenApply(fence -> Reply.value(Map.of("fence", fence.toString())));
+  }
+}

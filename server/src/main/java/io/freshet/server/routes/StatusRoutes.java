@@ -1,0 +1,44 @@
+package io.freshet.server.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ControlStatus;
+import io.freshet.runtime.NodeId;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Permission;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The health of the whole cluster. It answers within seconds, also when much of it is down. */
+final class StatusRoutes {
+  private final Backend backend;
+
+  StatusRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  List<Route> routes() {
+    return List.of(Route.get("/v1/status", this::status).allow(Permission.MONITOR));
+  }
+
+  private CompletableFuture<Reply> status(Call call) {
+    ClusterMap map = backend.view().map();
+    NodeId self = backend.environment().self();
+    ControlStatus control = backend.admin().status();
+    if (map == null) {
+      return completedFuture(Reply.value(ClusterStatus.notJoined(self, control)));
+    }
+    var shards = backend.shardStatuses();
+    var sources = backend.attempt(backend.sources().status());
+    return CompletableFuture.allOf(shards, sources)
+        .thenApplyAsync(
+            _ ->
+                Reply.value(
+                    ClusterStatus.of(
+                        self, map, control, shards.join(), sources.join().orElse(null))),
+            call.eventLoop());
+  }
+}

@@ -1,0 +1,167 @@
+package io.freshet.server.security;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.Metadata;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.model.json.Json;
+import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * The cluster's API keys, kept in the control group and cached on each node.
+ *
+ * <p>A request is checked against a copy at most {@link #MAX_AGE} old, so a revocation takes no
+ * longer. A busy node refreshes its copy ahead of that, and an idle one not at all. While the
+ * control group cannot be reached, the last copy stands.
+ */
+public final class Keys {
+  public static final int MAX_KEYS = 1000;
+  public static final String FIRST_ADMIN = "admin";
+  static final Duration MAX_AGE = Duration.ofSeconds(2);
+  private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
+
+  /** An unknown key may be new, but guessing must not flood the control group with reads. */
+  private static final Duration MAX_AGE_FOR_UNKNOWN_KEY = Duration.ofMillis(50);
+
+  private static final String PREFIX = "keys/v1/";
+
+  private record Stored(Grant grant, String digest, boolean revoked) {}
+
+  private record Copy(Map<String, Grant> byDigest, long readAt, boolean reachable) {}
+
+  private final Metadata metadata;
+  private final LongSupplier nanoTime;
+  private final Stored firstAdmin;
+  private volatile Copy copy;
+  private CompletableFuture<Copy> refresh;
+
+  public Keys(Metadata metadata, LongSupplier nanoTime, String firstAdminDigest) {
+    this.metadata = metadata;
+    this.nanoTime = nanoTime;
+    firstAdmin =
+        new Stored(
+            new Grant(FIRST_ADMIN, Set.of(Permission.ADMIN), Set.of()), firstAdminDigest, false);
+    copy =
+        new Copy(
+            Map.of(firstAdminDigest, firstAdmin.grant()),
+            nanoTime.getAsLong() - MAX_AGE.toNanos(),
+            true);
+    refresh = completedFuture(copy);
+  }
+
+  /** What the key may do; empty if it is unknown or revoked. Fails if that cannot be told. */
+  public CompletableFuture<Optional<Grant>> check(String key) {
+    String digest = Secrets.digest(key);
+    Copy known = copy;
+    long age = nanoTime.getAsLong() - known.readAt();
+    boolean found = known.byDigest().containsKey(digest);
+    if (age >= (found ? MAX_AGE : MAX_AGE_FOR_UNKNOWN_KEY).toNanos()
+        && (known.reachable() || !found)) {
+      return refresh().thenApply(fresh -> find(fresh, digest));
+    }
+    if (age >= REFRESH_AGE.toNanos()) {
+      refresh();
+    }
+    return completedFuture(known).thenApply(present -> find(present, digest));
+  }
+
+  /** Makes a key, and gives its secret. Nothing can show the secret again. */
+  public CompletableFuture<String> create(Grant grant) {
+    String secret = Secrets.newKey();
+    Stored key = new Stored(grant, Secrets.digest(secret), false);
+    return readAll()
+        .thenCompose(keys -> {
+          if (keys.size() >= MAX_KEYS) {
+            throw new InvalidInputException("a cluster may have at most " + MAX_KEYS + " keys");
+          }
+          return grant.name().equals(FIRST_ADMIN)
+              ? completedFuture(false)
+              : metadata.compareAndSet(PREFIX + grant.name(), 0, encode(key));
+        })
+        .thenApply(stored -> {
+          if (!stored) {
+            throw new InvalidInputException("the name " + Names.quote(grant.name()) + " is taken");
+          }
+          return secret;
+        });
+  }
+
+  public CompletableFuture<List<Grant>> list() {
+    return readAll().thenApply(keys -> keys.stream().map(Stored::grant).toList());
+  }
+
+  /** Revokes a key, and says whether there was one. */
+  public CompletableFuture<Boolean> revoke(String name) {
+    return list()
+        .thenCompose(grants -> {
+          if (grants.stream().noneMatch(grant -> grant.name().equals(name))) {
+            return completedFuture(false);
+          }
+          if (grants.stream().noneMatch(grant -> grant.isAdmin() && !grant.name().equals(name))) {
+            throw new InvalidInputException("this is the last admin key; create another one first");
+          }
+          // The first key lives in each node's files, so its revocation has to be remembered.
+          CompletableFuture<Void> revoked =
+              name.equals(FIRST_ADMIN)
+                  ? metadata.put(
+                      PREFIX + name,
+                      encode(new Stored(firstAdmin.grant(), firstAdmin.digest(), true)))
+                  : metadata.delete(PREFIX + name);
+          return revoked.thenApply(_ -> true);
+        });
+  }
+
+  private static Optional<Grant> find(Copy copy, String digest) {
+    Grant grant = copy.byDigest().get(digest);
+    if (grant == null && !copy.reachable()) {
+      throw new UnavailableException(
+          "the key cannot be checked while the control group is out of reach");
+    }
+    return Optional.ofNullable(grant);
+  }
+
+  private synchronized CompletableFuture<Copy> refresh() {
+    if (refresh.isDone()) {
+      long startedAt = nanoTime.getAsLong();
+      refresh =
+          readAll()
+              .thenApply(
+                  keys -> keys.stream().collect(Collectors.toMap(Stored::digest, Stored::grant)))
+              .thenApply(byDigest -> new Copy(byDigest, startedAt, true))
+              .exceptionally(_ -> new Copy(copy.byDigest(), startedAt, false))
+              .thenApply(fresh -> copy = fresh);
+    }
+    return refresh;
+  }
+
+  /** The keys in force, by name. */
+  private CompletableFuture<List<Stored>> readAll() {
+    return metadata
+        .list(PREFIX, "", 2 * MAX_KEYS)
+        .thenApply(entries -> {
+          List<Stored> keys = new ArrayList<>();
+          entries.forEach(
+              entry -> keys.add(Json.MAPPER.readValue(entry.value().toByteArray(), Stored.class)));
+          if (keys.stream().noneMatch(key -> key.digest().equals(firstAdmin.digest()))) {
+            keys.addFirst(firstAdmin);
+          }
+          keys.removeIf(Stored::revoked);
+          return keys;
+        });
+  }
+
+  private static ByteString encode(Stored key) {
+    return ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(key));
+  }
+}
