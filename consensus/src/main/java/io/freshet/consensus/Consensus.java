@@ -1,20 +1,137 @@
 package io.freshet.consensus;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.consensus.wire.GroupState;
+import io.freshet.consensus.wire.Standing;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All of a node's Raft groups. Make one for each node, and make and use it on the loop. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Consensus {
-  private final Environment env;
+  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+  private static final Pattern GROUP_NAME = Pattern.compile("[a-z0-9-]{1,64}");
 
-  /** Recovers the log, which blocks. */
+  private final Environment env;
+  private final Services services;
+  private final SharedLog log;
+  private final TreeMap<String, GroupReplica<?, ?>> replicas = new TreeMap<>();
+  private final Set<String> removing = new HashSet<>();
+  private final Loop.Timer ticker;
+  private long ticks;
+  private @Nullable CompletableFuture<Void> closing;
+  private boolean stopped;
+
+  /**
+   * Recovers the log, which blocks.
+   *
+   * @throws IllegalStateException if the disk is another node's, has a format that this program
+   *     does not know, or is damaged and holds the only copy of a group
+   */
   public Consensus(Environment env) {
     this.env = env;
+    this.services = Services.start(env);
+    this.log = services.log();
+    if (log.isDamaged()) {
+      refuseToLoseOnlyCopies();
+      LOG.error("The log is damaged, so every replica here will join its group anew");
+      startAfresh();
+    }
+    for (String group : services.stores().groups()) {
+      // A store that outlived its log still proves that the group has been founded.
+      if (!log.group(group).state().getHeld()) {
+        log.write(Admission.newcomer(env.loop(), group, true));
+      }
+    }
+    serve();
+    services.check().advance(peers());
+    services.links().showStamp(peers());
+    this.ticker = env.loop().repeat(Limits.TICK, this::tick);
+  }
+
+  private void refuseToLoseOnlyCopies() {
+    for (StoredGroup group : log.groups()) {
+      if (group.hasJoined() && group.nodes().allMatch(env.self()::equals)) {
+        throw new IllegalStateException(
+            "raft/log is damaged, and holds the only copy of " + group.name());
+      }
+    }
+  }
+
+  private void serve() {
+    env.rpc()
+        .serve(
+            Admission.STANDING,
+            (_, request) -> {
+              GroupReplica<?, ?> replica = replicas.get(request.getGroup());
+              return replica == null
+                  ? completedFuture(Standing.getDefaultInstance())
+                  : replica.standing(request);
+            });
+    env.rpc()
+        .serve(
+            CopySource.PAGE,
+            (from, request) -> {
+              GroupReplica<?, ?> replica = replicas.get(request.getGroup());
+              return replica == null
+                  ? failedFuture(new UnavailableException("the group is not open here"))
+                  : replica.page(from, request);
+            });
+    services
+        .links()
+        .listen(
+            new Links.Receiver() {
+              @Override
+              public void deliver(NodeId from, GroupMessage message) {
+                GroupReplica<?, ?> replica = replicas.get(message.getGroup());
+                if (replica != null) {
+                  replica.deliver(from, message);
+                }
+              }
+
+              @Override
+              public void diskPassed() {
+                replicas().forEach(GroupReplica::advance);
+              }
+
+              @Override
+              public void diskIsOld() {
+                if (!stopped) {
+                  startAfresh();
+                }
+              }
+            });
+  }
+
+  /** Gives up every replica, and then the disk's identity, in one batch. */
+  private void startAfresh() {
+    for (StoredGroup group : log.groups()) {
+      GroupReplica<?, ?> replica = replicas.get(group.name());
+      if (replica != null) {
+        replica.startOver();
+      } else if (group.state().getIncarnation() != 0) {
+        log.write(Admission.newcomer(env.loop(), group.name(), true));
+      } else {
+        log.write(removed(group.name()));
+      }
+    }
+    services.check().startAfresh();
   }
 
   /**
@@ -22,13 +139,26 @@ public final class Consensus {
    * group is founded if every founder has opened it with the same founders and none has ever held
    * it. In any other case the replica waits until a leader adds it.
    *
-   * @param group lower-case letters, digits and dashes
+   * @param group up to 64 lower-case letters, digits and dashes
    * @param founders empty if the group is known to exist
    * @param machines makes a machine over a store, at start and after each installed snapshot
    */
   public <M extends StateMachine<R>, R> Replica<M, R> open(
       String group, List<NodeId> founders, Function<KeyValueStore, M> machines) {
-    throw new UnsupportedOperationException(env.self().address());
+    if (!GROUP_NAME.matcher(group).matches()) {
+      throw new IllegalArgumentException("not a group name: " + group);
+    }
+    if (stopped || replicas.containsKey(group) || removing.contains(group)) {
+      throw new IllegalStateException(group + " is open or being removed, or the node is closing");
+    }
+    StoredGroup stored = log.group(group);
+    if (stored.state().getIncarnation() == 0) {
+      log.write(Admission.newcomer(env.loop(), group, stored.state().getHeld()));
+    }
+    GroupReplica<M, R> replica = new GroupReplica<>(services, stored, founders, machines);
+    replicas.put(group, replica);
+    env.loop().execute(replica::advance);
+    return replica;
   }
 
   /**
@@ -36,21 +166,105 @@ public final class Consensus {
    * this node as a member. The group may be opened again when this completes.
    */
   public CompletableFuture<Void> remove(String group) {
-    throw new UnsupportedOperationException();
+    if (stopped || !removing.add(group)) {
+      return failedFuture(new UnavailableException(group + " is already being stopped"));
+    }
+    GroupReplica<?, ?> replica = replicas.remove(group);
+    CompletableFuture<Void> closed = replica == null ? completedFuture(null) : replica.close(false);
+    log.write(removed(group));
+    return CompletableFuture.allOf(closed, log.sync())
+        .thenCompose(_ -> services.stores().deleteAllBut(group, 0))
+        .whenComplete((_, _) -> removing.remove(group));
   }
 
-  /** The groups of which the disk holds a replica, sorted. */
+  /** All that stays of a removed replica: whether this disk must never help to found it again. */
+  private GroupState.Builder removed(String group) {
+    return GroupState.newBuilder().setGroup(group).setHeld(log.group(group).state().getHeld());
+  }
+
+  /** The groups of which the disk holds a replica, even one that waits to join, sorted. */
   public List<String> groupsOnDisk() {
-    throw new UnsupportedOperationException();
+    return log.groups().stream()
+        .filter(group -> group.state().getIncarnation() != 0)
+        .map(StoredGroup::name)
+        .toList();
+  }
+
+  /**
+   * The peers of which one has to confirm that this node's disk is not an old copy, before any
+   * replica here runs. Empty once that has happened.
+   */
+  public List<NodeId> awaitedWitnesses() {
+    return services.check().hasPassed() ? List.of() : services.check().witnesses();
   }
 
   /** Hints that a peer's process has ended, so that the groups it led elect at once. */
   public void peerGone(NodeId peer) {
-    throw new UnsupportedOperationException();
+    replicas().forEach(replica -> replica.peerGone(peer));
+  }
+
+  private void tick() {
+    ticks++;
+    List<GroupReplica<?, ?>> open = replicas();
+    long budget = services.limits().heapLogBytes();
+    long spare = budget - open.stream().mapToLong(GroupReplica::heapLogBytes).sum();
+    for (GroupReplica<?, ?> replica : open) {
+      // A group may use whatever is spare, and can always claim an equal share.
+      replica.tick(ticks, Math.max(budget / open.size(), replica.heapLogBytes() + spare));
+    }
+    Set<NodeId> peers = peers();
+    services.links().showStamp(peers);
+    if (ticks % 2 == 0) {
+      services.check().advance(peers);
+    }
+    if (ticks % 5 == 0 && services.check().hasPassed()) {
+      for (StoredGroup due : log.shorten()) {
+        GroupReplica<?, ?> replica = replicas.get(due.name());
+        if (replica != null) {
+          replica.checkpoint();
+        }
+      }
+    }
+    if (ticks % 100 == 0 && !services.check().hasPassed()) {
+      LOG.warn("Waiting for one of {} to confirm that this disk is current", awaitedWitnesses());
+    }
+    services.copySource().tick();
+  }
+
+  /** A copy, since a replica's callers may open and remove groups when it calls back. */
+  private List<GroupReplica<?, ?>> replicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  private Set<NodeId> peers() {
+    Set<NodeId> peers = new TreeSet<>();
+    log.groups().forEach(group -> group.nodes().forEach(peers::add));
+    peers.remove(env.self());
+    return peers;
   }
 
   /** Hands over leadership where it can, then stops every replica and closes its store. */
   public CompletableFuture<Void> close() {
-    throw new UnsupportedOperationException();
+    if (closing == null) {
+      closing =
+          forAll(replica -> replica.handOver(_ -> true).exceptionally(_ -> null))
+              // A later task, so that the votes for the new leaders are written first.
+              .thenComposeAsync(_ -> stop(), env.loop())
+              .thenCompose(_ -> log.close());
+    }
+    return closing;
+  }
+
+  private CompletableFuture<Void> stop() {
+    stopped = true;
+    ticker.cancel();
+    CompletableFuture<Void> closed = forAll(replica -> replica.close(true));
+    replicas.clear();
+    return closed;
+  }
+
+  private CompletableFuture<Void> forAll(Function<GroupReplica<?, ?>, CompletableFuture<?>> call) {
+    return CompletableFuture.allOf(
+        replicas().stream().map(call).toArray(CompletableFuture<?>[]::new));
   }
 }

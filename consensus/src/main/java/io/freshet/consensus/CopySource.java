@@ -1,0 +1,152 @@
+package io.freshet.consensus;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.Page;
+import io.freshet.consensus.wire.PageRequest;
+import io.freshet.consensus.wire.Pairs;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.UnavailableException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves snapshots of this node's stores to replicas that the log can no longer bring up to date.
+ */
+final class CopySource {
+  static final Rpc.Method<PageRequest, Page> PAGE =
+      new Rpc.Method<>("raft.v1.page", PageRequest.parser(), Page.parser(), true);
+
+  private static final int IDLE_TICKS = 300;
+
+  private record View(Checkpoint checkpoint, KeyValueStore.Snapshot snapshot) {}
+
+  private record Reader(String group, NodeId node) {}
+
+  private static final class Session {
+    final long copy;
+    final CompletableFuture<View> view;
+    int idleTicks;
+
+    Session(long copy, CompletableFuture<View> view) {
+      this.copy = copy;
+      this.view = view;
+    }
+  }
+
+  private final Loop loop;
+  private final DiskWorker worker;
+  private final long pageBytes;
+  private final Map<Reader, Session> sessions = new LinkedHashMap<>();
+
+  CopySource(Loop loop, Stores stores, Limits limits) {
+    this.loop = loop;
+    this.worker = stores.worker();
+    this.pageBytes = limits.segmentBytes() / 16;
+  }
+
+  /** Serves one page. Any page may be asked for again until the session ends. */
+  CompletableFuture<Page> serve(NodeId from, PageRequest request, RunningReplica<?, ?> replica) {
+    Reader reader = new Reader(request.getGroup(), from);
+    Session session = sessions.get(reader);
+    if (session == null || session.copy != request.getCopy()) {
+      if (!request.getFrom().isEmpty()) {
+        return failedFuture(new UnavailableException("the copy has expired"));
+      }
+      // The reader will start from this membership, so it has to be in it.
+      if (!replica.raft().members().contains(new Member(from, request.getIncarnation()))) {
+        return failedFuture(new UnavailableException("the reader is not a member yet"));
+      }
+      if (session != null) {
+        release(session);
+      }
+      KeyValueStore data = replica.store().data();
+      session =
+          new Session(
+              request.getCopy(),
+              replica
+                  .writeBack()
+                  .thenCompose(at -> worker.call(() -> new View(at, data.snapshot()))));
+      sessions.put(reader, session);
+    }
+    Session current = session;
+    current.idleTicks = 0;
+    return current
+        .view
+        .thenCompose(view ->
+            current.equals(sessions.get(reader))
+                ? worker.call(() -> read(view, request.getFrom().toByteArray()))
+                : failedFuture(new UnavailableException("the copy has ended")))
+        .thenApply(page -> {
+          // Leaves a short while to ask for a lost last page again.
+          current.idleTicks = page.getLast() ? IDLE_TICKS * 2 / 3 : 0;
+          return page;
+        });
+  }
+
+  private Page read(View view, byte[] from) {
+    Pairs.Builder pairs = Pairs.newBuilder();
+    long[] bytes = {0};
+    view.snapshot()
+        .scan(
+            from,
+            null,
+            (key, value) -> {
+              pairs.addKeys(UnsafeByteOperations.unsafeWrap(key));
+              pairs.addValues(UnsafeByteOperations.unsafeWrap(value));
+              bytes[0] += key.length + value.length;
+              return bytes[0] < pageBytes;
+            });
+    ByteString encoded = pairs.build().toByteString();
+    return Page.newBuilder()
+        .setCheckpoint(view.checkpoint())
+        .setPairs(encoded)
+        .setChecksum(checksum(encoded))
+        .setLast(bytes[0] < pageBytes)
+        .build();
+  }
+
+  static int checksum(ByteString bytes) {
+    return Hashing.crc32c().hashBytes(bytes.asReadOnlyByteBuffer()).asInt();
+  }
+
+  void tick() {
+    for (Iterator<Session> all = sessions.values().iterator(); all.hasNext(); ) {
+      Session session = all.next();
+      if (++session.idleTicks > IDLE_TICKS) {
+        all.remove();
+        release(session);
+      }
+    }
+  }
+
+  /** Ends a group's sessions, and completes once their snapshots are closed. */
+  CompletableFuture<Void> end(String group) {
+    List<Reader> readers = sessions.keySet().stream().filter(r -> r.group().equals(group)).toList();
+    return CompletableFuture.allOf(
+        readers.stream()
+            .map(reader -> release(requireNonNull(sessions.remove(reader))))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> release(Session session) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Outcomes.handle(
+        loop,
+        session.view.thenCompose(view -> worker.run(view.snapshot()::close)),
+        _ -> done.complete(null),
+        _ -> done.complete(null));
+    return done;
+  }
+}

@@ -1,0 +1,163 @@
+package io.freshet.consensus;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.Page;
+import io.freshet.consensus.wire.PageRequest;
+import io.freshet.consensus.wire.Pairs;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a peer's store into a fresh one, a page at a time and at a bounded rate. A node runs one
+ * copy at a time, so that each ends while its leader still has the entries that came since.
+ */
+final class CopyTarget {
+  /** A whole, fsynced store. The receiver must use it or discard it. */
+  record Copy(Stores.Open store, Checkpoint checkpoint) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(CopyTarget.class);
+  private static final long BYTES_PER_SECOND = 24 << 20;
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
+  private static final int ATTEMPTS_FOR_A_PAGE = 4;
+  private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(300);
+
+  private final Environment env;
+  private final Stores stores;
+  private final Counter copies;
+  private boolean busy;
+
+  CopyTarget(Environment env, Stores stores) {
+    this.env = env;
+    this.stores = stores;
+    this.copies = env.meters().counter("freshet.raft.copies");
+  }
+
+  boolean isBusy() {
+    return busy;
+  }
+
+  /**
+   * Starts a copy, which hands over its result or, on any failure, leaves nothing behind.
+   *
+   * @param wanted asked before each page, and before the handover
+   */
+  void start(NodeId source, PageRequest request, BooleanSupplier wanted, Consumer<Copy> receiver) {
+    busy = true;
+    Outcomes.handle(
+        env.loop(),
+        stores.open(request.getGroup(), request.getCopy(), 0),
+        store -> new Transfer(source, store, wanted, receiver).fetch(request, 1),
+        failure -> giveUp(request.getGroup(), failure));
+  }
+
+  private void giveUp(String group, Throwable failure) {
+    LOG.warn("A copy of {} was abandoned: {}", group, failure.getMessage());
+    env.loop().schedule(REST_AFTER_FAILURE, () -> busy = false);
+  }
+
+  private final class Transfer {
+    private final NodeId source;
+    private final Stores.Open store;
+    private final BooleanSupplier wanted;
+    private final Consumer<Copy> receiver;
+
+    Transfer(NodeId source, Stores.Open store, BooleanSupplier wanted, Consumer<Copy> receiver) {
+      this.source = source;
+      this.store = store;
+      this.wanted = wanted;
+      this.receiver = receiver;
+    }
+
+    void fetch(PageRequest request, int attempt) {
+      if (!isWanted()) {
+        return;
+      }
+      long began = env.loop().nanoTime();
+      Outcomes.handle(
+          env.loop(),
+          env.rpc().call(source, CopySource.PAGE, request, PAGE_TIMEOUT),
+          page ->
+              Outcomes.handle(
+                  env.loop(),
+                  stores.worker().call(() -> write(page)),
+                  next -> proceed(request.toBuilder().setFrom(next).build(), page, began),
+                  this::abandon),
+          failure -> {
+            if (attempt == ATTEMPTS_FOR_A_PAGE) {
+              abandon(failure);
+            } else {
+              env.loop().schedule(Limits.TICK, () -> fetch(request, attempt + 1));
+            }
+          });
+    }
+
+    /** Returns the lowest key after the page. */
+    private ByteString write(Page page) {
+      Pairs pairs;
+      try {
+        if (CopySource.checksum(page.getPairs()) != page.getChecksum()) {
+          throw new IOException("a page from " + source + " fails its checksum");
+        }
+        pairs = Pairs.parseFrom(page.getPairs());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      List<KeyValueStore.Write> batch = new ArrayList<>();
+      for (int i = 0; i < pairs.getKeysCount(); i++) {
+        batch.add(
+            new KeyValueStore.Write(
+                pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray()));
+      }
+      store.data().write(batch);
+      return page.getLast()
+          ? ByteString.EMPTY
+          : pairs.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1]));
+    }
+
+    private void proceed(PageRequest next, Page page, long began) {
+      if (page.getLast()) {
+        Checkpoint checkpoint = page.getCheckpoint();
+        Outcomes.handle(
+            env.loop(), stores.sync(store, checkpoint), _ -> finish(checkpoint), this::abandon);
+        return;
+      }
+      long due = began + page.getPairs().size() * 1_000_000_000L / BYTES_PER_SECOND;
+      Duration rest = Duration.ofNanos(Math.max(0, due - env.loop().nanoTime()));
+      env.loop().schedule(rest, () -> fetch(next, 1));
+    }
+
+    private void finish(Checkpoint checkpoint) {
+      if (isWanted()) {
+        busy = false;
+        copies.increment();
+        receiver.accept(new Copy(store, checkpoint));
+      }
+    }
+
+    private boolean isWanted() {
+      boolean still = wanted.getAsBoolean();
+      if (!still) {
+        abandon(new UnavailableException("the replica has changed, or the disk is full"));
+      }
+      return still;
+    }
+
+    private void abandon(Throwable failure) {
+      stores.discard(store);
+      giveUp(store.group(), failure);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.freshet.consensus;
+
+import io.freshet.consensus.wire.DiskState;
+import io.freshet.consensus.wire.PeerState;
+import io.freshet.consensus.wire.Stamp;
+import io.freshet.consensus.wire.Verdict;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this node's disk is an old copy, and witnesses the disks of its peers.
+ *
+ * <p>A disk has an identity and a count that rises five times a second, and is shown only once it
+ * is fsynced. Peers keep the highest that they have seen. So a process that starts from a count
+ * below one that was seen has lost writes, and no honest restart ever looks like that.
+ *
+ * <p>A peer that had already lost touch cannot tell. The disk therefore records how far each peer
+ * had followed it, and a start needs the word of one that was keeping up. The count stands still
+ * until then, so an old disk cannot outgrow the evidence.
+ */
+final class DiskCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
+
+  /** A witness was keeping up if it was at most this many counts behind the best one. */
+  private static final int SLACK = 4;
+
+  private static final int DISKS_KEPT_FOR_A_PEER = 4;
+
+  private final Environment env;
+  private final SharedLog log;
+  private final TreeMap<NodeId, PeerState.Builder> peers = new TreeMap<>();
+
+  /** While checking: the witnesses that have said they saw nothing later. */
+  private final Set<NodeId> vouched = new HashSet<>();
+
+  private Map<NodeId, Stamp> witnessed = Map.of();
+  private Stamp stamp;
+  private boolean passed;
+  private long lastWrite;
+
+  DiskCheck(Environment env, SharedLog log) {
+    this.env = env;
+    this.log = log;
+    DiskState disk = log.disk();
+    if (disk.getDisk() != 0 && !disk.getAddress().equals(env.self().address())) {
+      throw new IllegalStateException(
+          "this data folder belongs to node " + disk.getAddress() + ", not to " + env.self());
+    }
+    disk.getPeersList().forEach(peer -> peers.put(new NodeId(peer.getAddress()), peer.toBuilder()));
+    stamp = newRun(disk.getDisk() == 0 ? Ids.fresh(env.loop()) : disk.getDisk(), disk.getCount());
+    persist(stamp.getCount());
+    decide();
+  }
+
+  private Stamp newRun(long disk, long count) {
+    return Stamp.newBuilder()
+        .setDisk(disk)
+        .setRun(Ids.fresh(env.loop()))
+        .setStart(count)
+        .setCount(count)
+        .build();
+  }
+
+  /** Whether this node's replicas may vote and answer. */
+  boolean hasPassed() {
+    return passed;
+  }
+
+  Stamp stamp() {
+    return stamp;
+  }
+
+  /** A peer's latest stamp that this disk is sure to remember. */
+  Stamp witnessed(NodeId peer) {
+    return witnessed.getOrDefault(peer, Stamp.getDefaultInstance());
+  }
+
+  /** Takes a new identity. Every replica must have been given up first. */
+  void startAfresh() {
+    peers.clear();
+    stamp = newRun(Ids.fresh(env.loop()), 0);
+    passed = true;
+    persist(0);
+  }
+
+  /** Moves the count on, and keeps track of exactly the nodes that share a group with this one. */
+  void advance(Set<NodeId> current) {
+    peers.keySet().retainAll(current);
+    for (NodeId peer : current) {
+      peers.computeIfAbsent(peer, _ -> PeerState.newBuilder().setAddress(peer.address()));
+    }
+    decide();
+    if (passed && log.isDurable(lastWrite)) {
+      persist(stamp.getCount() + 1);
+    }
+  }
+
+  private void persist(long count) {
+    long disk = stamp.getDisk();
+    DiskState.Builder state =
+        DiskState.newBuilder().setAddress(env.self().address()).setDisk(disk).setCount(count);
+    Map<NodeId, Stamp> seen = new HashMap<>();
+    peers.forEach((node, peer) -> {
+      state.addPeers(peer);
+      if (peer.getSeenCount() > 0) {
+        seen.put(node, peer.getSeenList().getLast());
+      }
+    });
+    lastWrite = log.write(state);
+    log.whenDurable(
+        lastWrite,
+        () -> {
+          if (stamp.getDisk() == disk) {
+            stamp = stamp.toBuilder().setCount(count).build();
+            witnessed = seen;
+          }
+        });
+  }
+
+  /** Judges a peer's stamp and, unless it is old, remembers it. */
+  Verdict witness(NodeId from, Stamp shown) {
+    Verdict.Builder verdict = Verdict.newBuilder().setRun(shown.getRun());
+    PeerState.Builder peer = peers.get(from);
+    if (peer == null) {
+      return verdict.build();
+    }
+    for (int i = peer.getSeenCount() - 1; i >= 0; i--) {
+      Stamp known = peer.getSeen(i);
+      if (known.getDisk() != shown.getDisk()) {
+        continue;
+      }
+      boolean sameRun = known.getRun() == shown.getRun();
+      verdict.setCount(known.getCount());
+      verdict.setOld(
+          !sameRun && known.getCount() > shown.getStart() && env.has(Defence.DISK_CHECK));
+      if (verdict.getOld() || (sameRun && known.getCount() >= shown.getCount())) {
+        return verdict.build();
+      }
+      peer.removeSeen(i);
+    }
+    peer.addSeen(shown);
+    if (peer.getSeenCount() > DISKS_KEPT_FOR_A_PEER) {
+      peer.removeSeen(0);
+    }
+    return verdict.build();
+  }
+
+  /** Notes which of this disk's stamps a peer is sure to remember. */
+  void confirm(NodeId from, Stamp kept) {
+    PeerState.Builder peer = peers.get(from);
+    if (passed && peer != null && kept.getDisk() == stamp.getDisk()) {
+      peer.setConfirmed(Math.max(peer.getConfirmed(), kept.getCount()));
+    }
+  }
+
+  /** Takes a peer's verdict on this disk, and returns whether it proves the disk old. */
+  boolean hear(NodeId from, Verdict verdict) {
+    if (verdict.getRun() != stamp.getRun()) {
+      return false;
+    }
+    if (verdict.getOld()) {
+      LOG.error(
+          "This disk is an old copy: it started at count {}, and {} has seen {}",
+          stamp.getStart(),
+          from,
+          verdict.getCount());
+      return true;
+    }
+    PeerState.Builder peer = peers.get(from);
+    if (!passed && peer != null) {
+      if (verdict.getCount() >= peer.getConfirmed()) {
+        vouched.add(from);
+      } else {
+        // It has lost what it knew, so waiting for it is of no use.
+        peer.setConfirmed(0);
+      }
+      decide();
+    }
+    return false;
+  }
+
+  private void decide() {
+    if (!passed) {
+      List<NodeId> witnesses = witnesses();
+      passed =
+          !env.has(Defence.DISK_CHECK)
+              || witnesses.isEmpty()
+              || witnesses.stream().anyMatch(vouched::contains);
+    }
+  }
+
+  /** The peers that were keeping up with this disk. The word of any one passes the check. */
+  List<NodeId> witnesses() {
+    long best = peers.values().stream().mapToLong(PeerState.Builder::getConfirmed).max().orElse(0);
+    return peers.entrySet().stream()
+        .filter(peer -> peer.getValue().getConfirmed() >= Math.max(1, best - SLACK))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

@@ -1,0 +1,380 @@
+package io.freshet.consensus;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.consensus.wire.Page;
+import io.freshet.consensus.wire.PageRequest;
+import io.freshet.consensus.wire.Standing;
+import io.freshet.consensus.wire.StandingRequest;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An open group on this node, through all its incarnations and stores. It waits as a newcomer,
+ * joins by a founding or with a copy of the leader's store, runs, and starts over if it has to.
+ */
+final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupReplica.class);
+
+  /**
+   * After this many ticks without a heartbeat, a follower checks that the leader's process lives.
+   */
+  private static final int PROBE_TICKS = 2;
+
+  private static final int OPEN_ATTEMPTS = 3;
+
+  private final Services services;
+  private final StoredGroup stored;
+  private final Admission admission;
+  private final Function<KeyValueStore, M> machines;
+  private final List<Runnable> listeners = new ArrayList<>();
+
+  private @Nullable RunningReplica<M, R> running;
+  private @Nullable Reconciler reconciler;
+  private List<NodeId> desired = List.of();
+
+  /** Stores are opened, closed and deleted one step after another. This is the last step. */
+  private CompletableFuture<Void> steps = completedFuture(null);
+
+  private int failedOpens;
+  private boolean leading;
+  private boolean closed;
+
+  GroupReplica(
+      Services services,
+      StoredGroup stored,
+      List<NodeId> founders,
+      Function<KeyValueStore, M> machines) {
+    this.services = services;
+    this.stored = stored;
+    this.admission = new Admission(services, stored, founders);
+    this.machines = machines;
+  }
+
+  @Override
+  public @Nullable M machine() {
+    return running == null ? null : running.machine();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return running != null && running.raft().isServing();
+  }
+
+  @Override
+  public @Nullable NodeId leader() {
+    Member leader = running == null ? null : running.raft().leader();
+    return leader == null ? null : leader.node();
+  }
+
+  @Override
+  public CompletableFuture<R> propose(ByteString entry) {
+    if (entry.size() > Limits.MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "an entry of " + entry.size() + " bytes is over the limit of " + Limits.MAX_ENTRY_BYTES);
+    }
+    return asLeader(replica -> replica.propose(entry));
+  }
+
+  @Override
+  public CompletableFuture<Void> readBarrier() {
+    return asLeader(RunningReplica::readBarrier);
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(NodeId to) {
+    return handOver(to::equals);
+  }
+
+  /** Hands leadership to the best of the voters that suit. */
+  CompletableFuture<Void> handOver(Predicate<NodeId> suits) {
+    return asLeader(replica ->
+        replica
+            .successor(suits)
+            .map(replica::transferLeadership)
+            .orElseGet(() -> failedFuture(new UnavailableException("no such voter is ready"))));
+  }
+
+  private <T> CompletableFuture<T> asLeader(
+      Function<RunningReplica<M, R>, CompletableFuture<T>> call) {
+    return running != null && isLeader()
+        ? call.apply(running)
+        : failedFuture(new NotLeaderException());
+  }
+
+  @Override
+  public Members members() {
+    if (running == null) {
+      return new Members(List.of(), List.of());
+    }
+    List<Member> voters = running.raft().voters();
+    return new Members(
+        nodes(voters.stream()),
+        nodes(running.raft().members().stream().filter(member -> !voters.contains(member))));
+  }
+
+  private static List<NodeId> nodes(Stream<Member> members) {
+    return members.map(Member::node).distinct().sorted().toList();
+  }
+
+  @Override
+  public void reconcile(List<NodeId> nodes) {
+    desired = nodes.stream().distinct().toList();
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void changed() {
+    if (isLeader() && !leading) {
+      LOG.info("{} now leads {}", services.env().self(), stored.name());
+      services.env().meters().counter("freshet.raft.leaderships").increment();
+    }
+    leading = isLeader();
+    listeners.forEach(services.loop()::execute);
+  }
+
+  long heapLogBytes() {
+    return running == null ? 0 : running.raft().heapLog().bytes();
+  }
+
+  void tick(long tick, long heapBudget) {
+    if (running == null) {
+      advance();
+      return;
+    }
+    if (running.raft().isRemoved()) {
+      startOver();
+      return;
+    }
+    running.tick(heapBudget);
+    if (tick % 2 == 0 && reconciler != null) {
+      reconciler.round(desired);
+    }
+    if (tick % 10 == 0 && isLeader() && services.log().isNearlyFull()) {
+      handOver(_ -> true);
+    }
+    probeSilentLeader();
+  }
+
+  /** A call to a process that has ended fails at once, long before the heartbeats time out. */
+  private void probeSilentLeader() {
+    NodeId leader = leader();
+    if (running == null || leader == null || leader.equals(services.env().self())) {
+      return;
+    }
+    RaftDriver raft = running.raft();
+    if (raft.silentTicks() == PROBE_TICKS) {
+      StandingRequest nothing = StandingRequest.getDefaultInstance();
+      Outcomes.handle(
+          services.loop(),
+          services.env().rpc().call(leader, Admission.STANDING, nothing, Duration.ofSeconds(1)),
+          _ -> {},
+          _ -> {
+            if (raft.silentTicks() >= PROBE_TICKS) {
+              peerGone(leader);
+            }
+          });
+    }
+  }
+
+  void peerGone(NodeId peer) {
+    if (running != null && peer.equals(leader())) {
+      running.raft().giveUpOnLeader();
+    }
+  }
+
+  /** Takes the next step towards running, if there is one to take. */
+  void advance() {
+    if (closed || running != null || !steps.isDone() || !services.check().hasPassed()) {
+      return;
+    }
+    if (!stored.hasJoined()) {
+      admission.tryToFound(this::advance);
+      return;
+    }
+    long store = stored.state().getStore();
+    long checkpoint = stored.checkpoint().getIndex();
+    then(
+        () ->
+            services
+                .log()
+                .sync()
+                .thenCompose(_ -> services.stores().open(stored.name(), store, checkpoint))
+                .thenCompose(this::run),
+        failure -> openFailed(store, failure));
+  }
+
+  private CompletableFuture<Void> run(Stores.Open store) {
+    if (closed || store.id() != stored.state().getStore()) {
+      return services.stores().close(store);
+    }
+    failedOpens = 0;
+    RunningReplica<M, R> started =
+        new RunningReplica<>(services, stored, store, machines, this::changed);
+    running = started;
+    reconciler = new Reconciler(services, stored, started);
+    started.raft().start();
+    return services.stores().deleteAllBut(stored.name(), store.id());
+  }
+
+  private void openFailed(long store, Throwable failure) {
+    LOG.error("Cannot open the store of {}: {}", stored.name(), failure.getMessage());
+    boolean same = !closed && running == null && store == stored.state().getStore();
+    // A full disk is no sign of damage.
+    if (same && !services.log().isNearlyFull() && ++failedOpens >= OPEN_ATTEMPTS) {
+      if (stored.nodes().allMatch(services.env().self()::equals)) {
+        throw new IllegalStateException(
+            "the only copy of " + stored.name() + " is damaged", failure);
+      }
+      startOver();
+    }
+  }
+
+  void deliver(NodeId from, GroupMessage message) {
+    if (closed || message.getTo() != stored.state().getIncarnation()) {
+      return;
+    }
+    if (stored.hasJoined()) {
+      if (running != null
+          && message.getHistory() == stored.state().getHistory()
+          && running.raft().receive(from, message)) {
+        copyFrom(from, message.getHistory());
+      }
+    } else if (message.hasAppend() || message.hasPing()) {
+      copyFrom(from, message.getHistory());
+    } else if (admission.joinFounders(message.getHistory(), message.getPreVote().getFounders())) {
+      advance();
+    }
+  }
+
+  private void copyFrom(NodeId leader, long history) {
+    long incarnation = stored.state().getIncarnation();
+    long store = stored.state().getStore();
+    BooleanSupplier wanted =
+        () ->
+            !closed
+                && incarnation == stored.state().getIncarnation()
+                && store == stored.state().getStore()
+                && !services.log().isFull();
+    if (services.copyTarget().isBusy() || !steps.isDone() || !wanted.getAsBoolean()) {
+      return;
+    }
+    LOG.info("Copying {} from {}", stored.name(), leader);
+    then(this::deleteOldStores, _ -> {});
+    PageRequest request =
+        PageRequest.newBuilder()
+            .setGroup(stored.name())
+            .setHistory(history)
+            .setIncarnation(incarnation)
+            .setCopy(Ids.fresh(services.loop()))
+            .build();
+    services.copyTarget().start(leader, request, wanted, copy -> install(history, copy));
+  }
+
+  private void install(long history, CopyTarget.Copy copy) {
+    Checkpoint at = copy.checkpoint();
+    // If the log has caught up meanwhile, it may hold acknowledged entries that the copy lacks.
+    if (stored.hasJoined()
+        && (running == null || running.raft().heapLog().reaches(at.getIndex(), at.getTerm()))) {
+      services.stores().discard(copy.store());
+      return;
+    }
+    halt();
+    admission.join(history, copy.store().id(), at);
+    then(() -> services.log().sync().thenCompose(_ -> run(copy.store())), _ -> {});
+  }
+
+  CompletableFuture<Page> page(NodeId from, PageRequest request) {
+    return running == null || request.getHistory() != stored.state().getHistory()
+        ? failedFuture(new UnavailableException(stored.name() + " is not running here"))
+        : services.copySource().serve(from, request, running);
+  }
+
+  CompletableFuture<Standing> standing(StandingRequest request) {
+    if (request.hasDismissal() && admission.accepts(request.getDismissal())) {
+      startOver();
+    }
+    return admission.standing();
+  }
+
+  /** Gives up this incarnation. Its store stays on the disk until a leader offers another. */
+  void startOver() {
+    halt();
+    failedOpens = 0;
+    services.log().write(Admission.newcomer(services.loop(), stored.name(), true));
+  }
+
+  void checkpoint() {
+    if (running != null) {
+      running.checkpoint();
+    }
+  }
+
+  /**
+   * Stops for good, and completes once the store is closed.
+   *
+   * @param keep whether the data will be used again, so that a checkpoint is worth its cost
+   */
+  CompletableFuture<Void> close(boolean keep) {
+    closed = true;
+    if (keep) {
+      checkpoint();
+    }
+    halt();
+    return steps;
+  }
+
+  private void halt() {
+    RunningReplica<M, R> old = running;
+    if (old != null) {
+      running = null;
+      reconciler = null;
+      old.halt();
+      changed();
+      then(old::close, e -> LOG.warn("Cannot close {}: {}", stored.name(), e.getMessage()));
+    }
+  }
+
+  private CompletableFuture<Void> deleteOldStores() {
+    long current = stored.state().getStore();
+    return services
+        .log()
+        .sync()
+        .thenCompose(_ -> services.stores().deleteAllBut(stored.name(), current));
+  }
+
+  private void then(Supplier<CompletableFuture<Void>> step, Consumer<Throwable> onFailure) {
+    CompletableFuture<Void> previous = steps;
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    steps = done;
+    Outcomes.handle(
+        services.loop(),
+        previous.thenComposeAsync(_ -> step.get(), services.loop()),
+        _ -> done.complete(null),
+        failure -> {
+          onFailure.accept(failure);
+          done.complete(null);
+        });
+  }
+}

@@ -1,0 +1,260 @@
+package io.freshet.consensus;
+
+import io.freshet.consensus.wire.Append;
+import io.freshet.consensus.wire.AppendReply;
+import io.freshet.consensus.wire.GroupMessage;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between one replica's Raft node and the links.
+ *
+ * <p>A reply or a vote request leaves only once the replica's writes are fsynced. A leader's
+ * messages wait for its term alone, so it replicates while it fsyncs.
+ *
+ * <p>The library sends a follower nothing while a reply is due. Pings fill that gap and are
+ * answered without the disk, so a slow fsync causes neither an election nor a resend.
+ */
+final class RaftTransport implements Transport {
+  /** A reply counts for this long, on top of the timeout, before a leader steps down. */
+  private static final long GRACE_MILLIS = RaftScheduler.TIMEOUT_TICKS * RaftScheduler.TICK_MILLIS;
+
+  private static final int MAX_HELD_MESSAGES = 256;
+  private static final long NO_FLOW = -1;
+
+  private final Services services;
+  private final StoredGroup stored;
+  private final RaftScheduler scheduler;
+  private final RaftStorage storage;
+  private final Supplier<RaftNodeImpl> node;
+  private final Supplier<HeapLog> heapLog;
+
+  /** On a leader: the flow number of the last append to each follower that wants a reply. */
+  private final Map<RaftEndpoint, Long> awaited = new HashMap<>();
+
+  private int held;
+  private long leaderSaysEveryoneHas;
+  private long acceptedThisTick = -1;
+  private int silentTicks;
+
+  RaftTransport(
+      Services services,
+      StoredGroup stored,
+      RaftScheduler scheduler,
+      RaftStorage storage,
+      Supplier<RaftNodeImpl> node,
+      Supplier<HeapLog> heapLog) {
+    this.services = services;
+    this.stored = stored;
+    this.scheduler = scheduler;
+    this.storage = storage;
+    this.node = node;
+    this.heapLog = heapLog;
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    GroupMessage.Builder out = addressed(target, message.getTerm());
+    if (message instanceof InstallSnapshotRequest request) {
+      BaseLogEntry oldest = heapLog.get().oldest();
+      out.setAppend(
+          Append.newBuilder()
+              .setOldest(true)
+              .setPreviousIndex(oldest.getIndex())
+              .setPreviousTerm(oldest.getTerm())
+              .setQuery(request.getQuerySequenceNumber())
+              .setFlow(request.getFlowControlSequenceNumber()));
+    } else {
+      RaftMessages.encode(message, out);
+    }
+    long batch = storage.lastWrite();
+    switch (out.getKindCase()) {
+      case APPEND -> {
+        long flow = out.getAppendBuilder().setEveryoneHas(everyoneHas()).getFlow();
+        if (flow != 0) {
+          awaited.put(target, flow);
+        }
+        batch = storage.lastTermWrite();
+      }
+      case TAKE_OVER -> batch = storage.lastTermWrite();
+      case ACCEPTED -> {
+        // Most appends without entries only announce a commit, and need no reply each.
+        if (out.getAccepted().getFlow() == 0 && out.getAccepted().getIndex() == acceptedThisTick) {
+          return;
+        }
+        acceptedThisTick = out.getAccepted().getIndex();
+      }
+      case REFUSED -> out.getRefusedBuilder().setLastIndex(stored.lastIndex());
+      case PRE_VOTE -> {
+        if (stored.checkpoint().getIndex() == 0) {
+          out.getPreVoteBuilder().setFounders(stored.checkpoint().getMembers());
+        }
+      }
+      case VOTE_GRANTED -> {
+        // Gives the candidate time to lead, which the library does not.
+        if (out.getVoteGranted()) {
+          node.get().leaderHeartbeatReceived();
+        }
+      }
+      default -> {}
+    }
+    sendAfter(batch, target, out.build());
+  }
+
+  private GroupMessage.Builder addressed(RaftEndpoint target, int term) {
+    return GroupMessage.newBuilder()
+        .setGroup(stored.name())
+        .setHistory(stored.state().getHistory())
+        .setFrom(stored.state().getIncarnation())
+        .setTo(((Member) target).incarnation())
+        .setTerm(term);
+  }
+
+  private void sendAfter(long batch, RaftEndpoint target, GroupMessage message) {
+    if (scheduler.isStopped() || (held >= MAX_HELD_MESSAGES && !services.log().isDurable(batch))) {
+      return;
+    }
+    held++;
+    services
+        .log()
+        .whenDurable(
+            batch,
+            () -> {
+              held--;
+              services.links().send(((Member) target).node(), message);
+            });
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint member) {
+    FollowerState follower = follower(member);
+    return follower != null && follower.responseTimestamp() > scheduler.millis();
+  }
+
+  /**
+   * Handles a message, and returns whether it shows that this replica needs a copy of the store.
+   */
+  boolean receive(Member sender, GroupMessage in) {
+    RaftNodeImpl raft = node.get();
+    boolean thisTerm = in.getTerm() == raft.state().term();
+    switch (in.getKindCase()) {
+      case APPEND -> {
+        return receiveAppend(sender, in);
+      }
+      case PING -> {
+        if (thisTerm && sender.equals(raft.state().leader())) {
+          silentTicks = 0;
+          raft.leaderHeartbeatReceived();
+        }
+        boolean busy = held > 0 || services.log().isFull();
+        sendAfter(
+            0, sender, addressed(sender, in.getTerm()).setPong(busy ? 0 : in.getPing()).build());
+      }
+      case PONG, ACCEPTED, REFUSED -> {
+        FollowerState follower = thisTerm ? follower(sender) : null;
+        if (follower != null) {
+          follower.responseReceived(NO_FLOW, scheduler.millis() + GRACE_MILLIS);
+        }
+        if (!in.hasPong()) {
+          raft.handle(RaftMessages.decode(sender, follower == null ? in : skipBack(follower, in)));
+        } else if (follower != null
+            && follower.isRequestBackoffSet()
+            && follower.responseReceived(in.getPong(), scheduler.millis())) {
+          scheduler.execute(() -> raft.sendAppendEntriesRequest(sender));
+        }
+      }
+      case KIND_NOT_SET -> {}
+      default -> raft.handle(RaftMessages.decode(sender, in));
+    }
+    return false;
+  }
+
+  private boolean receiveAppend(Member sender, GroupMessage in) {
+    RaftNodeImpl raft = node.get();
+    Append append = in.getAppend();
+    if (append.getEntriesCount() > 0 && services.log().isFull()) {
+      return false;
+    }
+    boolean current = in.getTerm() >= raft.state().term();
+    if (current) {
+      silentTicks = 0;
+      leaderSaysEveryoneHas = append.getEveryoneHas();
+    }
+    boolean outOfReach =
+        append.getOldest()
+            && !heapLog.get().reaches(append.getPreviousIndex(), append.getPreviousTerm());
+    // Without its flow number the refusal does not free the leader to ask again before a ping.
+    GroupMessage handled =
+        outOfReach ? in.toBuilder().setAppend(append.toBuilder().clearFlow()).build() : in;
+    raft.handle(RaftMessages.decode(sender, handled));
+    return current && outOfReach;
+  }
+
+  /** The library steps back one entry for each refusal. This jumps to the follower's last one. */
+  private static GroupMessage skipBack(FollowerState follower, GroupMessage in) {
+    AppendReply refusal = in.getRefused();
+    long next = Math.max(refusal.getLastIndex(), follower.matchIndex()) + 2;
+    if (!in.hasRefused()
+        || refusal.getIndex() != follower.nextIndex()
+        || next >= refusal.getIndex()) {
+      return in;
+    }
+    follower.nextIndex(next);
+    return in.toBuilder().setRefused(refusal.toBuilder().setIndex(next)).build();
+  }
+
+  /** Call it before the tick's heartbeats. */
+  void tick() {
+    acceptedThisTick = -1;
+    silentTicks++;
+    RaftNodeImpl raft = node.get();
+    awaited.keySet().retainAll(raft.state().remoteMembers());
+    for (RaftEndpoint member : raft.state().remoteMembers()) {
+      FollowerState follower = follower(member);
+      if (follower != null && follower.isRequestBackoffSet()) {
+        GroupMessage.Builder ping =
+            addressed(member, raft.state().term()).setPing(awaited.getOrDefault(member, 0L));
+        sendAfter(storage.lastTermWrite(), member, ping.build());
+      }
+    }
+  }
+
+  /** The ticks since a leader was last heard. */
+  int silentTicks() {
+    return silentTicks;
+  }
+
+  /** An index up to which every member has the log. */
+  long everyoneHas() {
+    LeaderState leadership = node.get().state().leaderState();
+    if (leadership == null) {
+      return leaderSaysEveryoneHas;
+    }
+    long lowest = leadership.flushedLogIndex();
+    for (FollowerState follower : leadership.getFollowerStates().values()) {
+      lowest = Math.min(lowest, follower.matchIndex());
+    }
+    return lowest;
+  }
+
+  /** On a leader, the last index that a member is known to have; else 0. */
+  long matchIndex(Member member) {
+    FollowerState follower = follower(member);
+    return follower == null ? 0 : follower.matchIndex();
+  }
+
+  private @Nullable FollowerState follower(RaftEndpoint member) {
+    LeaderState leadership = node.get().state().leaderState();
+    return leadership == null ? null : leadership.getFollowerStateOrNull(member);
+  }
+}

@@ -1,0 +1,231 @@
+package io.freshet.consensus;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.Entry;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A store, its machine and its Raft node, from their start until a copy or a removal ends them. */
+final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+  private static final int REQUEST_TICKS = 50;
+
+  private record Request(CompletableFuture<?> future, long deadline) {}
+
+  private final Services services;
+  private final StoredGroup stored;
+  private final Stores.Open store;
+  private final M machine;
+  private final Runnable onChange;
+  private final RaftDriver raft;
+
+  /** The machine may be ahead of Raft, which starts again from the checkpoint. */
+  private long machineIndex;
+
+  private @Nullable R lastResult;
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private int openRequests;
+  private long proposedBytes;
+  private long ticks;
+  private CompletableFuture<Void> checkpointing = completedFuture(null);
+  private boolean halted;
+
+  RunningReplica(
+      Services services,
+      StoredGroup stored,
+      Stores.Open store,
+      Function<KeyValueStore, M> machines,
+      Runnable onChange) {
+    this.services = services;
+    this.stored = stored;
+    this.store = store;
+    this.onChange = onChange;
+    this.machineIndex = Stores.index(store.data(), StateMachine.appliedIndexKey());
+    this.machine = machines.apply(store.data());
+    // Replays before Raft starts: a new leader that stopped to do it would be deposed.
+    for (Entry entry : stored.unapplied()) {
+      if (entry.hasData() && entry.getIndex() <= stored.commit()) {
+        apply(entry.getIndex(), entry.getData());
+      }
+    }
+    this.raft = new RaftDriver(services, stored, this);
+  }
+
+  M machine() {
+    return machine;
+  }
+
+  RaftDriver raft() {
+    return raft;
+  }
+
+  Stores.Open store() {
+    return store;
+  }
+
+  @Override
+  public void apply(long index, ByteString entry) {
+    if (index > machineIndex) {
+      lastResult = machine.apply(index, entry);
+      machineIndex = index;
+    }
+  }
+
+  @Override
+  public void changed() {
+    onChange.run();
+  }
+
+  CompletableFuture<R> propose(ByteString entry) {
+    String refusal = refusal();
+    if (refusal != null) {
+      return failedFuture(new UnavailableException(stored.name() + " takes no writes: " + refusal));
+    }
+    proposedBytes += entry.size();
+    // Raft completes a proposal right after applying it, so the last result is its own.
+    return track(
+        raft.propose(entry).whenComplete((_, _) -> proposedBytes -= entry.size()),
+        this::takeResult);
+  }
+
+  @SuppressWarnings("NullAway") // A machine's results are null only if its type says so.
+  private R takeResult() {
+    R result = lastResult;
+    lastResult = null;
+    return result;
+  }
+
+  private @Nullable String refusal() {
+    if (services.log().isNearlyFull()) {
+      return "the disk of " + services.env().self() + " is full";
+    }
+    List<Member> voters = raft.voters();
+    long withRoom = voters.stream().filter(voter -> !services.links().isFull(voter.node())).count();
+    if (2 * withRoom <= voters.size()) {
+      return "the disks of too many of its replicas are full";
+    }
+    if (services.log().isBacklogged()
+        || proposedBytes > services.limits().pendingBytes()
+        || openRequests >= RaftDriver.MAX_PENDING) {
+      return "too many await the disk";
+    }
+    return null;
+  }
+
+  CompletableFuture<Void> readBarrier() {
+    if (openRequests >= RaftDriver.MAX_PENDING) {
+      return failedFuture(new UnavailableException(stored.name() + " has too many open requests"));
+    }
+    return CompletableFuture.allOf(track(raft.readBarrier(), () -> true));
+  }
+
+  CompletableFuture<Void> transferLeadership(Member to) {
+    return CompletableFuture.allOf(track(raft.transferLeadership(to), () -> true));
+  }
+
+  /** The responsive voter with the longest log, among those that suit. */
+  Optional<Member> successor(Predicate<NodeId> suits) {
+    return raft.voters().stream()
+        .filter(voter -> !voter.equals(raft.self()) && raft.isResponsive(voter))
+        .filter(voter -> suits.test(voter.node()) && !services.links().isFull(voter.node()))
+        .max(Comparator.comparingLong(raft::matchIndex));
+  }
+
+  /** Gives a call a deadline, and an end when the replica halts. */
+  private <T> CompletableFuture<T> track(CompletableFuture<Long> call, Supplier<T> result) {
+    CompletableFuture<T> done = new CompletableFuture<>();
+    while (!requests.isEmpty() && requests.getFirst().future().isDone()) {
+      requests.removeFirst();
+    }
+    requests.add(new Request(done, ticks + REQUEST_TICKS));
+    openRequests++;
+    Outcomes.handle(
+        services.loop(),
+        call,
+        _ -> {
+          openRequests--;
+          if (!halted) {
+            done.complete(result.get());
+          }
+        },
+        failure -> {
+          openRequests--;
+          done.completeExceptionally(failure);
+        });
+    return done;
+  }
+
+  void tick(long heapBudget) {
+    ticks++;
+    raft.tick(heapBudget);
+    if (!halted) {
+      stored.applied(raft.lastApplied());
+      failRequests(ticks, "found no majority in time");
+    }
+  }
+
+  private void failRequests(long dueBy, String why) {
+    while (!requests.isEmpty() && requests.getFirst().deadline() <= dueBy) {
+      CompletableFuture<?> future = requests.removeFirst().future();
+      future.completeExceptionally(new UnavailableException(stored.name() + " " + why));
+    }
+  }
+
+  /** Completes with a manifest that the store reflects, though not yet durably. */
+  CompletableFuture<Checkpoint> writeBack() {
+    Checkpoint checkpoint = raft.checkpoint();
+    return machine.writeBack().thenApply(_ -> checkpoint);
+  }
+
+  /** Syncs the store, and so frees the log of the entries applied so far. It never fails. */
+  CompletableFuture<Void> checkpoint() {
+    if (checkpointing.isDone() && raft.lastApplied() > stored.checkpoint().getIndex()) {
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      checkpointing = done;
+      Outcomes.handle(
+          services.loop(),
+          writeBack().thenCompose(at -> services.stores().sync(store, at).thenApply(_ -> at)),
+          at -> {
+            if (stored.state().getStore() == store.id()) {
+              services.log().write(stored.edit().setCheckpoint(at));
+            }
+            done.complete(null);
+          },
+          failure -> {
+            LOG.warn("Cannot sync the store of {}: {}", stored.name(), failure.getMessage());
+            done.complete(null);
+          });
+    }
+    return checkpointing;
+  }
+
+  /** Takes no further part in the group, from this moment. */
+  void halt() {
+    halted = true;
+    raft.stop();
+    services.loop().execute(() -> failRequests(Long.MAX_VALUE, "was stopped on this node"));
+  }
+
+  /** Closes the machine and the store of a halted replica. */
+  CompletableFuture<Void> close() {
+    return CompletableFuture.allOf(checkpointing, services.copySource().end(stored.name()))
+        .thenCompose(_ -> machine.close())
+        .thenCompose(_ -> services.stores().close(store));
+  }
+}

@@ -1,0 +1,161 @@
+package io.freshet.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.consensus.wire.Batch;
+import io.freshet.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of the shared log. One thread uses it at a time, and calls block.
+ *
+ * <p>A segment is a run of frames, each of one batch. Frames are numbered in a row, and one is
+ * written only after the one before is fsynced. Reading skips whatever is not a whole frame, and
+ * repeats of a number. So a torn tail, or the remains of a failed write, costs nothing, while a
+ * missing number proves that synced data was lost.
+ */
+final class SegmentFiles {
+  /** The salt keys the checksums, so that no entry's content can pass for a frame. */
+  record Segment(long number, long salt) {
+    String file() {
+      return String.format(Locale.ROOT, "%s/%016x-%016x", FOLDER, number, salt);
+    }
+  }
+
+  record Frame(Segment segment, long number, Batch batch) {}
+
+  private static final String FOLDER = "raft/log";
+  private static final int MAGIC = 0xF5E5_4E70;
+  private static final int VERSION = 1;
+
+  // The header is: magic, version, number, length, the batch's checksum, its own checksum.
+  private static final int VERSION_AT = 4;
+  private static final int NUMBER_AT = 8;
+  private static final int LENGTH_AT = 16;
+  private static final int BATCH_CHECKSUM_AT = 20;
+  private static final int HEADER_CHECKSUM_AT = 24;
+  private static final int HEADER_BYTES = 28;
+  private static final int KEPT_BUFFER_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private byte[] buffer = new byte[0];
+  private @Nullable Segment current;
+  private Disk.@Nullable AppendFile file;
+
+  SegmentFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Oldest first. */
+  List<Segment> list() {
+    return disk.list(FOLDER).stream()
+        .filter(name -> name.matches("[0-9a-f]{16}-[0-9a-f]{16}"))
+        .map(name ->
+            new Segment(
+                HexFormat.fromHexDigitsToLong(name, 0, 16),
+                HexFormat.fromHexDigitsToLong(name, 17, 33)))
+        .toList();
+  }
+
+  /** The whole frames of a segment, in order. */
+  List<Frame> read(Segment segment) {
+    byte[] bytes = requireNonNull(disk.read(segment.file()));
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    List<Frame> frames = new ArrayList<>();
+    int at = 0;
+    while (at + HEADER_BYTES <= bytes.length) {
+      if (!isFrame(segment, bytes, view, at)) {
+        at++;
+        continue;
+      }
+      int length = view.getInt(at + LENGTH_AT);
+      try {
+        Batch batch = Batch.parser().parseFrom(bytes, at + HEADER_BYTES, length);
+        frames.add(new Frame(segment, view.getLong(at + NUMBER_AT), batch));
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(segment.file() + " has an unreadable frame at " + at, e);
+      }
+      at += HEADER_BYTES + length;
+    }
+    return frames;
+  }
+
+  private static boolean isFrame(Segment segment, byte[] bytes, ByteBuffer view, int at) {
+    if (view.getInt(at) != MAGIC
+        || view.getInt(at + HEADER_CHECKSUM_AT)
+            != checksum(segment, bytes, at, HEADER_CHECKSUM_AT)) {
+      return false;
+    }
+    int version = view.getInt(at + VERSION_AT);
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          segment.file() + " has format " + version + ", and this program reads " + VERSION);
+    }
+    int length = view.getInt(at + LENGTH_AT);
+    return length >= 0
+        && length <= bytes.length - at - HEADER_BYTES
+        && view.getInt(at + BATCH_CHECKSUM_AT)
+            == checksum(segment, bytes, at + HEADER_BYTES, length);
+  }
+
+  /** Appends a frame. After a failure, here or in {@link #sync}, append the same one again. */
+  void append(Frame frame) {
+    Segment segment = frame.segment();
+    if (!segment.equals(current)) {
+      close();
+      file = disk.create(segment.file());
+      current = segment;
+    }
+    int length = frame.batch().getSerializedSize();
+    int total = HEADER_BYTES + length;
+    byte[] bytes = total <= buffer.length ? buffer : new byte[Ints.saturatedCast(total * 3L / 2)];
+    if (bytes.length <= KEPT_BUFFER_BYTES) {
+      buffer = bytes;
+    }
+    try {
+      frame.batch().writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length));
+    } catch (IOException e) {
+      throw new IllegalStateException("a batch outgrew its own size", e);
+    }
+    ByteBuffer out = ByteBuffer.wrap(bytes, 0, total);
+    out.putInt(MAGIC).putInt(VERSION).putLong(frame.number()).putInt(length);
+    out.putInt(checksum(segment, bytes, HEADER_BYTES, length));
+    out.putInt(checksum(segment, bytes, 0, HEADER_CHECKSUM_AT));
+    requireNonNull(file).append(out.rewind());
+  }
+
+  void sync() {
+    requireNonNull(file).sync();
+  }
+
+  void delete(Segment segment) {
+    disk.delete(segment.file());
+  }
+
+  void close() {
+    Disk.AppendFile open = file;
+    file = null;
+    current = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private static int checksum(Segment segment, byte[] bytes, int from, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(Longs.toByteArray(segment.salt()));
+    crc.update(bytes, from, length);
+    return (int) crc.getValue();
+  }
+}

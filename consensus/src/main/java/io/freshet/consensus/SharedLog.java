@@ -1,0 +1,276 @@
+package io.freshet.consensus;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.consensus.SegmentFiles.Frame;
+import io.freshet.consensus.SegmentFiles.Segment;
+import io.freshet.consensus.wire.Batch;
+import io.freshet.consensus.wire.DiskState;
+import io.freshet.consensus.wire.Entries;
+import io.freshet.consensus.wire.GroupState;
+import io.freshet.consensus.wire.LogRecord;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one log of all a node's groups. A write takes effect in memory at once, and joins the batch
+ * that the next fsync makes durable; nothing that depends on it may leave the node before {@link
+ * #whenDurable}. The writes of one loop task are never split between batches.
+ *
+ * <p>Each segment opens with the state of the disk and of every group, so an old one is needed only
+ * for entries past a group's checkpoint.
+ */
+final class SharedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+
+  private final Environment env;
+  private final Limits limits;
+  private final SegmentFiles files;
+  private final DiskWorker worker;
+  private final Counter fsyncs;
+
+  private final TreeMap<String, StoredGroup> groups = new TreeMap<>();
+  private DiskState disk = DiskState.getDefaultInstance();
+  private boolean damaged;
+
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private long segmentBytes = Long.MAX_VALUE;
+
+  private Batch.@Nullable Builder open;
+  private long openBytes;
+  private long latest;
+  private long durable;
+  private final TreeMap<Long, List<Runnable>> waiters = new TreeMap<>();
+  private boolean writing;
+  private boolean failing;
+  private long freeBytes;
+
+  /** Recovers the log, which blocks. */
+  SharedLog(Environment env, Limits limits) {
+    this.env = env;
+    this.limits = limits;
+    this.files = new SegmentFiles(env.disk());
+    this.worker = new DiskWorker(env, "raft-log");
+    this.fsyncs = env.meters().counter("freshet.raft.fsyncs");
+    this.freeBytes = env.disk().freeBytes();
+    for (Segment segment : files.list()) {
+      segments.add(segment);
+      files.read(segment).forEach(this::replay);
+    }
+    damaged |= !groups.values().stream().allMatch(StoredGroup::hasAllEntries);
+    durable = latest;
+  }
+
+  private void replay(Frame frame) {
+    if (frame.number() > latest) {
+      damaged |= latest != 0 && frame.number() != latest + 1;
+      latest = frame.number();
+
+      frame.batch().getRecordsList().forEach(record -> apply(record, frame.segment()));
+    }
+  }
+
+  private void apply(LogRecord record, Segment segment) {
+    switch (record.getKindCase()) {
+      case STATE -> group(record.getState().getGroup()).apply(record.getState());
+      case ENTRIES ->
+          group(record.getEntries().getGroup()).apply(record.getEntries(), segment.number());
+      case DISK -> disk = record.getDisk();
+      case KIND_NOT_SET -> throw new IllegalStateException("an empty record in " + segment.file());
+    }
+  }
+
+  /** Whether recovery found that fsynced records are missing. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  StoredGroup group(String name) {
+    return groups.computeIfAbsent(name, StoredGroup::new);
+  }
+
+  Collection<StoredGroup> groups() {
+    return groups.values();
+  }
+
+  DiskState disk() {
+    return disk;
+  }
+
+  /** Returns the number of the batch that holds the write, as the other two do. */
+  long write(GroupState.Builder state) {
+    return write(LogRecord.newBuilder().setState(state).build());
+  }
+
+  long write(Entries.Builder entries) {
+    return write(LogRecord.newBuilder().setEntries(entries).build());
+  }
+
+  long write(DiskState.Builder state) {
+    return write(LogRecord.newBuilder().setDisk(state).build());
+  }
+
+  private long write(LogRecord record) {
+    if (open == null) {
+      openBatch();
+    }
+    requireNonNull(open).addRecords(record);
+    openBytes += record.getSerializedSize();
+    apply(record, segments.getLast());
+    return latest;
+  }
+
+  private void openBatch() {
+    Batch.Builder batch = Batch.newBuilder();
+    open = batch;
+    latest++;
+    if (segmentBytes >= limits.segmentBytes()) {
+      long number = segments.isEmpty() ? 1 : segments.getLast().number() + 1;
+      segments.add(new Segment(number, Ids.fresh(env.loop())));
+      segmentBytes = 0;
+      batch.addRecords(LogRecord.newBuilder().setDisk(disk));
+      groups.values().forEach(g -> batch.addRecords(LogRecord.newBuilder().setState(g.edit())));
+    }
+    if (!writing) {
+      env.loop().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    if (writing || open == null) {
+      return;
+    }
+    Segment segment = segments.getLast();
+    Frame frame = new Frame(segment, latest, open.build());
+    segmentBytes += openBytes;
+    openBytes = 0;
+    open = null;
+
+    long needed = segment.number();
+    for (StoredGroup group : groups.values()) {
+      needed = Math.min(needed, group.oldestSegment());
+    }
+    List<Segment> obsolete = new ArrayList<>();
+    while (segments.getFirst().number() < needed) {
+      obsolete.add(segments.removeFirst());
+    }
+    writing = true;
+    attempt(frame, obsolete);
+  }
+
+  private void attempt(Frame frame, List<Segment> obsolete) {
+    // Batches of other records come several times a second, and carry the chores.
+    boolean onlyEntries = frame.batch().getRecordsList().stream().allMatch(LogRecord::hasEntries);
+    long knownFree = freeBytes;
+    CompletableFuture<Long> written =
+        worker.call(() -> {
+          files.append(frame);
+          if (env.has(Defence.FSYNC_BEFORE_ACK) || !onlyEntries) {
+            files.sync();
+          }
+          obsolete.forEach(files::delete);
+          return onlyEntries ? knownFree : env.disk().freeBytes();
+        });
+    Outcomes.handle(
+        env.loop(),
+        written,
+        free -> synced(frame.number(), free),
+        failure -> {
+          if (!failing) {
+            LOG.error("Cannot write the log, and will keep trying: {}", failure.getMessage());
+          }
+          failing = true;
+          env.loop().schedule(Limits.TICK.multipliedBy(5), () -> attempt(frame, obsolete));
+        });
+  }
+
+  private void synced(long batch, long free) {
+    fsyncs.increment();
+    durable = batch;
+    freeBytes = free;
+    failing = false;
+    writing = false;
+    flush();
+    while (!waiters.isEmpty() && waiters.firstKey() <= batch) {
+      waiters.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+  }
+
+  boolean isDurable(long batch) {
+    return batch <= durable;
+  }
+
+  /** Runs a task once a batch is fsynced: at once, if it is. */
+  void whenDurable(long batch, Runnable task) {
+    if (isDurable(batch)) {
+      task.run();
+    } else {
+      waiters.computeIfAbsent(batch, _ -> new ArrayList<>()).add(task);
+    }
+  }
+
+  /** Completes once everything written so far is fsynced. */
+  CompletableFuture<Void> sync() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    whenDurable(latest, () -> done.complete(null));
+    return done;
+  }
+
+  /** Whether leaders should take no writes. */
+  boolean isNearlyFull() {
+    return failing || freeBytes < 2 * limits.reserveBytes();
+  }
+
+  /** Whether followers should take no entries. */
+  boolean isFull() {
+    return failing || freeBytes < limits.reserveBytes();
+  }
+
+  boolean isBacklogged() {
+    return openBytes > limits.pendingBytes();
+  }
+
+  /**
+   * Keeps the log short. Of the groups that need its older half, those that have applied nothing
+   * since their checkpoint have their entries moved to the end. The rest need a checkpoint, and are
+   * returned.
+   */
+  List<StoredGroup> shorten() {
+    if (segments.size() <= Limits.SEGMENTS || failing) {
+      return List.of();
+    }
+    long middle = segments.getLast().number() - Limits.SEGMENTS / 2;
+    List<StoredGroup> due = new ArrayList<>();
+    for (StoredGroup group : groups.values()) {
+      if (group.oldestSegment() > middle) {
+        continue;
+      }
+      if (group.hasAllEntries()) {
+        write(
+            Entries.newBuilder()
+                .setGroup(group.name())
+                .addAllEntries(group.unapplied())
+                .setCommit(group.commit()));
+      } else {
+        due.add(group);
+      }
+    }
+    return due;
+  }
+
+  /** Syncs what it can, and closes the file. Nothing may be written afterwards. */
+  CompletableFuture<Void> close() {
+    return failing ? completedFuture(null) : sync().thenCompose(_ -> worker.run(files::close));
+  }
+}

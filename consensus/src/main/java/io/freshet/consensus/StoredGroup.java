@@ -1,0 +1,123 @@
+package io.freshet.consensus;
+
+import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.Entries;
+import io.freshet.consensus.wire.Entry;
+import io.freshet.consensus.wire.GroupState;
+import io.freshet.consensus.wire.Membership;
+import io.freshet.runtime.NodeId;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What the shared log holds for one group, fsynced or about to be. Recovery and live writes change
+ * it through the same two methods.
+ */
+final class StoredGroup {
+  private GroupState state;
+  private long lastIndex;
+  private long commit;
+
+  /** The entries that the machine has yet to apply: after recovery, all past the checkpoint. */
+  private final TreeMap<Long, Entry> unapplied = new TreeMap<>();
+
+  private final TreeMap<Long, Membership> memberships = new TreeMap<>();
+
+  /** For each segment that this group needs, the last index that it needs from it. */
+  private final TreeMap<Long, Long> segments = new TreeMap<>();
+
+  StoredGroup(String name) {
+    state = GroupState.newBuilder().setGroup(name).build();
+  }
+
+  void apply(GroupState next) {
+    state = next;
+    cutAfter(next.getLastIndex());
+    long checkpoint = next.getCheckpoint().getIndex();
+    unapplied.headMap(checkpoint, true).clear();
+    memberships.headMap(checkpoint, true).clear();
+    segments.values().removeIf(last -> last <= checkpoint);
+    commit = Math.clamp(commit, checkpoint, lastIndex);
+  }
+
+  void apply(Entries record, long segment) {
+    long previous = record.getEntries(0).getIndex() - 1;
+    if (previous < lastIndex) {
+      cutAfter(previous);
+    }
+    for (Entry entry : record.getEntriesList()) {
+      lastIndex = entry.getIndex();
+      unapplied.put(lastIndex, entry);
+      if (entry.hasChange()) {
+        memberships.put(lastIndex, entry.getChange().getResult());
+      }
+    }
+    segments.put(segment, lastIndex);
+    commit = Math.max(commit, record.getCommit());
+  }
+
+  private void cutAfter(long index) {
+    lastIndex = index;
+    unapplied.tailMap(index, false).clear();
+    memberships.tailMap(index, false).clear();
+    segments.replaceAll((segment, last) -> Math.min(last, index));
+    segments.values().removeIf(last -> last <= checkpoint().getIndex());
+  }
+
+  String name() {
+    return state.getGroup();
+  }
+
+  GroupState state() {
+    return state;
+  }
+
+  /** The start of a record that changes the state and keeps the entries. */
+  GroupState.Builder edit() {
+    return state.toBuilder().setLastIndex(lastIndex);
+  }
+
+  Checkpoint checkpoint() {
+    return state.getCheckpoint();
+  }
+
+  boolean hasJoined() {
+    return state.getHistory() != 0;
+  }
+
+  long lastIndex() {
+    return lastIndex;
+  }
+
+  /** An index known to be committed. */
+  long commit() {
+    return commit;
+  }
+
+  Collection<Entry> unapplied() {
+    return unapplied.values();
+  }
+
+  void applied(long index) {
+    unapplied.headMap(index, true).clear();
+  }
+
+  /** Whether {@link #unapplied} is every entry past the checkpoint. */
+  boolean hasAllEntries() {
+    return unapplied.size() == lastIndex - checkpoint().getIndex();
+  }
+
+  /** The oldest segment that a restart would need, or the highest number if it needs none. */
+  long oldestSegment() {
+    return segments.isEmpty() ? Long.MAX_VALUE : segments.firstKey();
+  }
+
+  /** The nodes of the latest membership, committed or not. */
+  Stream<NodeId> nodes() {
+    Membership latest =
+        memberships.isEmpty() ? checkpoint().getMembers() : memberships.lastEntry().getValue();
+    return Stream.concat(latest.getVotersList().stream(), latest.getLearnersList().stream())
+        .map(endpoint -> new NodeId(endpoint.getAddress()));
+  }
+}

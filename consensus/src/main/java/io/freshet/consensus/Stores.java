@@ -1,0 +1,110 @@
+package io.freshet.consensus;
+
+import com.google.common.primitives.Longs;
+import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.KeyValueStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** The stores of a node's replicas. Methods that block say so, and are for {@link #worker} only. */
+final class Stores {
+  /** An open store. A group has two while a copy arrives. */
+  record Open(String group, long id, KeyValueStore data) {}
+
+  private static final String FOLDER = "raft/stores";
+
+  /**
+   * Holds the index of the last checkpoint, so that a store older than its log gives itself away.
+   */
+  private static final byte[] CHECKPOINT_KEY = {0, 'c'};
+
+  private final Disk disk;
+  private final DiskWorker worker;
+  private final Set<String> inUse = new HashSet<>();
+
+  Stores(Environment env) {
+    this.disk = env.disk();
+    this.worker = new DiskWorker(env, "raft-stores");
+  }
+
+  DiskWorker worker() {
+    return worker;
+  }
+
+  /** The groups that have a store on the disk. It blocks, and is for start-up. */
+  Set<String> groups() {
+    return disk.list(FOLDER).stream()
+        .map(name -> name.split("\\.")[0])
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Opens or creates a store. It fails if the store does not reflect the checkpoint. */
+  CompletableFuture<Open> open(String group, long id, long checkpoint) {
+    return worker.call(() -> {
+      String name = name(group, id);
+      KeyValueStore data = disk.openStore(FOLDER + "/" + name);
+      long reached = index(data, CHECKPOINT_KEY);
+      if (reached < checkpoint) {
+        data.close();
+        throw new UncheckedIOException(
+            new IOException(name + " ends at entry " + reached + ", not " + checkpoint));
+      }
+      inUse.add(name);
+      return new Open(group, id, data);
+    });
+  }
+
+  /** The index stored under a key, or 0. It blocks. */
+  static long index(KeyValueStore data, byte[] key) {
+    byte[] value = data.get(key);
+    return value == null ? 0 : Longs.fromByteArray(value);
+  }
+
+  /** Makes durable a store that reflects a checkpoint. */
+  CompletableFuture<Void> sync(Open store, Checkpoint checkpoint) {
+    byte[] index = Longs.toByteArray(checkpoint.getIndex());
+    return worker.run(() -> {
+      store.data().write(List.of(new KeyValueStore.Write(CHECKPOINT_KEY, index)));
+      store.data().sync();
+    });
+  }
+
+  CompletableFuture<Void> close(Open store) {
+    return worker.run(() -> {
+      inUse.remove(name(store.group(), store.id()));
+      store.data().close();
+    });
+  }
+
+  /** Closes and deletes a store that no record of the log names. */
+  CompletableFuture<Void> discard(Open store) {
+    close(store);
+    return worker.run(() -> disk.delete(FOLDER + "/" + name(store.group(), store.id())));
+  }
+
+  /** Deletes a group's closed stores, but for one. */
+  CompletableFuture<Void> deleteAllBut(String group, long id) {
+    return worker.run(() -> {
+      for (String name : disk.list(FOLDER)) {
+        if (name.startsWith(group + ".")
+            && !name.equals(name(group, id))
+            && !inUse.contains(name)) {
+          disk.delete(FOLDER + "/" + name);
+        }
+      }
+    });
+  }
+
+  private static String name(String group, long id) {
+    return group + "." + HexFormat.of().toHexDigits(id);
+  }
+}

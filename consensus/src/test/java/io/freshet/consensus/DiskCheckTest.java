@@ -1,0 +1,203 @@
+package io.freshet.consensus;
+
+import static io.freshet.consensus.TestCluster.GROUP;
+import static io.freshet.consensus.TestCluster.id;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.NodeId;
+import io.freshet.simulation.DiskImage;
+import io.freshet.simulation.World;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiskCheckTest {
+  private TestCluster cluster = TestCluster.ofThree();
+  private final NodeId a = id(0);
+  private final NodeId b = id(1);
+  private final NodeId c = id(2);
+
+  private boolean electsALeader() {
+    return cluster.world.tryRunUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofSeconds(20));
+  }
+
+  /** Commits writes on a and c alone, then leaves only b and c's old disk. */
+  private void restoreBehindTheWrites(DiskImage copy) {
+    cluster.node(b).crash();
+    cluster.write(5);
+    cluster.node(a).crash();
+    cluster.node(c).disk().restore(copy);
+    cluster.start(b);
+    cluster.start(c);
+  }
+
+  private DiskImage copyAndRunOn() {
+    DiskImage copy = cluster.node(c).disk().copy();
+    cluster.world.runFor(ofSeconds(1));
+    return copy;
+  }
+
+  @Test
+  void oldDiskFormsNoMajorityWithAReplicaThatMissedTheWrites() {
+    restoreBehindTheWrites(copyAndRunOn());
+    assertThat(electsALeader()).isFalse();
+    assertThat(cluster.replica(c).machine()).isNull();
+    cluster.start(a);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void norDoesItIfThatReplicaWasAlreadyDownWhenTheCopyWasTaken() {
+    cluster.node(b).crash();
+    cluster.world.runFor(ofSeconds(2));
+    restoreBehindTheWrites(cluster.node(c).disk().copy());
+    assertThat(electsALeader()).isFalse();
+    assertThat(cluster.replica(c).machine()).isNull();
+    assertThat(cluster.consensus(c).awaitedWitnesses()).containsExactly(a);
+    cluster.start(a);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void norDoesItWhenRestoredASecondTime() {
+    DiskImage copy = copyAndRunOn();
+    restoreBehindTheWrites(copy);
+    assertThat(electsALeader()).isFalse();
+    cluster.node(c).disk().restore(copy);
+    cluster.start(c);
+    assertThat(electsALeader()).isFalse();
+  }
+
+  @Test
+  void oldDiskCannotOutgrowTheEvidenceInIsolation() {
+    DiskImage copy = copyAndRunOn();
+    restoreBehindTheWrites(copy);
+    cluster.world.network().isolate(c);
+    cluster.node(c).disk().restore(copy);
+    cluster.start(c);
+    cluster.world.runFor(ofSeconds(30));
+    cluster.start(c);
+    cluster.world.network().heal();
+    assertThat(electsALeader()).isFalse();
+  }
+
+  @Test
+  void withoutTheCheckAnOldDiskLosesAcknowledgedWrites() {
+    cluster = new TestCluster(without(Defence.DISK_CHECK), 3, GROUP);
+    cluster.write(1);
+    cluster.world.runFor(ofSeconds(2));
+    restoreBehindTheWrites(copyAndRunOn());
+    cluster.write(1);
+    assertThat(cluster.violations).isNotEmpty();
+  }
+
+  @Test
+  void withoutFsyncAPowerCutLosesAcknowledgedWrites() {
+    cluster = new TestCluster(without(Defence.FSYNC_BEFORE_ACK), 3, GROUP);
+    for (int cut = 0; cut < 10 && cluster.violations.isEmpty(); cut++) {
+      cluster.write(10);
+      cluster.founders.forEach(cluster::start);
+    }
+    assertThat(cluster.violations).isNotEmpty();
+  }
+
+  private static World without(Defence defence) {
+    return new World(1, EnumSet.complementOf(EnumSet.of(defence)));
+  }
+
+  @Test
+  void anyTwoNodesComeBackAfterAPowerCut() {
+    for (NodeId absent : cluster.founders) {
+      cluster.world.runFor(ofSeconds(2));
+      cluster.founders.forEach(id -> cluster.node(id).crash());
+      cluster.founders.stream().filter(id -> !id.equals(absent)).forEach(cluster::start);
+      cluster.write(1);
+      cluster.start(absent);
+    }
+    cluster.assertConverges();
+  }
+
+  @Test
+  void restartedNodeAndOneOtherAreAMajorityWhileTheThirdStaysDown() {
+    cluster.node(a).crash();
+    for (NodeId restarted : List.of(b, c, b)) {
+      cluster.write(1);
+      cluster.world.runFor(ofSeconds(2));
+      cluster.start(restarted);
+    }
+    cluster.write(1);
+    assertThat(cluster.violations).isEmpty();
+  }
+
+  @Test
+  void emptyNodeInPlaceOfALostWitnessEndsTheWait() {
+    cluster.node(b).crash();
+    cluster.world.runFor(ofSeconds(2));
+    cluster.write(5);
+    cluster.node(a).disk().wipe();
+    cluster.start(b);
+    cluster.start(c);
+    assertThat(electsALeader()).isFalse();
+    cluster.start(a);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void wipedNodeRejoinsByItself() {
+    cluster.write(20);
+    NodeId leader = cluster.leader();
+    cluster.node(leader).disk().wipe();
+    cluster.start(leader);
+    cluster.assertConverges();
+    assertThat(cluster.count(leader, "copies")).isEqualTo(1);
+  }
+
+  @Test
+  void wipedFoundersNeitherVoteNorFoundASecondHistory() {
+    cluster.node(c).crash();
+    for (NodeId wiped : List.of(a, b)) {
+      cluster.node(wiped).disk().wipe();
+      cluster.start(wiped);
+    }
+    assertThat(electsALeader()).isFalse();
+    cluster.start(c);
+    assertThat(electsALeader()).isFalse();
+  }
+
+  @Test
+  void nodeWithACorruptLogRejoinsByItself() {
+    cluster.write(40);
+    cluster.node(c).crash();
+    cluster.node(c).disk().corrupt(cluster.segments(c).get(1), 5000);
+    cluster.start(c);
+    cluster.assertConverges();
+    assertThat(cluster.count(c, "copies")).isEqualTo(1);
+  }
+
+  @Test
+  void nodeThatLostItsStoreRejoinsByItself() {
+    cluster.write(500);
+    cluster.node(c).restart().disk().delete("raft/stores");
+    cluster.start(c);
+    cluster.assertConverges();
+    assertThat(cluster.count(c, "copies")).isEqualTo(1);
+  }
+
+  @Test
+  void onlyCopyIsNeverGivenUp() {
+    cluster = new TestCluster(new World(1), 1, GROUP);
+    cluster.write(40);
+    cluster.node(a).crash();
+    cluster.node(a).disk().corrupt(cluster.segments(a).get(1), 5000);
+    assertThatThrownBy(() -> cluster.start(a)).hasMessageContaining("only copy of main");
+  }
+
+  @Test
+  void anotherNodesDiskIsRefused() {
+    cluster.node(c).disk().restore(cluster.node(a).disk().copy());
+    assertThatThrownBy(() -> cluster.start(c)).hasMessageContaining("belongs to node n0");
+  }
+}

@@ -1,0 +1,120 @@
+package io.freshet.consensus;
+
+import static io.freshet.consensus.TestCluster.GROUP;
+import static io.freshet.consensus.TestCluster.id;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.rpc.Lane;
+import io.freshet.simulation.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final TestCluster cluster = TestCluster.ofThree();
+  private final World world = cluster.world;
+
+  @Test
+  void replicaThatIsALittleBehindCatchesUpFromTheLog() {
+    NodeId behind = cluster.followers().getFirst();
+    cluster.node(behind).crash();
+    cluster.write(50);
+    cluster.start(behind);
+    cluster.assertConverges();
+    assertThat(cluster.count(behind, "copies")).isZero();
+  }
+
+  @Test
+  void replicaThatIsFarBehindGetsACopyAndANewMachine() {
+    NodeId behind = cluster.followers().getFirst();
+    Journal before = cluster.replica(behind).machine();
+    world.network().isolate(behind);
+    cluster.write(500);
+    world.network().heal();
+    cluster.assertConverges();
+    assertThat(cluster.count(behind, "copies")).isEqualTo(1);
+    assertThat(cluster.replica(behind).machine()).isNotSameAs(before);
+    world.runFor(ofSeconds(1));
+    assertThat(cluster.node(behind).environment().disk().list("raft/stores")).hasSize(1);
+  }
+
+  @Test
+  void powerCutAtAnyWriteOfACopyLosesNothing() {
+    for (int write = 1; write < 400; write += write < 280 ? 40 : 1) {
+      TestCluster trial = TestCluster.ofThree();
+      NodeId behind = trial.followers().getFirst();
+      trial.world.network().isolate(behind);
+      trial.write(280);
+      trial.node(behind).disk().crashAtWrite(write / 2 + 1);
+      trial.world.network().heal();
+      trial.world.runUntil(() -> !trial.node(behind).isUp());
+      trial.start(behind);
+      trial.assertConverges();
+    }
+  }
+
+  @Test
+  void newcomerWithoutItsDataNeitherAnswersNorVotes() {
+    world.network().drop(message -> message.lane() == Lane.LARGE);
+    cluster.start(id(3));
+    List<NodeId> four = List.of(id(0), id(1), id(2), id(3));
+    cluster.reconcile(four);
+    world.runFor(ofSeconds(10));
+    assertThat(cluster.replica(id(3)).machine()).isNull();
+    assertThat(cluster.replica(cluster.leader()).members().learners()).containsExactly(id(3));
+    world.network().heal();
+    cluster.assertConverges(GROUP, four);
+  }
+
+  @Test
+  void groupMovesToOtherNodesAndBack() {
+    cluster.write(200);
+    List<NodeId> others = List.of(id(3), id(4), id(5));
+    others.forEach(cluster::start);
+    cluster.reconcile(others);
+    cluster.assertConverges(GROUP, others);
+
+    world.await(cluster.consensus(id(0)).remove(GROUP));
+    assertThat(cluster.consensus(id(0)).groupsOnDisk()).isEmpty();
+    assertThat(cluster.node(id(0)).environment().disk().list("raft/stores")).isEmpty();
+    cluster.open(id(0), GROUP);
+
+    cluster.reconcile(cluster.founders);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void deadVoterIsReplaced() {
+    cluster.node(id(0)).crash();
+    cluster.start(id(3));
+    List<NodeId> next = List.of(id(1), id(2), id(3));
+    cluster.reconcile(next);
+    cluster.assertConverges(GROUP, next);
+  }
+
+  @Test
+  void voterStaysUntilItsReplacementHasCaughtUp() {
+    cluster.reconcile(List.of(id(1), id(2), id(3)));
+    world.runFor(ofSeconds(10));
+    assertThat(cluster.replica(cluster.leader()).members().voters()).isEqualTo(cluster.founders);
+  }
+
+  @Test
+  void groupShrinksToOneAndGrowsAgain() {
+    cluster.reconcile(List.of(id(1)));
+    cluster.assertConverges(GROUP, List.of(id(1)));
+    cluster.start(id(1));
+    cluster.reconcile(cluster.founders);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void foundersThatGaveTheGroupUpDoNotFoundItAgain() {
+    for (NodeId id : cluster.founders) {
+      world.await(cluster.consensus(id).remove(GROUP));
+    }
+    cluster.founders.forEach(cluster::start);
+    assertThat(world.tryRunUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofSeconds(10))).isFalse();
+  }
+}

@@ -1,0 +1,202 @@
+package io.freshet.consensus;
+
+import static io.freshet.consensus.TestCluster.GROUP;
+import static io.freshet.consensus.TestCluster.id;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.simulation.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Times here are simulated, so they do not depend on the machine. */
+class ReplicationTest {
+  private final TestCluster cluster = TestCluster.ofThree();
+  private final World world = cluster.world;
+
+  @Test
+  void followersApplyAnEntryWithinARoundTripOfItsAcknowledgement() {
+    cluster.write(5);
+    world.runFor(ofMillis(5));
+    for (NodeId follower : cluster.followers()) {
+      assertThat(cluster.replica(follower).machine().head().count()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void followerRefusesProposalsAndReads() {
+    NodeId follower = cluster.followers().getFirst();
+    assertThatThrownBy(() -> world.await(cluster.propose(follower, GROUP, 1)))
+        .isInstanceOf(NotLeaderException.class);
+    assertThatThrownBy(() -> world.await(cluster.read(follower, GROUP)))
+        .isInstanceOf(NotLeaderException.class);
+  }
+
+  @Test
+  void acknowledgedEntriesSurviveAPowerCutOfEveryNode() {
+    cluster.write(300);
+    cluster.founders.forEach(id -> cluster.node(id).crash());
+    cluster.founders.forEach(cluster::start);
+    cluster.assertConverges();
+    assertThat(cluster.history(GROUP).seen).isEqualTo(302);
+  }
+
+  @Test
+  void singleNodeFoundsAGroupAndRecoversIt() {
+    TestCluster single = new TestCluster(new World(1), 1, GROUP);
+    single.write(300);
+    single.start(id(0));
+    single.assertConverges();
+    assertThat(single.history(GROUP).seen).isEqualTo(301);
+  }
+
+  @Test
+  void anotherNodeLeadsSoonAfterTheLeaderFreezes() {
+    cluster.node(cluster.leader()).pause();
+    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofMillis(650));
+  }
+
+  @Test
+  void anotherNodeLeadsSoonerStillAfterTheLeadersProcessEnds() {
+    cluster.node(cluster.leader()).kill();
+    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofMillis(300));
+  }
+
+  @Test
+  void hintOfAGoneLeaderStartsAnElectionAtOnce() {
+    NodeId leader = cluster.leader();
+    List<NodeId> followers = cluster.followers();
+    cluster.node(leader).crash();
+    world.runFor(ofMillis(2));
+    followers.forEach(id -> cluster.consensus(id).peerGone(leader));
+    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofMillis(50));
+  }
+
+  @Test
+  void pausedLeaderCannotServeAStaleRead() {
+    NodeId old = cluster.leader();
+    cluster.node(old).pause();
+    cluster.write(3);
+    cluster.node(old).resume();
+    assertThat(cluster.replica(old).isLeader()).isTrue();
+    assertThatThrownBy(() -> world.await(cluster.read(old, GROUP)))
+        .isInstanceOf(UnavailableException.class);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void neitherSlowDisksNorAFollowersPauseCauseAnElection() {
+    NodeId leader = cluster.leader();
+    NodeId follower = cluster.followers().getFirst();
+    double before = cluster.count(leader, "leaderships");
+    cluster.founders.forEach(id -> cluster.node(id).disk().slowDown(ofMillis(1500)));
+    cluster.write(10);
+    cluster.node(follower).pause();
+    world.runFor(ofSeconds(3));
+    cluster.node(follower).resume();
+    cluster.write(3);
+    assertThat(cluster.leader()).isEqualTo(leader);
+    assertThat(cluster.count(leader, "leaderships")).isEqualTo(before);
+  }
+
+  @Test
+  void proposalWithoutAMajorityFailsAsUncertain() {
+    NodeId leader = cluster.leader();
+    world.network().isolate(leader);
+    assertThatThrownBy(() -> world.await(cluster.propose(leader, GROUP, 1)))
+        .isExactlyInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void closingHandsLeadershipOverFirst() {
+    NodeId leader = cluster.leader();
+    world.await(cluster.consensus(leader).close());
+    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofMillis(20));
+    cluster.start(leader);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void leadershipGoesWhereItIsSent() {
+    NodeId next = cluster.followers().getLast();
+    world.await(cluster.replica(cluster.leader()).transferLeadership(next));
+    assertThat(cluster.leader()).isEqualTo(next);
+  }
+
+  @Test
+  void fullDisksRefuseWritesUntilThereIsRoom() {
+    cluster.founders.forEach(id -> cluster.node(id).disk().fill());
+    world.runFor(ofSeconds(2));
+    assertThatThrownBy(() -> cluster.write(1)).hasMessageContaining("is full");
+    world.await(cluster.read(cluster.leader(), GROUP));
+    cluster.founders.forEach(id -> cluster.node(id).disk().heal());
+    world.runFor(ofSeconds(2));
+    cluster.write(3);
+    cluster.founders.forEach(cluster::start);
+    cluster.assertConverges();
+    cluster.founders.forEach(id -> assertThat(cluster.count(id, "copies")).isZero());
+  }
+
+  @Test
+  void leaderWithAFullDiskHandsOver() {
+    NodeId full = cluster.leader();
+    cluster.node(full).disk().fill();
+    world.runFor(ofSeconds(3));
+    cluster.write(3);
+    assertThat(cluster.leader()).isNotEqualTo(full);
+  }
+
+  @Test
+  void groupsShareFsyncsAndEnvelopes() {
+    String[] groups = IntStream.range(0, 20).mapToObj(i -> "g" + i).toArray(String[]::new);
+    TestCluster many = new TestCluster(new World(1), 3, groups);
+    many.world.runFor(ofSeconds(3));
+    AtomicInteger messages = new AtomicInteger();
+    many.world.network().observe(_ -> messages.incrementAndGet());
+    many.world.runFor(ofSeconds(1));
+    // At most a heartbeat and a reply in each tick, each way between three pairs.
+    assertThat(messages.get()).isLessThanOrEqualTo(10 * 2 * 6);
+
+    double before = many.count(id(0), "fsyncs");
+    many.world.await(
+        CompletableFuture.allOf(
+            Stream.of(groups)
+                .map(group -> many.propose(many.awaitLeader(group), group, 10))
+                .toArray(CompletableFuture<?>[]::new)));
+    assertThat(many.count(id(0), "fsyncs") - before).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void idleGroupDoesNotPinTheLog() {
+    TestCluster two = new TestCluster(new World(1), 3, GROUP, "idle");
+    two.world.await(two.propose(two.awaitLeader("idle"), "idle", 10));
+    two.write(1000);
+    two.world.runFor(ofSeconds(2));
+    assertThat(two.segments(id(0))).hasSizeLessThanOrEqualTo(Limits.SEGMENTS);
+    two.founders.forEach(two::start);
+    two.assertConverges("idle", two.founders);
+    assertThat(two.history("idle").seen).isEqualTo(2);
+  }
+
+  @Test
+  void groupRunsPastTheLibrarysSnapshotInterval() {
+    NodeId lagging = cluster.followers().getFirst();
+    while (cluster.history(GROUP).seen < HeapLog.SNAPSHOT_INTERVAL + 1000) {
+      NodeId leader = cluster.leader();
+      for (int i = 0; i < 999; i++) {
+        cluster.propose(leader, GROUP, 1);
+      }
+      world.await(cluster.propose(leader, GROUP, 1));
+    }
+    cluster.start(lagging);
+    cluster.assertConverges();
+  }
+}
