@@ -33,14 +33,18 @@ final class LeaderReads {
 
   private LeaderReads() {}
 
-  static CompletableFuture<ReadReply> row(ShardLeader leader, ReadRequest request) {
-    ItemId id = ItemId.fromUtf8(request.getId().toByteArray());
+  /** The rows asked for, or as many of the first as fit in a reply. */
+  static CompletableFuture<ReadReply> rows(ShardLeader leader, ReadRequest request) {
     return leader
         .readBarrier()
-        .thenApply(_ ->
-            reply(leader.shard())
-                .setPayload(ByteString.copyFrom(leader.shard().wholeRow(id).bytes()))
-                .build());
+        .thenApply(_ -> {
+          ByteWriter out = new ByteWriter(1024);
+          for (int i = 0; i < request.getIdsCount() && out.size() < MAX_REPLY_BYTES; i++) {
+            ItemId id = ItemId.fromUtf8(request.getIds(i).toByteArray());
+            out.sized(id.utf8()).sized(leader.shard().wholeRow(id).bytes());
+          }
+          return reply(leader.shard()).setPayload(out.toByteString()).build();
+        });
   }
 
   static CompletableFuture<ReadReply> head(ShardLeader leader) {

@@ -73,6 +73,9 @@ public interface Staging {
   /** The acknowledged row, read linearizably; {@link Row#EMPTY} if there is none. */
   CompletableFuture<Row> read(ItemId id);
 
+  /** As {@link #read}, for several items of one shard, in the order asked. */
+  CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids);
+
   /** Every shard's sequence, at or past each write acknowledged before this call. */
   CompletableFuture<Fence> fence();
 

@@ -33,10 +33,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches every shard's leader from one node. Changes are encoded on the caller's thread. */
-public final class StagingClient implements Staging {
+final class StagingClient implements Staging {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
 
@@ -49,8 +50,7 @@ public final class StagingClient implements Staging {
   /**
    * @param knownLeaders a shard's leader, if this node's own replica knows it; called on the loop
    */
-  public StagingClient(
-      Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLeaders) {
+  StagingClient(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLeaders) {
     this.loop = env.loop();
     this.cluster = cluster;
     this.router = new LeaderRouter(env, cluster, knownLeaders);
@@ -91,8 +91,20 @@ public final class StagingClient implements Staging {
     ClusterMap map = cluster.map();
     return map == null
         ? failedFuture(notJoined())
-        : ask(StagingMethods.ROW, about(map.shardOf(id), id))
-            .thenApply(reply -> Row.wrap(reply.getPayload().toByteArray()));
+        : rows(map.shardOf(id), List.of(id)).thenApply(items -> items.getFirst().row());
+  }
+
+  @Override
+  public CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids) {
+    ReadRequest.Builder request = about(shard, null);
+    ids.forEach(id -> request.addIds(ByteString.copyFrom(id.utf8())));
+    return ask(StagingMethods.ROWS, request)
+        .thenApply(reply -> LeaderReads.toPage(reply).items())
+        .thenCompose(first ->
+            first.size() == ids.size()
+                ? completedFuture(first)
+                : rows(shard, ids.subList(first.size(), ids.size()))
+                    .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList()));
   }
 
   @Override

@@ -29,7 +29,7 @@ public final class StagingMethods {
       new Rpc.Method<>("staging.write", WriteRequest.parser(), WriteReply.parser());
   static final Rpc.Method<WriteRequest, WriteReply> WRITE_BULK =
       new Rpc.Method<>("staging.write-bulk", WriteRequest.parser(), WriteReply.parser(), true);
-  static final Rpc.Method<ReadRequest, ReadReply> ROW = read("staging.row", false);
+  static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
   static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
   static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);

@@ -49,6 +49,7 @@ public final class StagingService {
   private final ClusterView cluster;
   private final ShardReplicas<Shard, List<ByteString>> replicas;
   private final RowFetcher fetcher;
+  private final StagingClient client;
   private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
   private int replicaCount = 1;
 
@@ -59,6 +60,7 @@ public final class StagingService {
     Executor writer = env.workers().serial("staging-write-back");
     this.replicas =
         host.host((_, store) -> new Shard(env, store, writer, this::cacheBytesPerShard));
+    this.client = new StagingClient(env, cluster, this::knownLeader);
     Rpc rpc = env.rpc();
     rpc.serve(StagingMethods.WRITE, (_, request) -> write(request));
     rpc.serve(StagingMethods.WRITE_BULK, (_, request) -> write(request));
@@ -72,7 +74,7 @@ public final class StagingService {
             leader.released(released.getSequence());
           }
         });
-    serveRead(StagingMethods.ROW, LeaderReads::row);
+    serveRead(StagingMethods.ROWS, LeaderReads::rows);
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,
@@ -87,8 +89,13 @@ public final class StagingService {
     env.loop().repeat(TICK, this::tick);
   }
 
+  /** All of staging, as reached from this node. */
+  public Staging client() {
+    return client;
+  }
+
   /** The shard's leader as this node's own replica knows it, if it has one. */
-  public @Nullable NodeId knownLeader(int shard) {
+  private @Nullable NodeId knownLeader(int shard) {
     Replica<Shard, List<ByteString>> replica = replicas.local().get(shard);
     return replica == null ? null : replica.leader();
   }
