@@ -1,5 +1,6 @@
 package io.freshet.model;
 
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the stored value's version, or null if there is no value yet
  * @param owed a version that was announced and is not stored yet; always above {@code version}
  * @param bulk whether a bulk job wrote the stored value, or bulk work made the cell owed
- * @param precedence for a group numbered by staging: the lowest as-of fence that may replace the
- *     value
+ * @param precedence for a group numbered by staging, the lowest as-of fence that may replace the
+ *     value; for a linked one, the sequence of its parent's change
  * @param fields the value; null if there is none, or if it is large and was left out
  */
 public record Cell(
@@ -39,6 +40,18 @@ public record Cell(
   /** Whether the cell has a value that this copy of it does not carry. */
   public boolean isLeftOut() {
     return version != null && fields == null;
+  }
+
+  /** The owed version if there is one, else the stored one. */
+  public @Nullable Version latest() {
+    return owed != null ? owed : version;
+  }
+
+  /**
+   * @param largeValues gives, by group, a value that was left out
+   */
+  public Fields valueOrEmpty(IntFunction<Fields> largeValues) {
+    return fields != null ? fields : version != null ? largeValues.apply(group) : Fields.EMPTY;
   }
 
   public boolean carriesLargeValue() {

@@ -45,6 +45,8 @@ public sealed interface Change {
    */
   record AsOf(ItemId id, int group, long fence, Fields fields) implements Change {}
 
-  /** Makes a derived group owed if it has inputs, and no value from the configured model. */
+  /**
+   * Makes a derived or linked group owed if it has inputs, and no value of the configured model.
+   */
   record Rederive(ItemId id, int group) implements Change {}
 }

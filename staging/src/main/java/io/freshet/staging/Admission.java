@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * The writes that wait for a shard's log. Takedowns and deletes go first, then live writes, taking
- * turns between sources, then bulk rows. A write that finds no room, or waits too long, is
- * throttled: its sender keeps it, so nothing is lost.
+ * turns between sources, then parents' fan-outs, then bulk rows. A write that finds no room, or
+ * waits too long, is throttled: its sender keeps it, so nothing is lost.
  */
 final class Admission {
   /** A request and its reply. */
@@ -30,7 +30,7 @@ final class Admission {
     }
 
     int bytes() {
-      return batch().getChanges().size();
+      return batch().getSerializedSize();
     }
   }
 
@@ -56,6 +56,7 @@ final class Admission {
 
   private final long laneBytes;
   private final Lane urgent = new Lane();
+  private final Lane fanOut = new Lane();
   private final Lane bulk = new Lane();
 
   /** By source, in the order of their turns. None is empty. */
@@ -70,10 +71,10 @@ final class Admission {
     boolean allUrgent = request.getUrgent() == batch.getCount();
     Lane lane =
         batch.getBulk()
-            ? bulk
+            ? (batch.hasLinks() ? fanOut : bulk)
             : allUrgent ? urgent : live.computeIfAbsent(request.getSource(), _ -> new Lane());
     long share = batch.getBulk() || allUrgent ? laneBytes : laneBytes / live.size();
-    if (!lane.writes.isEmpty() && lane.bytes + batch.getChanges().size() > share) {
+    if (!lane.writes.isEmpty() && lane.bytes + batch.getSerializedSize() > share) {
       return completedFuture(throttled("its queue is full"));
     }
     Duration wait =
@@ -90,9 +91,11 @@ final class Admission {
    * The writes for the next entry.
    *
    * @param liveOpen whether ordinary live writes may go
-   * @param bulkRoom how many bulk rows may go; the last request may overshoot it
+   * @param pacedRoom how many rows of fan-outs and bulk jobs may go; the last request may overshoot
+   *     it
+   * @param bulkOpen whether bulk jobs may use that room
    */
-  List<Write> take(boolean liveOpen, long bulkRoom) {
+  List<Write> take(boolean liveOpen, long pacedRoom, boolean bulkOpen) {
     List<Write> taken = new ArrayList<>();
     long bytes = 0;
     while (!urgent.writes.isEmpty() && bytes < MAX_ENTRY_BYTES) {
@@ -105,16 +108,19 @@ final class Admission {
         live.put(turn.getKey(), turn.getValue());
       }
     }
-    // One bulk request may go even into a full entry, so that bulk keeps a small share.
-    for (long room = bulkRoom; room > 0 && !bulk.writes.isEmpty(); ) {
-      bytes += move(bulk, taken);
-      room = bytes < MAX_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
+    // One paced request may go even into a full entry, so that bulk keeps a small share.
+    long room = pacedRoom;
+    for (Lane lane : bulkOpen ? List.of(fanOut, bulk) : List.of(fanOut)) {
+      while (room > 0 && !lane.writes.isEmpty()) {
+        bytes += move(lane, taken);
+        room = bytes < MAX_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
+      }
     }
     return taken;
   }
 
   boolean hasBulkWaiting() {
-    return !bulk.writes.isEmpty();
+    return !bulk.writes.isEmpty() || !fanOut.writes.isEmpty();
   }
 
   /** Throttles the writes that have waited too long. */
@@ -128,7 +134,8 @@ final class Admission {
 
   private void answer(Predicate<Write> which, WriteReply reply) {
     List<Write> answered = new ArrayList<>();
-    for (Lane lane : Stream.concat(Stream.of(urgent, bulk), live.values().stream()).toList()) {
+    for (Lane lane :
+        Stream.concat(Stream.of(urgent, fanOut, bulk), live.values().stream()).toList()) {
       for (Iterator<Write> writes = lane.writes.iterator(); writes.hasNext(); ) {
         Write write = writes.next();
         if (which.test(write)) {

@@ -45,7 +45,8 @@ final class DebtIndex {
   }
 
   /**
-   * Follows one cell's change. {@code derived} debts may be bulk; announced ones are always live.
+   * Follows one cell's change. Debts of {@code derived} or linked groups may be bulk; announced
+   * ones are always live.
    */
   void update(ItemId id, Cell before, Cell after, boolean derived, long nowNanos) {
     int from = before.owed() == null ? -1 : list(before.group(), derived && before.bulk());

@@ -51,6 +51,21 @@ final class LeaderReads {
     return leader.readBarrier().thenApply(_ -> reply(leader.shard()).build());
   }
 
+  /** The sequence up to which every change of a parent in this shard has reached all its items. */
+  static CompletableFuture<ReadReply> spreadThrough(ShardLeader leader) {
+    Shard shard = leader.shard();
+    return leader
+        .readBarrier()
+        .thenApply(_ ->
+            ReadReply.newBuilder()
+                .setSequence(
+                    shard.links.unspread(1).stream()
+                        .mapToLong(oldest -> oldest.sequence() - 1)
+                        .findAny()
+                        .orElse(shard.sequence()))
+                .build());
+  }
+
   static CompletableFuture<ReadReply> scan(RowFetcher fetcher, Shard shard, ReadRequest request) {
     return fetcher
         .scan(shard, request.getAfter(), request.getId(), Math.max(1, request.getLimit()), true)

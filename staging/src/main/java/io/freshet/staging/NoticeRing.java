@@ -38,7 +38,7 @@ final class NoticeRing {
     return Math.max(openedAt, head - ids.length);
   }
 
-  /** Takes the next sequence. A change of configuration has no item and no version. */
+  /** Takes the next sequence. A change of the configuration or of a parent has no item. */
   void add(@Nullable ItemId id, int group, @Nullable Version version, long nowNanos) {
     int at = place(++head);
     ids[at] = id;

@@ -135,8 +135,8 @@ final class RowFetcher {
         reply.setNext(ByteString.copyFrom(RowKeys.idOfRow(key).utf8()));
         return false;
       }
-      if (row.sequence() > after) {
-        ItemId id = RowKeys.idOfRow(key);
+      ItemId id = row.sequence() > after ? RowKeys.idOfRow(key) : null;
+      if (id != null && !Parents.isParent(id)) {
         write(
             out,
             id,

@@ -10,10 +10,12 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Defence;
@@ -26,9 +28,12 @@ import io.freshet.staging.wire.ShardState;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,7 @@ final class Shard implements StateMachine<List<ByteString>> {
   final RowCache rows;
   final NoticeRing notices;
   final DebtIndex debts;
+  final LinkIndex links;
   final KeyValueStore store;
 
   private final Environment env;
@@ -54,6 +60,7 @@ final class Shard implements StateMachine<List<ByteString>> {
   private final WriteBack writeBack;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
+  private List<GroupSpec> linkedGroups = List.of();
   private long appliedIndex;
   private long items;
 
@@ -68,11 +75,13 @@ final class Shard implements StateMachine<List<ByteString>> {
     this.cacheBytes = cacheBytes;
     this.appliedIndex = index == null ? 0 : Longs.fromByteArray(index);
     this.items = state.getItems();
-    this.configuration =
-        state.getConfiguration().isEmpty() ? null : Configuration.decode(state.getConfiguration());
+    if (!state.getConfiguration().isEmpty()) {
+      adopt(Configuration.decode(state.getConfiguration()));
+    }
     this.rows = new RowCache(store, state.getSequence());
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys);
+    this.links = new LinkIndex(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
     int capacity = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_NOTICE, 64, 1 << 19);
     this.notices = new NoticeRing(Integer.highestOneBit(capacity), state.getSequence());
@@ -104,6 +113,14 @@ final class Shard implements StateMachine<List<ByteString>> {
     return configuration == null ? 0 : configuration.version();
   }
 
+  @Nullable Configuration configuration() {
+    return configuration;
+  }
+
+  List<GroupSpec> linkedGroups() {
+    return linkedGroups;
+  }
+
   List<GroupSpec> groups() {
     return configuration == null ? List.of() : configuration.groups();
   }
@@ -132,6 +149,9 @@ final class Shard implements StateMachine<List<ByteString>> {
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
         ChangeCodec.write(out, apply(ChangeCodec.read(in), batch.getBulk(), now));
       }
+      if (batch.hasLinks()) {
+        new LinkApplier(this, now).apply(batch.getLinks(), out);
+      }
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
@@ -157,9 +177,18 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   private void configure(Configuration next, long now) {
     if (next.version() > configurationVersion()) {
-      configuration = next;
+      Set<Integer> known = linkedGroups.stream().map(GroupSpec::id).collect(Collectors.toSet());
+      adopt(next);
+      linkedGroups.stream()
+          .filter(group -> sequence() > 0 && !known.contains(group.id()))
+          .forEach(group -> links.needsBackfill(group.id()));
       notices.add(null, -1, null, now);
     }
+  }
+
+  private void adopt(Configuration next) {
+    configuration = next;
+    linkedGroups = next.groups().stream().filter(group -> group.link() != null).toList();
   }
 
   private Decision apply(Change change, boolean bulk, long now) {
@@ -191,9 +220,8 @@ final class Shard implements StateMachine<List<ByteString>> {
             .decide(change);
     Row changed = decision.row();
     if (changed != null) {
-      index(current, slot.id, row, changed, now);
-      rows.set(slot, changed);
-      notices.add(slot.id, change.group(), decision.version(), now);
+      indexLinks(slot.id, row, changed);
+      commit(slot, changed, change.group(), requireNonNull(decision.version()), now);
       if (once != null) {
         writers.markApplied(once);
       }
@@ -201,15 +229,40 @@ final class Shard implements StateMachine<List<ByteString>> {
     return decision;
   }
 
-  /** Keeps everything that is derived from rows in step with one row's change. */
+  /**
+   * Gives a row's change the next sequence and its notice. A parent is never served, so it has no
+   * notice.
+   */
+  void commit(RowCache.Slot slot, Row changed, int group, Version version, long now) {
+    index(requireNonNull(configuration), slot.id, slot.row(), changed, now);
+    rows.set(slot, changed);
+    notices.add(Parents.isParent(slot.id) ? null : slot.id, group, version, now);
+  }
+
+  private void indexLinks(ItemId id, Row before, Row after) {
+    if (Parents.isParent(id)) {
+      links.parentChanged(id, after.sequence());
+      return;
+    }
+    for (GroupSpec linked : linkedGroups) {
+      if (after.isDeleted() || after.cell(linked.id()).changedAt() == after.sequence()) {
+        IntFunction<Fields> largeValues = group -> rows.largeValue(id, group);
+        links.move(
+            id, Parents.of(before, linked, largeValues), Parents.of(after, linked, largeValues));
+      }
+    }
+  }
+
+  /** Keeps the debts, the large values and the count of items in step with one row's change. */
   private void index(Configuration current, ItemId id, Row before, Row after, long now) {
     for (Cell changed : after.isDeleted() ? before.cells() : after.cellsChangedAfter(sequence())) {
       int group = changed.group();
       Cell was = before.cell(group);
       Cell is = after.isDeleted() ? Cell.absent(group) : changed;
-      if (was.owed() != null || is.owed() != null) {
+      if ((was.owed() != null || is.owed() != null) && !Parents.isParent(id)) {
         GroupSpec spec = current.group(group);
-        debts.update(id, was, is, spec != null && spec.derive() != null, now);
+        debts.update(
+            id, was, is, spec != null && (spec.derive() != null || spec.link() != null), now);
       }
       if (isLarge(was) && !isLarge(is)) {
         sideKeys.remove(RowKeys.largeValue(id, group));

@@ -39,6 +39,7 @@ final class ShardLeader {
   private final Shard shard;
   private final Admission admission;
   private final Pacer pacer;
+  private final LinkWork links;
   private final long headWhenElected;
   private final long electedAtNanos;
   private long released;
@@ -51,7 +52,9 @@ final class ShardLeader {
       ClusterView cluster,
       int number,
       Replica<Shard, List<ByteString>> replica,
-      Shard shard) {
+      Shard shard,
+      LinkWork links) {
+    this.links = links;
     this.env = env;
     this.cluster = cluster;
     this.number = number;
@@ -100,6 +103,7 @@ final class ShardLeader {
   void tick() {
     long now = env.loop().nanoTime();
     admission.expire(now);
+    links.step();
     proposeNext();
     // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
     if (now - noticedAtNanos >= NOTICE_REPEAT.toNanos()) {
@@ -109,6 +113,7 @@ final class ShardLeader {
 
   void resign() {
     resigned = true;
+    links.stop();
     admission.answerAll(redirect());
   }
 
@@ -126,6 +131,16 @@ final class ShardLeader {
         sequence++) {
       unserved.putIfAbsent(
           shard.notices.group(sequence), now - shard.notices.appliedAtNanos(sequence));
+    }
+    for (LinkIndex.Unspread oldest :
+        shard.linkedGroups().isEmpty()
+            ? List.<LinkIndex.Unspread>of()
+            : shard.links.unspread(ParentSpreader.MAX_OPEN)) {
+      long since =
+          oldest.sequence() > shard.notices.tail()
+              ? shard.notices.appliedAtNanos(oldest.sequence())
+              : electedAtNanos;
+      unserved.merge(Parents.groupOf(oldest.parent()), now - since, Math::max);
     }
     // Unreleased changes that the ring does not hold could be of any group.
     long unknown = released < shard.notices.tail() ? Math.max(lagNanos(), now - electedAtNanos) : 0;
@@ -156,7 +171,8 @@ final class ShardLeader {
     boolean open =
         Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? pacer.bulkRoom() : 0;
-    List<Admission.Write> writes = admission.take(open || !env.has(Defence.BULK_PACING), bulkRoom);
+    List<Admission.Write> writes =
+        admission.take(open || !env.has(Defence.BULK_PACING), bulkRoom, !links.isFull());
     Configuration newer = newerConfiguration();
     if (writes.isEmpty() && newer == null) {
       return;
@@ -209,6 +225,7 @@ final class ShardLeader {
     pacer.tookBulk(shard.sequence(), Math.min(bulkRows, applied));
     if (applied > 0) {
       notifyAssembler(urgent);
+      links.step();
     }
   }
 

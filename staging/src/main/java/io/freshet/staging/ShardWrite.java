@@ -114,7 +114,6 @@ final class ShardWrite {
 
   /** Gives the refusal, if the part as a whole was refused. */
   private CompletableFuture<Optional<WriteResult>> send(Part part) {
-    boolean bulk = whole.origin().bulk();
     WriteRequest request =
         WriteRequest.newBuilder()
             .setShard(shard)
@@ -123,21 +122,13 @@ final class ShardWrite {
             .setUrgent(part.urgent.size())
             .setBatch(
                 Batch.newBuilder()
-                    .setBulk(bulk)
+                    .setBulk(whole.origin().bulk())
                     .setCount(part.count)
                     .setChanges(part.encoded.toByteString()))
             .build();
-    Duration timeout = (bulk ? Admission.BULK_WAIT : Admission.LIVE_WAIT).plus(COMMIT_TIME);
     return whole
         .router()
-        .call(
-            new LeaderRouter.Call<>(
-                shard,
-                bulk ? StagingMethods.WRITE_BULK : StagingMethods.WRITE,
-                request,
-                timeout,
-                part.repeatable,
-                ShardWrite::redirectOf))
+        .call(call(request, part.repeatable))
         .handle((reply, failure) -> {
           if (failure != null) {
             return refuse(
@@ -156,9 +147,26 @@ final class ShardWrite {
               .build()
               .forEach(place ->
                   whole.results()[place] =
-                      ChangeCodec.readResult(decisions, shard, reply.getSequence()));
+                      ChangeCodec.readResult(decisions, tokenShard(place), reply.getSequence()));
           return Optional.empty();
         });
+  }
+
+  private int tokenShard(int place) {
+    return Parents.isParent(whole.changes().get(place).id()) ? shard + Parents.SPREAD_TOKEN : shard;
+  }
+
+  static LeaderRouter.Call<WriteRequest, WriteReply> call(
+      WriteRequest request, boolean repeatable) {
+    boolean bulk = request.getBatch().getBulk();
+    Duration timeout = (bulk ? Admission.BULK_WAIT : Admission.LIVE_WAIT).plus(COMMIT_TIME);
+    return new LeaderRouter.Call<>(
+        request.getShard(),
+        bulk ? StagingMethods.WRITE_BULK : StagingMethods.WRITE,
+        request,
+        timeout,
+        repeatable,
+        ShardWrite::redirectOf);
   }
 
   private static @Nullable Redirect redirectOf(WriteReply reply) {

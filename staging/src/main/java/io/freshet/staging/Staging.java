@@ -76,6 +76,15 @@ public interface Staging {
   /** As {@link #read}, for several items of one shard, in the order asked. */
   CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids);
 
+  /** As {@link #read}, for the parent that a write to a linked group names. */
+  CompletableFuture<Row> readParent(int group, ItemId name);
+
+  /**
+   * The fence that the cut must reach for queries to see what a token stands for. For a write to a
+   * linked group, it waits until the change has reached all the parent's items.
+   */
+  CompletableFuture<Fence> settle(Fence token, Duration timeout);
+
   /** Every shard's sequence, at or past each write acknowledged before this call. */
   CompletableFuture<Fence> fence();
 

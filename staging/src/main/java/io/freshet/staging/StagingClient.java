@@ -1,5 +1,6 @@
 package io.freshet.staging;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,31 +15,40 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches every shard's leader from one node. Changes are encoded on the caller's thread. */
 final class StagingClient implements Staging {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SPREAD_POLL = Duration.ofMillis(20);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
 
   private static final String NOT_JOINED = "this node has not joined a cluster yet";
@@ -65,13 +75,14 @@ final class StagingClient implements Staging {
           Collections.nCopies(
               changes.size(), WriteResult.refused(Outcome.UNAVAILABLE, NOT_JOINED)));
     }
+    List<? extends Change> addressed = addressed(configuration, changes);
     ShardWrite.Whole whole =
         new ShardWrite.Whole(
-            router, configuration, origin, changes, new WriteResult[changes.size()]);
+            router, configuration, origin, addressed, new WriteResult[changes.size()]);
     ShardWrite[] byShard = new ShardWrite[map.shards().size()];
     List<ShardWrite> writes = new ArrayList<>();
     for (int place = 0; place < changes.size(); place++) {
-      int shard = map.shardOf(changes.get(place).id());
+      int shard = map.shardOf(addressed.get(place).id());
       if (byShard[shard] == null) {
         byShard[shard] = new ShardWrite(whole, shard);
         writes.add(byShard[shard]);
@@ -150,6 +161,100 @@ final class StagingClient implements Staging {
   public CompletableFuture<ShardStatus> status(int shard) {
     return ask(StagingMethods.STATUS, about(shard, null))
         .thenApply(reply -> LeaderReads.toStatus(shard, reply));
+  }
+
+  @Override
+  public CompletableFuture<Row> readParent(int group, ItemId name) {
+    return read(Parents.id(group, name.utf8()));
+  }
+
+  @Override
+  public CompletableFuture<Fence> settle(Fence token, Duration timeout) {
+    SortedMap<Integer, Long> spreads = token.sequences().tailMap(Parents.SPREAD_TOKEN);
+    if (spreads.isEmpty()) {
+      return completedFuture(token);
+    }
+    long deadline = loop.nanoTime() + timeout.toNanos();
+    Fence ordinary = new Fence(token.sequences().headMap(Parents.SPREAD_TOKEN));
+    return CompletableFuture.allOf(
+            spreads.entrySet().stream()
+                .map(spread ->
+                    awaitSpread(
+                        spread.getKey() - Parents.SPREAD_TOKEN, spread.getValue(), deadline))
+                .toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> fence())
+        .thenApply(ordinary::merge);
+  }
+
+  private CompletableFuture<Boolean> awaitSpread(int shard, long sequence, long deadlineNanos) {
+    return ask(StagingMethods.SPREAD, about(shard, null))
+        .thenCompose(reply -> {
+          if (reply.getSequence() >= sequence) {
+            return completedFuture(true);
+          }
+          return loop.nanoTime() - deadlineNanos > 0
+              ? failedFuture(
+                  new UnavailableException("the change has not reached all the parent's items yet"))
+              : Futures.delay(loop, SPREAD_POLL)
+                  .thenCompose(_ -> awaitSpread(shard, sequence, deadlineNanos));
+        });
+  }
+
+  /** Rows of any shards, read linearizably. */
+  CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
+    ClusterMap map = requireNonNull(cluster.map());
+    Map<ItemId, Row> rows = new HashMap<>();
+    return CompletableFuture.allOf(
+            ids.stream()
+                .collect(Collectors.groupingBy(map::shardOf, TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(home ->
+                    rows(home.getKey(), home.getValue())
+                        .thenAccept(
+                            items -> items.forEach(item -> rows.put(item.id(), item.row()))))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(_ -> rows);
+  }
+
+  /**
+   * Applies work on linked groups. The answer is absent if the work must be sent again.
+   *
+   * @param pacedRows how many rows it may change, if it must be paced; else 0
+   */
+  CompletableFuture<Optional<ByteString>> link(int shard, LinkBatch links, int pacedRows) {
+    long configuration = requireNonNull(requireNonNull(cluster.map()).configuration()).version();
+    WriteRequest request =
+        WriteRequest.newBuilder()
+            .setShard(shard)
+            .setSource("links")
+            .setConfiguration(configuration)
+            .setBatch(
+                Batch.newBuilder()
+                    .setBulk(pacedRows > 0)
+                    .setCount(Math.max(1, pacedRows))
+                    .setLinks(links))
+            .build();
+    return router
+        .call(ShardWrite.call(request, true))
+        .handle((reply, failure) ->
+            failure == null && reply.getThrottled().isEmpty()
+                ? Optional.of(reply.getDecisions())
+                : Optional.empty());
+  }
+
+  private static List<? extends Change> addressed(
+      Configuration configuration, List<? extends Change> changes) {
+    Set<Integer> linked =
+        configuration.groups().stream()
+            .filter(group -> group.link() != null)
+            .map(GroupSpec::id)
+            .collect(Collectors.toSet());
+    return linked.isEmpty()
+        ? changes
+        : changes.stream()
+            .map(change -> linked.contains(change.group()) ? Parents.address(change) : change)
+            .toList();
   }
 
   private static ReadRequest.Builder about(int shard, @Nullable ItemId id) {

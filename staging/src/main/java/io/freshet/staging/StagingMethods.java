@@ -31,6 +31,7 @@ public final class StagingMethods {
       new Rpc.Method<>("staging.write-bulk", WriteRequest.parser(), WriteReply.parser(), true);
   static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
   static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
+  static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
   static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
   static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
   static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);

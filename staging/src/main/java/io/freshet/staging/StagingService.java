@@ -1,5 +1,6 @@
 package io.freshet.staging;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -75,6 +76,7 @@ public final class StagingService {
           }
         });
     serveRead(StagingMethods.ROWS, LeaderReads::rows);
+    serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,
@@ -136,7 +138,10 @@ public final class StagingService {
     if (replica == null || machine == null || !replica.isLeader()) {
       return null;
     }
-    leader = new ShardLeader(env, cluster, shard, replica, machine);
+    LinkWork links =
+        new LinkWork(
+            env.loop(), machine, shard, requireNonNull(cluster.map()).shards().size(), client);
+    leader = new ShardLeader(env, cluster, shard, replica, machine, links);
     leaders.put(shard, leader);
     return leader;
   }

@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -97,7 +98,8 @@ public final class WriteRules {
       case Change.Patch patch ->
           renumber(cell, FieldEdits.patch(valueOf(cell), patch.fields()), sequence);
       case Change.AsOf asOf -> asOf(cell, asOf);
-      case Change.Rederive _ -> rederive(group, cell);
+      case Change.Rederive _ ->
+          group.link() != null ? backfillLink(group, cell) : rederive(group, cell);
     };
   }
 
@@ -108,10 +110,11 @@ public final class WriteRules {
           group.id() == configuration.owner()
               ? null
               : "does not own items, so it cannot delete one";
-      case Change.Rederive _ -> derived ? null : "is not derived";
+      case Change.Rederive _ ->
+          derived || group.link() != null ? null : "is neither derived nor linked";
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";
-      case Change _ when group.link() != null -> "is linked, and linked groups take no writes";
+
       case Change.Put _, Change.Amend _, Change.Announce _ ->
           group.numberedByStaging()
               ? "is numbered by staging: write it with expect, add or patch, or import it with an as-of fence"
@@ -150,7 +153,7 @@ public final class WriteRules {
   }
 
   private Decision announce(Cell cell, Version version) {
-    Version known = latest(cell);
+    Version known = cell.latest();
     return version.isAfter(known)
         ? applied(version, row.with(owing(cell, version, cell.bulk())))
         : Decision.unchanged(Outcome.SUPERSEDED, known);
@@ -205,7 +208,7 @@ public final class WriteRules {
 
   /** Only the result for the newest inputs counts. Two results for them may differ harmlessly. */
   private Decision answerDerived(Cell cell, Change.Put put) {
-    Version known = latest(cell);
+    Version known = cell.latest();
     if (put.version().isAfter(known)) {
       return Decision.invalid(
           "a derived group takes only its pending version, which is "
@@ -222,7 +225,7 @@ public final class WriteRules {
   private Decision rederive(GroupSpec group, Cell cell) {
     GroupSpec.Derivation derivation = requireNonNull(group.derive());
     Version input = row.cell(derivation.inputGroup()).version();
-    Version known = latest(cell);
+    Version known = cell.latest();
     if (input == null || (known != null && known.lastPart() >= derivation.model())) {
       return Decision.unchanged(Outcome.SUPERSEDED, known);
     }
@@ -231,7 +234,8 @@ public final class WriteRules {
   }
 
   /**
-   * Puts a new value in the row. In the same step, every group derived from what changed is owed.
+   * Puts a new value in the row. In the same step, every group derived from or linked by what
+   * changed is owed.
    */
   private Decision store(Cell before, Cell after) {
     Version version = requireNonNull(after.version());
@@ -243,8 +247,25 @@ public final class WriteRules {
           && differ(derivation.from(), valueOf(before), valueOf(after))) {
         changed = changed.with(owingDerived(row.cell(group.id()), version, derivation));
       }
+      FieldRef link = group.link();
+      if (link != null && link.group() == after.group()) {
+        ItemId parent = Parents.of(changed, group, largeValues);
+        if (!Objects.equals(parent, Parents.of(row, group, largeValues))
+            || (parent != null && row.cell(group.id()).latest() == null)) {
+          changed =
+              changed.with(LinkRules.relinked(changed, group, parent != null, bulk, sequence));
+        }
+      }
     }
     return applied(version, changed);
+  }
+
+  private Decision backfillLink(GroupSpec group, Cell cell) {
+    if (cell.latest() != null || Parents.of(row, group, largeValues) == null) {
+      return Decision.unchanged(Outcome.SUPERSEDED, cell.latest());
+    }
+    Cell owing = LinkRules.relinked(row, group, true, bulk, sequence);
+    return applied(requireNonNull(owing.owed()), row.with(owing));
   }
 
   private static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
@@ -256,7 +277,7 @@ public final class WriteRules {
   /** A derived version is (input version, model). */
   private Cell owingDerived(Cell cell, Version input, GroupSpec.Derivation derivation) {
     Version model = Version.of(derivation.model());
-    Version known = latest(cell);
+    Version known = cell.latest();
     Version owed = input.append(model);
     if (known != null && !owed.isAfter(known)) {
       // The input changed without a higher version (a tie with a bulk row), or changed its number
@@ -272,14 +293,8 @@ public final class WriteRules {
         cell.group(), sequence, cell.version(), owed, asBulk, cell.precedence(), cell.fields());
   }
 
-  private static @Nullable Version latest(Cell cell) {
-    return cell.owed() != null ? cell.owed() : cell.version();
-  }
-
   private Fields valueOf(Cell cell) {
-    return cell.isLeftOut()
-        ? largeValues.apply(cell.group())
-        : Objects.requireNonNullElse(cell.fields(), Fields.EMPTY);
+    return cell.valueOrEmpty(largeValues);
   }
 
   private static Decision applied(Version version, Row changed) {

@@ -26,7 +26,7 @@ class AdmissionTest {
   }
 
   private List<String> take(boolean liveOpen, long bulkRoom) {
-    return admission.take(liveOpen, bulkRoom).stream()
+    return admission.take(liveOpen, bulkRoom, true).stream()
         .map(write -> write.request().getSource())
         .toList();
   }

@@ -1,0 +1,50 @@
+package io.freshet.staging;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Loop;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The work on linked groups that falls to a shard's leader. It does nothing unless there are some.
+ */
+final class LinkWork {
+  private final Loop loop;
+  private final Shard shard;
+  private final int number;
+  private final StagingClient staging;
+  private final ParentSpreader spreader;
+  private final Map<Integer, LinkResolver> resolvers = new HashMap<>();
+  private boolean stopped;
+
+  LinkWork(Loop loop, Shard shard, int number, int shardCount, StagingClient staging) {
+    this.loop = loop;
+    this.shard = shard;
+    this.number = number;
+    this.staging = staging;
+    this.spreader = new ParentSpreader(loop, shard, number, shardCount, staging, this::step);
+  }
+
+  void step() {
+    Configuration configuration = shard.configuration();
+    if (stopped || configuration == null || shard.linkedGroups().isEmpty()) {
+      return;
+    }
+    spreader.step();
+    for (GroupSpec group : shard.linkedGroups()) {
+      resolvers
+          .computeIfAbsent(
+              group.id(), _ -> new LinkResolver(loop, shard, number, group, staging, this::step))
+          .step(configuration);
+    }
+  }
+
+  boolean isFull() {
+    return spreader.isFull();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+}
