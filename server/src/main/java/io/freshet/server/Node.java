@@ -1,0 +1,86 @@
+package io.freshet.server;
+
+import io.freshet.assembly.Assemblers;
+import io.freshet.consensus.Consensus;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Control;
+import io.freshet.control.NodeSettings;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.Views;
+import io.freshet.search.query.QueryCoordinator;
+import io.freshet.search.query.QueryServer;
+import io.freshet.search.replica.SearchReplicas;
+import io.freshet.staging.Staging;
+import io.freshet.staging.StagingService;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One node's parts, wired together. It takes all that it needs of the world from its {@link
+ * Environment}, so the same node runs in production and under the simulator.
+ *
+ * <p>Every node can serve every role, and placement gives it work only for those that it offers.
+ */
+public final class Node {
+  private final Loop loop;
+  private final Consensus consensus;
+  private final Control control;
+  private final Staging staging;
+  private final SearchReplicas search;
+  private final QueryCoordinator queries;
+
+  /**
+   * Starts the node. Call it on the loop.
+   *
+   * @param validator checks the sources' settings of a configuration before it is applied
+   */
+  public Node(
+      Environment env,
+      NodeSettings node,
+      ClusterSettings cluster,
+      Consumer<Configuration> validator,
+      ShardIndex.Factory indexes) {
+    loop = env.loop();
+    consensus = new Consensus(env);
+    control = new Control(env, consensus, node, cluster, validator);
+    ClusterView view = control.view();
+    StagingService shards = new StagingService(env, view, control::hostShards);
+    staging = shards.client();
+    search = new SearchReplicas(env, view, indexes, control::searchReady);
+    Assemblers.start(env, view, control.cuts());
+    new QueryServer(env, search);
+    queries = new QueryCoordinator(env, view, control.cuts());
+  }
+
+  public Consensus consensus() {
+    return consensus;
+  }
+
+  public Control control() {
+    return control;
+  }
+
+  public Staging staging() {
+    return staging;
+  }
+
+  public Views views() {
+    return search;
+  }
+
+  public QueryCoordinator queries() {
+    return queries;
+  }
+
+  /** Hands leadership over, then closes the log and the indexes. Any thread may call. */
+  public CompletableFuture<Void> stop() {
+    return Futures.onLoop(
+        loop,
+        () -> control.leave().thenCompose(_ -> consensus.close()).thenCompose(_ -> search.close()));
+  }
+}
