@@ -32,6 +32,13 @@ final class Pace {
         .flatMap(copies -> copies.getJoiningList().stream())
         .filter(layout::isAlive)
         .forEach(pace::started);
+    // A move lasts until the old copy has gone.
+    pace.rebalancesLeft -=
+        (int)
+            all.stream()
+                .filter(copies -> copies.getJoiningCount() == 0 && copies.getLeavingCount() > 0)
+                .filter(copies -> copies.getWantedList().stream().allMatch(layout::isAlive))
+                .count();
     return pace;
   }
 

@@ -70,6 +70,7 @@ public final class ControlSeat implements ControlServer.Seat {
         new HostedGroup<>(
             env,
             consensus,
+            local,
             GROUP,
             store -> new ControlMachine(env.loop(), local.worker(), store),
             this::replicaChanged);

@@ -36,7 +36,6 @@ public final class Heartbeats {
   private final Set<Integer> searchReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
   private boolean beatQueued;
-  private boolean left;
 
   public Heartbeats(
       Environment env,
@@ -76,7 +75,7 @@ public final class Heartbeats {
   }
 
   public CompletableFuture<Void> leave() {
-    left = true;
+    local.leave();
     return link.call(request(), LEAVE_WAIT).handle((_, _) -> true).thenRun(() -> {});
   }
 
@@ -105,7 +104,7 @@ public final class Heartbeats {
 
   private void beat() {
     beatQueued = false;
-    if (!left) {
+    if (!local.hasLeft()) {
       reportedConfiguration = local.latest().configuration();
       link.attempt(request());
     }
@@ -120,7 +119,7 @@ public final class Heartbeats {
                 .setVersion(layout.version())
                 .putAllLed(led)
                 .addAllSearchReady(searchReady)
-                .setLeaving(left)
+                .setLeaving(local.hasLeft())
                 .setFirstConfiguration(
                     layout.configuration().isEmpty() ? firstConfiguration : ByteString.EMPTY));
   }

@@ -20,6 +20,7 @@ final class HostedGroup<M extends StateMachine<R>, R> {
 
   private final Environment env;
   private final Consensus consensus;
+  private final LocalLayout local;
   private final String name;
   private final Function<KeyValueStore, M> machines;
   private final Runnable onChange;
@@ -35,11 +36,13 @@ final class HostedGroup<M extends StateMachine<R>, R> {
   HostedGroup(
       Environment env,
       Consensus consensus,
+      LocalLayout local,
       String name,
       Function<KeyValueStore, M> machines,
       Runnable onChange) {
     this.env = env;
     this.consensus = consensus;
+    this.local = local;
     this.name = name;
     this.machines = machines;
     this.onChange = onChange;
@@ -63,7 +66,7 @@ final class HostedGroup<M extends StateMachine<R>, R> {
   void follow(Copies placed, List<NodeId> foundedBy) {
     copies = placed;
     founders = foundedBy;
-    if (removing) {
+    if (removing || local.hasLeft()) {
       return;
     }
     if (Layout.holders(placed).contains(env.self().address())) {
@@ -75,7 +78,7 @@ final class HostedGroup<M extends StateMachine<R>, R> {
   }
 
   void open(List<NodeId> foundedBy) {
-    if (replica == null && !removing) {
+    if (replica == null && !removing && !local.hasLeft()) {
       held = true;
       replica = consensus.open(name, foundedBy, machines);
       replica.onChange(() -> {

@@ -34,6 +34,7 @@ public final class LocalLayout implements ClusterView {
   private Layout saved;
   private boolean saving;
   private boolean saveAgain;
+  private boolean left;
 
   public LocalLayout(Environment env) {
     this.env = env;
@@ -81,6 +82,15 @@ public final class LocalLayout implements ClusterView {
 
   public void onChange(Runnable listener) {
     changeListeners.add(listener);
+  }
+
+  /** Notes that the node is stopping, and so no longer acts on the layout. */
+  void leave() {
+    left = true;
+  }
+
+  boolean hasLeft() {
+    return left;
   }
 
   void onSave(Runnable listener) {

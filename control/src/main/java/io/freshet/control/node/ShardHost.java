@@ -86,7 +86,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
 
   private HostedGroup<M, R> host(int shard, String name) {
     return new HostedGroup<>(
-        env, consensus, name, store -> machines.create(shard, store), () -> changed(shard));
+        env, consensus, local, name, store -> machines.create(shard, store), () -> changed(shard));
   }
 
   private void changed(int shard) {

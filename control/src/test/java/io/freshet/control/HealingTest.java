@@ -1,0 +1,154 @@
+package io.freshet.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HealingTest {
+  private static List<String> holders(ClusterMap map) {
+    return map.shards().stream()
+        .flatMap(shard -> Stream.of(shard.staging(), shard.search(), shard.assemblers()))
+        .flatMap(List::stream)
+        .map(NodeId::address)
+        .toList();
+  }
+
+  @Test
+  void aLostControllerIsReplacedEverywhereAfterTheGraceTime() {
+    TestCluster cluster = TestCluster.of(1, 6);
+    cluster.writeToEachShard();
+    List<Placement> before = cluster.map().shards();
+
+    cluster.world.node("n0").crash();
+    cluster.world.runFor(TestCluster.GRACE.minusSeconds(1));
+    assertThat(cluster.map().shards()).isEqualTo(before);
+
+    cluster.settle();
+    assertThat(holders(cluster.map())).doesNotContain("n0");
+    assertThat(cluster.map().shards())
+        .allSatisfy(
+            shard -> assertThat(shard.staging()).hasSize(3).hasSameElementsAs(shard.search()));
+    assertThat(cluster.any().admin().status().controllers())
+        .map(NodeId::address)
+        .containsExactlyInAnyOrder("n1", "n2", "n3");
+    assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+
+  @Test
+  void aNodeThatReturnsTooLateDropsItsOldReplicasAndGetsItsShare() {
+    TestCluster cluster = TestCluster.of(2, 6);
+    cluster.world.node("n4").crash();
+    cluster.world.runFor(TestCluster.GRACE);
+    cluster.settle();
+    cluster.writeToEachShard();
+
+    cluster.restart("n4");
+    cluster.settle();
+
+    cluster.assertReplicasMatchPlacement();
+    assertThat(cluster.nodes.get("n4").shards().local()).hasSize(3);
+    assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+
+  @Test
+  void withoutASpareNodeALostReplicaKeepsItsPlace() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    List<Placement> before = cluster.map().shards();
+    cluster.world.node("n2").crash();
+    cluster.world.runFor(TestCluster.GRACE.multipliedBy(12));
+
+    assertThat(cluster.map().shards()).isEqualTo(before);
+  }
+
+  @Test
+  void copiesRiseAsNodesJoinAndTheFirstNodeCanThenGo() {
+    TestCluster cluster = TestCluster.of(1, 1);
+    cluster.writeToEachShard();
+    IntStream.range(1, 4).forEach(cluster::add);
+    cluster.settle();
+    assertThat(cluster.map().placement(0).staging()).hasSize(3);
+
+    cluster.world.await(cluster.any().admin().drain(new NodeId("n0")));
+    cluster.settle();
+    assertThat(holders(cluster.map())).doesNotContain("n0");
+    assertThat(cluster.nodes.get("n0").shards().local()).isEmpty();
+
+    cluster.world.node("n0").kill();
+    cluster.settle();
+    assertThat(cluster.map().nodes()).doesNotContainKey(new NodeId("n0"));
+    assertThat(cluster.writeToEachShard()).containsExactly(2L);
+  }
+
+  @Test
+  void newNodesGetTheirShareOneMoveAtATime() {
+    TestCluster cluster = TestCluster.unstarted(1, 3, ClusterSettings.of(3).withShards(6));
+    IntStream.range(0, 3).forEach(cluster::add);
+    cluster.settle();
+    cluster.writeToEachShard();
+    List<Long> moving = new ArrayList<>();
+    cluster
+        .any()
+        .view()
+        .watch(map ->
+            moving.add(map.shards().stream().filter(shard -> shard.staging().size() > 3).count()));
+
+    IntStream.range(3, 6).forEach(cluster::add);
+    cluster.settle();
+
+    assertThat(Collections.max(moving)).isEqualTo(1);
+    assertThat(cluster.nodes.values())
+        .allSatisfy(node -> assertThat(node.shards().local()).hasSize(3));
+    cluster.assertReplicasMatchPlacement();
+    assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+
+  @Test
+  void aDrainThatCouldNeverFinishIsRefused() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    Admin admin = cluster.any().admin();
+    assertThatThrownBy(() -> cluster.world.await(admin.drain(new NodeId("n2"))))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("would leave 2 staging nodes for 3 copies");
+
+    cluster.world.await(admin.setStagingCopies(2));
+    cluster.world.await(admin.setSearchCopies(2));
+    cluster.world.await(admin.drain(new NodeId("n2")));
+    cluster.settle();
+    assertThat(holders(cluster.map())).doesNotContain("n2");
+    assertThat(admin.status().controllers()).doesNotContain(new NodeId("n2"));
+  }
+
+  @Test
+  void theNumberOfSearchCopiesCanChange() {
+    TestCluster cluster = TestCluster.of(1, 6);
+    for (int copies : List.of(5, 2)) {
+      cluster.world.await(cluster.any().admin().setSearchCopies(copies));
+      cluster.settle();
+      assertThat(cluster.map().shards())
+          .allSatisfy(shard -> assertThat(shard.search()).hasSize(copies));
+    }
+  }
+
+  @Test
+  void aWholeZoneIsReplacedAndEverythingOutlivesAPowerCutMeanwhile() {
+    TestCluster cluster = TestCluster.of(3, 9);
+    cluster.writeToEachShard();
+    List.of("n0", "n3", "n6").forEach(name -> cluster.world.node(name).crash());
+    cluster.world.runFor(TestCluster.GRACE);
+    cluster.settle();
+    cluster.running().forEach(cluster::restart);
+    cluster.settle();
+
+    assertThat(holders(cluster.map())).doesNotContain("n0", "n3", "n6");
+    cluster.assertReplicasMatchPlacement();
+    assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+}
