@@ -43,9 +43,6 @@ final class Differences {
         fields(was, group);
       } else if (group.required()) {
         rebuildIf(true, "add required group " + group.name());
-      } else if (group.link() != null) {
-        // Items that exist have no entry in the index of links, so no parent would reach them.
-        rebuildIf(true, "add linked group " + group.name());
       } else {
         inPlace("add group " + group.name());
       }
