@@ -2,60 +2,231 @@ package io.freshet.sources;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.Change;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.resolve.Lookup;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Source;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** A node's connectors, lookups and derivations. Any thread may call. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A node's connectors, lookups and derivations. Every node has one, and it runs what the cluster
+ * map gives that node. Any thread may call. Futures fail with {@link InvalidInputException} for an
+ * unknown source or letter, and with {@link UnavailableException}.
+ */
 public final class Sources implements AutoCloseable {
+  private static final int MAX_LISTED = 1000;
+
+  private final Environment environment;
   private final Staging staging;
+  private final Metadata metadata;
+  private final ClusterView view;
+  private final Intake intake;
+  private final Reports reports;
+  private final Semaphore mapChanges = new Semaphore(0);
+  private volatile @Nullable Deployment deployment;
+  private volatile @Nullable Task supervisor;
 
   public Sources(Environment environment, Staging staging, Metadata metadata, ClusterView view) {
+    this.environment = environment;
     this.staging = staging;
+    this.metadata = metadata;
+    this.view = view;
+    intake = new Intake(environment.rpc(), staging, view, this::lookupsOf);
+    reports = new Reports(environment.rpc(), metadata);
   }
 
-  public static void validate(Configuration configuration) {}
+  /**
+   * Checks a configuration's {@code sources}, {@code lookup} and {@code derive} blocks. It reads no
+   * secret, and contacts nothing.
+   *
+   * @throws InvalidInputException naming the cause and the place
+   */
+  public static void validate(Configuration configuration) {
+    var _ = new Blocks(configuration);
+  }
 
+  /** Contacts each source's server from here, and says what would keep it from working. */
   public static List<Finding> check(Configuration configuration) {
-    throw new UnsupportedOperationException();
+    List<Finding> findings = new ArrayList<>();
+    Secrets secrets = new Secrets();
+    new Blocks(configuration)
+        .sources.forEach((name, source) -> {
+          for (Source.Problem problem : source.check(secrets)) {
+            findings.add(new Finding(name, secrets.redact(problem.what()), problem.fix()));
+          }
+        });
+    return findings;
   }
 
-  public void start() {}
+  public void start() {
+    environment
+        .loop()
+        .execute(() -> {
+          intake.listen();
+          reports.serve(this::activities);
+          view.watch(_ -> mapChanges.release());
+        });
+    Activity activity = new Activity("sources", "supervisor", environment.meters());
+    supervisor = Task.light("sources", activity, this::supervise);
+  }
 
+  /**
+   * Writes as {@link Staging#write} does, but gives each announcement one quick lookup first, and
+   * wakes the resolvers for the debts that the changes make.
+   */
   public CompletableFuture<List<WriteResult>> write(
       Configuration configuration, Origin origin, List<? extends Change> changes) {
-    return staging.write(configuration, origin, changes);
+    return intake.write(configuration, origin, changes);
   }
 
+  /** Every connector, lookup and derivation of the cluster. */
   public CompletableFuture<List<SourceStatus>> status() {
-    return completedFuture(List.of());
+    ClusterMap map = view.map();
+    Deployment current = deployment;
+    return map == null || current == null
+        ? completedFuture(List.of())
+        : inBackground(() -> reports.gather(map, current));
   }
 
+  /** Lets a paused source go on, as its status describes. */
   public CompletableFuture<Void> resume(String source) {
-    throw new UnsupportedOperationException();
+    return inBackground(
+            () -> {
+              Deployment current = deployed();
+              current.blocks.source(source).resume(current.context);
+              return source;
+            })
+        .thenAccept(_ -> {});
   }
 
+  /** Up to {@code limit} dead letters, at most 1,000, whose positions are above {@code after}. */
   public CompletableFuture<List<DeadLetter>> deadLetters(String source, String after, int limit) {
-    throw new UnsupportedOperationException();
+    return inBackground(() ->
+        lettersOf(source).list(after, Math.clamp(limit, 1, MAX_LISTED)).stream()
+            .map(letter ->
+                new DeadLetter(
+                    source,
+                    letter.position(),
+                    letter.item(),
+                    letter.reason(),
+                    letter.event(),
+                    Instant.ofEpochMilli(letter.atMillis())))
+            .toList());
   }
 
+  /** Tries a dead letter again under the present configuration; all of them if none is named. */
   public CompletableFuture<DeadLetter.Replay> replay(String source, @Nullable String position) {
-    throw new UnsupportedOperationException();
+    return inBackground(() -> lettersOf(source).replay(deployed().blocks.source(source), position))
+        .thenApply(tally -> new DeadLetter.Replay(tally.removed(), tally.left()));
   }
 
+  /** Removes a dead letter, or all if none is named, and says how many. */
   public CompletableFuture<Long> discard(String source, @Nullable String position) {
-    throw new UnsupportedOperationException();
+    return inBackground(() -> lettersOf(source).discard(position).removed());
+  }
+
+  private void supervise() throws InterruptedException {
+    while (true) {
+      ClusterMap map = view.map();
+      if (map != null && map.configuration() != null) {
+        deploy(map, map.configuration()).assign(Assignment.of(map, environment.self()));
+      }
+      mapChanges.acquire();
+      mapChanges.drainPermits();
+    }
+  }
+
+  private Deployment deploy(ClusterMap map, Configuration configuration) {
+    Deployment current = deployment;
+    if (current != null
+        && current.context.configuration().version() == configuration.version()
+        && current.context.shards() == map.shards().size()) {
+      return current;
+    }
+    Context context =
+        new Context(
+            configuration,
+            map.clusterId(),
+            map.shards().size(),
+            staging,
+            metadata,
+            intake,
+            intake.wakeUps);
+    Deployment next = new Deployment(environment, context);
+    deployment = next;
+    if (current != null) {
+      current.replaceWith(configuration);
+    }
+    return next;
+  }
+
+  private Map<Integer, Lookup> lookupsOf(Configuration configuration) {
+    Deployment current = deployment;
+    return current != null && current.context.configuration().version() == configuration.version()
+        ? current.lookups
+        : Map.of();
+  }
+
+  private List<Activity> activities() {
+    Deployment current = deployment;
+    return current == null ? List.of() : current.activities();
+  }
+
+  private Deployment deployed() {
+    Deployment current = deployment;
+    if (current == null) {
+      throw new UnavailableException("this node has no configuration yet");
+    }
+    return current;
+  }
+
+  private DeadLetters lettersOf(String source) {
+    Deployment current = deployed();
+    String kind = current.blocks.source(source).kind();
+    return new DeadLetters(current.context, new Activity(source, kind, environment.meters()));
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Callable<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> {
+      try {
+        result.complete(work.call());
+      } catch (Exception e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    Task running = supervisor;
+    if (running != null) {
+      running.close();
+    }
+    Deployment current = deployment;
+    if (current != null) {
+      current.close();
+    }
+  }
 }

@@ -1,0 +1,66 @@
+package io.freshet.sources;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.kafka.KafkaSource;
+import io.freshet.sources.postgres.PostgresSource;
+import io.freshet.sources.resolve.DeriveSettings;
+import io.freshet.sources.resolve.LookupSettings;
+import io.freshet.sources.stream.Source;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The blocks of a configuration that this module reads, checked. */
+final class Blocks {
+  final SortedMap<String, Source> sources = new TreeMap<>();
+  final Map<Integer, LookupSettings> lookups = new TreeMap<>();
+  final Map<Integer, DeriveSettings> derivations = new TreeMap<>();
+
+  /**
+   * @throws InvalidInputException naming the cause and the place
+   */
+  Blocks(Configuration configuration) {
+    Setting root = Setting.root(configuration.yaml());
+    for (GroupSpec group : configuration.groups()) {
+      Setting spec = root.get("groups").get(group.name());
+      if (group.lookup() != null) {
+        lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group));
+      }
+      if (group.derive() != null) {
+        derivations.put(group.id(), new DeriveSettings(spec.get("derive"), group, configuration));
+      }
+    }
+    Map<Integer, Source> writers = new HashMap<>();
+    for (String name : configuration.sources().keySet()) {
+      Setting block = root.get("sources").get(name);
+      Source source =
+          block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
+              ? new PostgresSource(name, block, configuration)
+              : new KafkaSource(block, configuration);
+      for (GroupSpec group : source.groups()) {
+        Source other = writers.put(group.id(), source);
+        if (other != null
+            && (other instanceof PostgresSource || source instanceof PostgresSource)) {
+          throw block.error(
+              "group %s is written twice, but versions from a change log compare with no others"
+                  .formatted(group.name()));
+        }
+      }
+      sources.put(name, source);
+    }
+  }
+
+  Source source(String name) {
+    Source source = sources.get(name);
+    if (source == null) {
+      throw new InvalidInputException(Names.unknown("source", name, sources.keySet()));
+    }
+    return source;
+  }
+}

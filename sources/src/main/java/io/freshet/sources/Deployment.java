@@ -1,0 +1,147 @@
+package io.freshet.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.sources.resolve.Deriver;
+import io.freshet.sources.resolve.Lookup;
+import io.freshet.sources.resolve.Resolver;
+import io.freshet.sources.stream.Source;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What one node runs under one configuration. A new configuration gets a new deployment. The
+ * supervisor's thread assigns and closes; any thread may read.
+ */
+final class Deployment implements Running {
+  private static final Logger LOG = LoggerFactory.getLogger(Deployment.class);
+
+  private record Connector(Activity activity, Running running) {}
+
+  final Context context;
+  final Blocks blocks;
+  final Map<Integer, Lookup> lookups = new TreeMap<>();
+
+  private final MeterRegistry meters;
+  private final Map<Integer, Deriver> derivers = new TreeMap<>();
+  private final Map<String, Connector> connectors = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Running>> workByShard = new ConcurrentHashMap<>();
+
+  Deployment(Environment environment, Context context) {
+    this.context = context;
+    meters = environment.meters();
+    blocks = new Blocks(context.configuration());
+    blocks.lookups.forEach((group, settings) ->
+        lookups.put(
+            group, new Lookup(environment, context.configuration(), settings, this::share)));
+    blocks.derivations.forEach(
+        (group, settings) -> derivers.put(group, new Deriver(settings, meters)));
+  }
+
+  /** Starts and stops work, so that exactly this runs. */
+  void assign(Assignment assignment) {
+    for (String name : Set.copyOf(connectors.keySet())) {
+      if (!assignment.connectors().contains(name)) {
+        requireNonNull(connectors.remove(name)).running().close();
+      }
+    }
+    for (int shard : Set.copyOf(workByShard.keySet())) {
+      if (!assignment.shards().contains(shard)) {
+        requireNonNull(workByShard.remove(shard)).forEach(Running::close);
+      }
+    }
+    assignment.shards().forEach(shard -> workByShard.computeIfAbsent(shard, this::startResolvers));
+    for (String name : assignment.connectors()) {
+      if (blocks.sources.containsKey(name)) {
+        connectors.computeIfAbsent(name, this::startConnector);
+      }
+    }
+  }
+
+  List<Activity> activities() {
+    return Stream.concat(
+            connectors.values().stream().map(Connector::activity), resolving().stream())
+        .toList();
+  }
+
+  /** The lookups and derivations, which every node has. */
+  List<Activity> resolving() {
+    return Stream.concat(
+            lookups.values().stream().map(Lookup::activity),
+            derivers.values().stream().map(Deriver::activity))
+        .toList();
+  }
+
+  /**
+   * Closes, and lets the connectors that the next configuration lacks clean up on their servers.
+   */
+  void replaceWith(Configuration next) {
+    List<Activity> leaving =
+        connectors.values().stream()
+            .map(Connector::activity)
+            .filter(activity -> !next.sources().containsKey(activity.name()))
+            .toList();
+    close();
+    leaving.forEach(activity -> Thread.startVirtualThread(() -> retire(activity)));
+  }
+
+  private void retire(Activity activity) {
+    try {
+      blocks.source(activity.name()).retire(context, activity.secrets());
+    } catch (Exception e) {
+      LOG.warn(
+          "source {} was removed, but its replication slot may be left; drop it by hand: {}",
+          activity.name(),
+          activity.secrets().redact(Activity.describe(e)));
+    }
+  }
+
+  private double share() {
+    return (double) workByShard.size() / context.shards();
+  }
+
+  private Connector startConnector(String name) {
+    Source source = blocks.source(name);
+    Activity activity = new Activity(name, source.kind(), meters);
+    return new Connector(activity, source.start(context, activity));
+  }
+
+  private List<Running> startResolvers(int shard) {
+    List<Running> work = new ArrayList<>();
+    lookups.forEach((group, lookup) ->
+        work.add(
+            new Resolver(
+                context,
+                new Resolver.Scope(group, shard, Resolver.Lane.LIVE),
+                lookup,
+                lookup.activity())));
+    derivers.forEach((group, deriver) -> {
+      for (Resolver.Lane lane : Resolver.Lane.values()) {
+        Resolver.Scope scope = new Resolver.Scope(group, shard, lane);
+        work.add(new Resolver(context, scope, deriver.payer(lane), deriver.activity()));
+      }
+      work.add(deriver.rederive(context, shard));
+    });
+    return work;
+  }
+
+  @Override
+  public void close() {
+    assign(new Assignment(Set.of(), Set.of()));
+    lookups.values().forEach(Lookup::close);
+    derivers.values().forEach(Deriver::close);
+  }
+}

@@ -1,0 +1,205 @@
+package io.freshet.sources;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.sources.resolve.Lookup;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.WakeUps;
+import io.freshet.sources.wire.Owed;
+import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The way of live changes into staging. An announcement gets one quick lookup first, so that most
+ * never become debts. Whatever does make a debt wakes the resolver of its shard.
+ */
+final class Intake implements Context.Writer {
+  private static final Rpc.Signal<Owed> OWED = new Rpc.Signal<>("sources.owed", Owed.parser());
+
+  /** A woken resolver stays alert for longer than this, so a skipped signal is not missed. */
+  private static final long SIGNAL_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+  final WakeUps wakeUps = new WakeUps();
+
+  private final Rpc rpc;
+  private final Staging staging;
+  private final ClusterView view;
+  private final Function<Configuration, Map<Integer, Lookup>> lookups;
+  private final Map<Long, Long> signalledAt = new ConcurrentHashMap<>();
+
+  /**
+   * @param lookups by group, the lookups that are running for a configuration
+   */
+  Intake(
+      Rpc rpc,
+      Staging staging,
+      ClusterView view,
+      Function<Configuration, Map<Integer, Lookup>> lookups) {
+    this.rpc = rpc;
+    this.staging = staging;
+    this.view = view;
+    this.lookups = lookups;
+  }
+
+  /** Call it on the loop. */
+  void listen() {
+    rpc.listen(OWED, (_, owed) -> wakeUps.ring(owed.getGroup(), owed.getShard()));
+  }
+
+  @Override
+  public CompletableFuture<List<WriteResult>> write(
+      Configuration configuration, Origin origin, List<? extends Change> changes) {
+    Map<Integer, Lookup> byGroup = origin.bulk() ? Map.of() : lookups.apply(configuration);
+    Set<ItemId> announced = new HashSet<>();
+    for (Change change : changes) {
+      if (change instanceof Change.Announce && byGroup.containsKey(change.group())) {
+        announced.add(change.id());
+      }
+    }
+    if (announced.isEmpty()) {
+      return stage(configuration, origin, changes);
+    }
+    // Only the announced items wait, with all their changes, which keep their order.
+    Map<Boolean, List<Change>> byWaiting =
+        changes.stream()
+            .collect(Collectors.partitioningBy(change -> announced.contains(change.id())));
+    List<Change> waiting = requireNonNull(byWaiting.get(true));
+    return stage(configuration, origin, requireNonNull(byWaiting.get(false)))
+        .thenCombine(
+            lookUp(waiting, byGroup)
+                .thenCompose(found -> stageFound(configuration, origin, waiting, found)),
+            (prompt, late) -> {
+              Iterator<WriteResult> nextPrompt = prompt.iterator();
+              Iterator<WriteResult> nextLate = late.iterator();
+              return changes.stream()
+                  .map(change -> (announced.contains(change.id()) ? nextLate : nextPrompt).next())
+                  .toList();
+            });
+  }
+
+  /** The changes, with its value in the place of each announcement that was answered in time. */
+  private static CompletableFuture<List<Change>> lookUp(
+      List<Change> changes, Map<Integer, Lookup> byGroup) {
+    List<CompletableFuture<Change>> answers = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      Lookup lookup = byGroup.get(change.group());
+      answers.add(
+          change instanceof Change.Announce announcement && lookup != null
+              ? lookup.quick(announcement).exceptionally(_ -> change)
+              : completedFuture(change));
+    }
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .orTimeout(Lookup.QUICK.toNanos(), TimeUnit.NANOSECONDS)
+        .handle((_, _) ->
+            IntStream.range(0, changes.size())
+                .mapToObj(i -> answers.get(i).getNow(changes.get(i)))
+                .toList());
+  }
+
+  /** Stages the looked-up values, and answers for the announcements that they stand for. */
+  private CompletableFuture<List<WriteResult>> stageFound(
+      Configuration configuration, Origin origin, List<Change> sent, List<Change> found) {
+    return stage(configuration, origin, found)
+        .thenCompose(staged -> {
+          List<WriteResult> results = new ArrayList<>(staged);
+          List<Integer> refused = new ArrayList<>();
+          for (int i = 0; i < sent.size(); i++) {
+            WriteResult result = staged.get(i);
+            if (sent.get(i) instanceof Change.Announce) {
+              switch (result.outcome()) {
+                case DUPLICATE, CONFLICT -> results.set(i, superseded(result));
+                case INVALID -> refused.add(i);
+                default -> {}
+              }
+            }
+          }
+          // A value that staging cannot take must not cost the announcement.
+          return stage(configuration, origin, refused.stream().map(sent::get).toList())
+              .thenApply(again -> {
+                for (int i = 0; i < again.size(); i++) {
+                  results.set(refused.get(i), again.get(i));
+                }
+                return results;
+              });
+        });
+  }
+
+  private static WriteResult superseded(WriteResult held) {
+    return new WriteResult(
+        Outcome.SUPERSEDED, held.version(), held.shard(), held.sequence(), null, null);
+  }
+
+  private CompletableFuture<List<WriteResult>> stage(
+      Configuration configuration, Origin origin, List<? extends Change> changes) {
+    if (changes.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    return staging
+        .write(configuration, origin, changes)
+        .whenComplete((results, _) -> {
+          if (results != null && !origin.bulk()) {
+            wakeResolvers(configuration, changes, results);
+          }
+        });
+  }
+
+  private void wakeResolvers(
+      Configuration configuration, List<? extends Change> changes, List<WriteResult> results) {
+    List<GroupSpec> derived =
+        configuration.groups().stream().filter(group -> group.derive() != null).toList();
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      if (results.get(i).outcome() != Outcome.APPLIED) {
+        continue;
+      }
+      if (change instanceof Change.Announce) {
+        wake(change.group(), results.get(i).shard());
+      }
+      for (GroupSpec group : derived) {
+        if (requireNonNull(group.derive()).inputGroup() == change.group()) {
+          wake(group.id(), results.get(i).shard());
+        }
+      }
+    }
+  }
+
+  private void wake(int group, int shard) {
+    long now = System.nanoTime();
+    Long last = signalledAt.get(WakeUps.key(group, shard));
+    ClusterMap map = view.map();
+    if (map == null || (last != null && now - last < SIGNAL_GAP_NANOS)) {
+      return;
+    }
+    signalledAt.put(WakeUps.key(group, shard), now);
+    // A connector that reads rows again has its resolvers on its own node.
+    wakeUps.ring(group, shard);
+    NodeId resolver = Assignment.resolverOf(map, shard);
+    if (resolver != null && !resolver.equals(rpc.self())) {
+      rpc.send(resolver, OWED, Owed.newBuilder().setGroup(group).setShard(shard).build());
+    }
+  }
+}

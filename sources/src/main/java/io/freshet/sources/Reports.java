@@ -1,0 +1,126 @@
+package io.freshet.sources;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Metadata;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Source;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Task;
+import io.freshet.sources.wire.Report;
+import io.freshet.sources.wire.ReportRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Gathers what each node's sources are doing into one status for the cluster. */
+final class Reports {
+  private static final Rpc.Method<ReportRequest, Report> REPORT =
+      new Rpc.Method<>("sources.report", ReportRequest.parser(), Report.parser());
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private record Line(NodeId node, Report.Entry entry) {}
+
+  private final Rpc rpc;
+  private final Metadata metadata;
+
+  Reports(Rpc rpc, Metadata metadata) {
+    this.rpc = rpc;
+    this.metadata = metadata;
+  }
+
+  /** Call it on the loop. */
+  void serve(Supplier<List<Activity>> activities) {
+    rpc.serve(
+        REPORT,
+        (_, _) ->
+            completedFuture(
+                Report.newBuilder()
+                    .addAllEntries(activities.get().stream().map(Reports::entry).toList())
+                    .build()));
+  }
+
+  private static Report.Entry entry(Activity activity) {
+    Activity.State state = activity.state();
+    return Report.Entry.newBuilder()
+        .setName(activity.name())
+        .setKind(activity.kind())
+        .setState(state.name())
+        .setDetail(state.detail())
+        .setChanges(activity.changes())
+        .build();
+  }
+
+  List<SourceStatus> gather(ClusterMap map, Deployment deployment) throws InterruptedException {
+    Map<String, CompletableFuture<Long>> letters = new HashMap<>();
+    for (String name : deployment.blocks.sources.keySet()) {
+      letters.put(name, DeadLetters.count(metadata, name));
+    }
+    List<Activity> resolving = deployment.resolving();
+    List<Line> lines = letters.isEmpty() && resolving.isEmpty() ? List.of() : ask(map);
+    List<SourceStatus> statuses = new ArrayList<>();
+    for (Map.Entry<String, Source> source : deployment.blocks.sources.entrySet()) {
+      String name = source.getKey();
+      List<Line> own =
+          lines.stream().filter(line -> line.node().equals(map.connectors().get(name))).toList();
+      long count = Task.await(requireNonNull(letters.get(name)));
+      statuses.add(merge(name, source.getValue().kind(), own, count));
+    }
+    resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0)));
+    return statuses;
+  }
+
+  private List<Line> ask(ClusterMap map) throws InterruptedException {
+    Map<NodeId, CompletableFuture<Report>> reports = new TreeMap<>();
+    for (NodeId node : Assignment.sourceNodes(map)) {
+      reports.put(
+          node,
+          rpc.call(node, REPORT, ReportRequest.getDefaultInstance(), PATIENCE)
+              .exceptionally(_ -> Report.getDefaultInstance()));
+    }
+    List<Line> lines = new ArrayList<>();
+    for (Map.Entry<NodeId, CompletableFuture<Report>> report : reports.entrySet()) {
+      for (Report.Entry entry : Task.await(report.getValue()).getEntriesList()) {
+        lines.add(new Line(report.getKey(), entry));
+      }
+    }
+    return lines;
+  }
+
+  /** Shows the node that is worst off, with the changes of all. */
+  private static SourceStatus merge(String name, String kind, List<Line> lines, long deadLetters) {
+    List<Line> own =
+        lines.stream()
+            .filter(
+                line -> line.entry().getName().equals(name) && line.entry().getKind().equals(kind))
+            .toList();
+    if (own.isEmpty()) {
+      return new SourceStatus(
+          name, kind, "", "unreachable", "no node with the source role reports it", 0, deadLetters);
+    }
+    Line worst =
+        Collections.min(
+            own,
+            Comparator.comparing((Line line) -> line.entry().getState().equals("running"))
+                .thenComparing(line -> line.entry().getDetail().isEmpty()));
+    return new SourceStatus(
+        name,
+        kind,
+        worst.node().toString(),
+        worst.entry().getState(),
+        worst.entry().getDetail(),
+        own.stream().mapToLong(line -> line.entry().getChanges()).sum(),
+        deadLetters);
+  }
+}

@@ -1,0 +1,74 @@
+package io.freshet.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
+import io.freshet.sources.stream.Event;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A record of a topic.
+ *
+ * @param versionHeader the value of its {@code version} header, which a tombstone may have
+ * @param value null in a tombstone
+ */
+record KafkaEvent(
+    String topic,
+    int partition,
+    long offset,
+    byte @Nullable [] key,
+    byte @Nullable [] versionHeader,
+    byte @Nullable [] value,
+    boolean canBeReadAgain)
+    implements Event {
+
+  /** The inverse of {@link #content}, without the position. */
+  static KafkaEvent of(JsonNode content) {
+    if (!content.has("value")) {
+      throw new InvalidInputException("the letter holds no event");
+    }
+    return new KafkaEvent(
+        "", 0, 0, bytes(content, "key"), bytes(content, "version"), bytes(content, "value"), false);
+  }
+
+  static String position(String topic, int partition, long offset) {
+    return String.format(Locale.ROOT, "%s-%d-%012d", topic, partition, offset);
+  }
+
+  @Override
+  public String position() {
+    return position(topic, partition, offset);
+  }
+
+  @Override
+  public JsonNode content() {
+    ObjectNode content = Json.MAPPER.createObjectNode();
+    put(content, "key", key);
+    put(content, "version", versionHeader);
+    put(content, "value", value);
+    return content;
+  }
+
+  private static void put(ObjectNode content, String name, byte @Nullable [] bytes) {
+    if (bytes == null) {
+      content.putNull(name);
+    } else if (Utf8.isWellFormed(bytes)) {
+      content.put(name, new String(bytes, UTF_8));
+    } else {
+      content.putObject(name).put("base64", bytes);
+    }
+  }
+
+  private static byte @Nullable [] bytes(JsonNode content, String name) {
+    JsonNode part = content.path(name);
+    if (part.isObject()) {
+      return part.path("base64").binaryValue();
+    }
+    return part.isString() ? part.stringValue().getBytes(UTF_8) : null;
+  }
+}

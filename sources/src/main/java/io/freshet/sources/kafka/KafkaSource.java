@@ -1,0 +1,188 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.Change;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.stream.Source;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.JsonMapping;
+import io.freshet.sources.support.JsonPath;
+import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Task;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import tools.jackson.databind.JsonNode;
+
+/** A source of {@code type: kafka}. */
+public final class KafkaSource implements Source {
+  static final Duration BROKER_PATIENCE = Duration.ofSeconds(5);
+
+  private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+  private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "isolation.level", "read_committed",
+          "allow.auto.create.topics", "false",
+          "max.poll.records", "4000",
+          "fetch.max.bytes", "8388608",
+          "metadata.max.age.ms", "5000",
+          "enable.metrics.push", "false");
+  private static final Map<String, String> FIXED =
+      Map.of(
+          "enable.auto.commit",
+          "false",
+          "auto.offset.reset",
+          "none",
+          "key.deserializer",
+          ByteArrayDeserializer.class.getName(),
+          "value.deserializer",
+          ByteArrayDeserializer.class.getName());
+
+  final List<String> topics;
+  final GroupSpec group;
+  final EventReader reader;
+  private final Map<String, String> properties;
+
+  /**
+   * @throws InvalidInputException naming the cause and the place
+   */
+  public KafkaSource(Setting block, Configuration configuration) {
+    block.allowOnly("type", "brokers", "topic", "group", "format", "paths", "properties");
+    group = Settings.writtenGroup(block.get("group"), configuration);
+    topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
+    reader = reader(block, group, configuration);
+    properties = Settings.textMap(block.get("properties"));
+    for (String key : properties.keySet()) {
+      if (FIXED.containsKey(key)) {
+        throw block.get("properties").get(key).error("the connector sets this itself");
+      }
+    }
+    properties.put(
+        "bootstrap.servers",
+        block.get("brokers").values().stream().map(Setting::text).collect(Collectors.joining(",")));
+  }
+
+  private static String topic(Setting name) {
+    if (!TOPIC.matcher(name.text()).matches()) {
+      throw name.error(Names.quote(name.text()) + " is not a valid name for a topic");
+    }
+    return name.text();
+  }
+
+  private static EventReader reader(Setting block, GroupSpec group, Configuration configuration) {
+    Setting named = block.get("format");
+    EventReader.Format format =
+        named.isGiven()
+            ? EventReader.Format.valueOf(
+                named
+                    .oneOf("format", List.of("values", "announcements", "debezium"))
+                    .toUpperCase(Locale.ROOT))
+            : EventReader.Format.VALUES;
+    if (format == EventReader.Format.ANNOUNCEMENTS && group.lookup() == null) {
+      throw named.error("announcements need a lookup in group " + group.name());
+    }
+    Setting paths =
+        Settings.optionalBlock(block.get("paths"), "id", "version", "fields", "deleted", "key");
+    boolean debezium = format == EventReader.Format.DEBEZIUM;
+    if (debezium && !paths.get("version").isGiven()) {
+      throw paths.get("version").error("missing; name the row's version, such as after.version");
+    }
+    JsonMapping mapping = JsonMapping.read(paths, group, debezium ? "after" : "fields");
+    if (debezium && !paths.get("id").isGiven()) {
+      mapping = mapping.withId(JsonPath.of("after.id"));
+    }
+    JsonPath idInKey = paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null;
+    return new EventReader(configuration, format, mapping, idInKey);
+  }
+
+  @Override
+  public String kind() {
+    return "kafka";
+  }
+
+  @Override
+  public List<GroupSpec> groups() {
+    return List.of(group);
+  }
+
+  @Override
+  public Running start(Context context, Activity activity) {
+    return Task.heavy(
+        "kafka-" + activity.name(), activity, () -> new TopicReader(this, context, activity).run());
+  }
+
+  @Override
+  public List<Problem> check(Secrets secrets) {
+    try {
+      KafkaConsumer<byte[], byte[]> consumer = connect(secrets, Map.of());
+      try {
+        return topics.stream()
+            .filter(topic -> consumer.partitionsFor(topic, BROKER_PATIENCE).isEmpty())
+            .map(topic ->
+                new Problem("there is no topic " + topic, "create it, or correct its name"))
+            .toList();
+      } finally {
+        close(consumer);
+      }
+    } catch (KafkaException | InvalidInputException e) {
+      return List.of(
+          new Problem(
+              "cannot read from the brokers: " + Activity.describe(e),
+              "check brokers, and the security settings under properties"));
+    }
+  }
+
+  @Override
+  public List<Change> reread(JsonNode event) {
+    return Stream.ofNullable(reader.read(KafkaEvent.of(event))).toList();
+  }
+
+  /**
+   * @param membership settings that the user's own may replace
+   */
+  KafkaConsumer<byte[], byte[]> connect(Secrets secrets, Map<String, String> membership) {
+    Map<String, Object> settings = new HashMap<>(DEFAULTS);
+    settings.putAll(membership);
+    properties.forEach((key, text) -> {
+      String value = secrets.expand(text);
+      if (SECRET_PROPERTY.matcher(key).find()) {
+        hide(secrets, key, value);
+      }
+      settings.put(key, value);
+    });
+    settings.putAll(FIXED);
+    return new KafkaConsumer<>(settings);
+  }
+
+  private static void hide(Secrets secrets, String key, String value) {
+    secrets.hide(value);
+    if (key.contains("jaas")) {
+      // An error about a malformed login quotes single words of it.
+      Stream.of(value.split("[\\s=;\"']+"))
+          .filter(word -> word.length() > 3)
+          .forEach(secrets::hide);
+    }
+  }
+
+  static void close(KafkaConsumer<byte[], byte[]> consumer) {
+    // The client cannot close on an interrupted thread, and whoever interrupted it is done with it.
+    Thread.interrupted();
+    consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+  }
+}

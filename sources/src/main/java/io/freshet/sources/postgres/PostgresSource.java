@@ -1,0 +1,108 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.Change;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.stream.Source;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Settings;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** A source of {@code type: postgres}. */
+public final class PostgresSource implements Source {
+  final Database database;
+  final String publication;
+
+  private final String name;
+  private final List<TableMapping> mappings;
+  private final boolean managesPublication;
+
+  /**
+   * @throws InvalidInputException naming the cause and the place
+   */
+  public PostgresSource(String name, Setting block, Configuration configuration) {
+    this.name = name;
+    block.allowOnly("type", "url", "user", "password", "publication", "tables");
+    database = new Database(block.get("url"), block);
+    managesPublication = !block.get("publication").isGiven();
+    publication = Settings.text(block.get("publication"), Slots.sqlName(name));
+    if (!publication.matches("[a-z_][a-z0-9_]{0,62}")) {
+      throw block.get("publication").error("use lower-case letters, digits and '_'");
+    }
+    mappings =
+        block.get("tables").values().stream()
+            .map(entry -> TableMapping.read(entry, configuration))
+            .sorted(Comparator.comparingInt(mapping -> mapping.group().id()))
+            .toList();
+  }
+
+  @Override
+  public String kind() {
+    return "postgres";
+  }
+
+  @Override
+  public List<GroupSpec> groups() {
+    return mappings.stream().map(TableMapping::group).toList();
+  }
+
+  @Override
+  public Running start(Context context, Activity activity) {
+    return new Connector(this, context, activity);
+  }
+
+  @Override
+  public List<Problem> check(Secrets secrets) {
+    try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
+      List<Problem> problems = new ArrayList<>(catalog(connection).problems());
+      Catalog.checkRoomForSlot(connection).ifPresent(problems::add);
+      return problems;
+    } catch (SQLException | InvalidInputException e) {
+      return List.of(
+          new Problem(
+              "cannot use the database: " + Activity.describe(e),
+              "check url, user and password, and the server's pg_hba.conf"));
+    }
+  }
+
+  /** A row that could not be used is owed, so the connector is already reading it again. */
+  @Override
+  public List<Change> reread(JsonNode event) {
+    throw new InvalidInputException("correct the row in the database");
+  }
+
+  @Override
+  public void resume(Context context) throws InterruptedException {
+    Slots slots = new Slots(context, name);
+    Epoch epoch = slots.current();
+    Epoch.Phase phase = epoch == null ? Epoch.Phase.VOID : epoch.phase();
+    if (epoch == null || (phase != Epoch.Phase.TRUNCATED && phase != Epoch.Phase.SWEEP_PAUSED)) {
+      throw new InvalidInputException("source " + name + " is not paused");
+    }
+    Epoch.Phase next =
+        phase == Epoch.Phase.TRUNCATED ? Epoch.Phase.VOID : Epoch.Phase.SWEEP_APPROVED;
+    slots.update(epoch, now -> now.moved(phase, next, ""));
+  }
+
+  @Override
+  public void retire(Context context, Secrets secrets) throws SQLException, InterruptedException {
+    try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
+      new Slots(context, name).retire(connection);
+    }
+  }
+
+  Catalog catalog(Connection connection) throws SQLException {
+    return new Catalog(connection, mappings, publication, managesPublication);
+  }
+}

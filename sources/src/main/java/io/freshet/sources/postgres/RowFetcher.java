@@ -1,0 +1,75 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.resolve.Endpoint;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.staging.Staging;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pays a table's debts by reading their rows. A row may be newer than its debt, so it is held until
+ * the stream has caught up: by then a newer version has replaced the debt, and hides this answer.
+ */
+final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
+  static final int XID_PART = 3;
+  static final Endpoint.Limits LIMITS = new Endpoint.Limits(200, 1);
+
+  private final Session session;
+  private final Table table;
+  private @Nullable Connection connection;
+
+  RowFetcher(Session session, Table table) {
+    this.session = session;
+    this.table = table;
+  }
+
+  @Override
+  public List<Supplier<Change>> call(List<Staging.Debt> debts)
+      throws SQLException, InterruptedException, Endpoint.RefusedException {
+    if (connection == null || connection.isClosed()) {
+      connection = session.connect();
+    }
+    Set<Long> open = Watermark.openTransactions(connection);
+    Map<ItemId, Table.Tuple> rows = new HashMap<>();
+    try {
+      List<ItemId> ids = debts.stream().map(Staging.Debt::id).toList();
+      table
+          .read(connection, ids, session.epoch.snapshotVersion())
+          .forEach(row -> rows.put(row.id(), row));
+    } catch (SQLException e) {
+      if (Database.isBadValue(e)) {
+        throw new Endpoint.RefusedException(Activity.describe(e));
+      }
+      throw e;
+    }
+    session.watermark.catchUp(connection);
+    return debts.stream()
+        .<Supplier<Change>>map(debt -> () -> answer(debt, rows.get(debt.id()), open))
+        .toList();
+  }
+
+  private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Set<Long> open) {
+    if (open.contains(debt.version().part(XID_PART))) {
+      throw new UnavailableException("its transaction is in the log, but does not show yet");
+    }
+    int group = table.group().id();
+    if (row != null) {
+      return new Change.Put(debt.id(), group, debt.version(), row.fields());
+    }
+    if (debt.version().part(0) != session.epoch.number()) {
+      throw new UnavailableException("its row is gone, and the sweep decides what that means");
+    }
+    return Context.removal(session.context.configuration(), debt.id(), group, debt.version());
+  }
+}

@@ -1,0 +1,34 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.support.Settings;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One entry of a source's {@code tables}.
+ *
+ * @param table as in SQL, with or without its schema
+ * @param columns the column of each of the group's fields, in their order
+ */
+record TableMapping(String table, GroupSpec group, String idColumn, List<String> columns) {
+  static TableMapping read(Setting entry, Configuration configuration) {
+    entry.allowOnly("table", "group", "id", "columns");
+    GroupSpec group = Settings.writtenGroup(entry.get("group"), configuration);
+    if (group.lookup() != null) {
+      throw entry
+          .get("group")
+          .error("the change log numbers " + group.name() + ", so it cannot have a lookup too");
+    }
+    String[] fields = group.fields().stream().map(FieldSpec::name).toArray(String[]::new);
+    Setting columns = Settings.optionalBlock(entry.get("columns"), fields);
+    return new TableMapping(
+        entry.get("table").text(),
+        group,
+        Settings.text(entry.get("id"), "id"),
+        Stream.of(fields).map(field -> Settings.text(columns.get(field), field)).toList());
+  }
+}

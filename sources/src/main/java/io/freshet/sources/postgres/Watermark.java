@@ -1,0 +1,53 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.sources.sql.Database;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Set;
+
+/** How far staging has acknowledged the change log, and the way to wait for it. */
+final class Watermark {
+  private long acknowledged;
+
+  synchronized long acknowledged() {
+    return acknowledged;
+  }
+
+  synchronized void advance(long position) {
+    acknowledged = position;
+    notifyAll();
+  }
+
+  /** Commits an empty message to the log, which the stream will receive, and gives its position. */
+  static long mark(Connection connection) throws SQLException {
+    return Slots.position(
+        Database.column(
+                connection,
+                "select pg_logical_emit_message(true, 'freshet', ''),"
+                    + " set_config('synchronous_commit', 'local', false)")
+            .getFirst());
+  }
+
+  /** Returns once staging has every change that the connection's earlier queries could see. */
+  void catchUp(Connection connection) throws SQLException, InterruptedException {
+    long position = mark(connection);
+    synchronized (this) {
+      while (acknowledged < position) {
+        wait();
+      }
+    }
+  }
+
+  /**
+   * The transactions whose changes no query sees yet. The log delivers a commit before it shows,
+   * and for as long as it waits for a synchronous standby.
+   */
+  static Set<Long> openTransactions(Connection connection) throws SQLException {
+    return new HashSet<>(
+        Database.query(
+            connection,
+            "select transactionid from pg_locks where locktype = 'transactionid' and granted",
+            row -> Long.parseLong(row.getString(1))));
+  }
+}

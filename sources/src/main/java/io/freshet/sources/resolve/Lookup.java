@@ -1,0 +1,154 @@
+package io.freshet.sources.resolve;
+
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches one group's announced versions. The fence is the version in the reply: a reply below the
+ * announced version is never used, whichever copy gave it, and neither is a "not found" that names
+ * no version.
+ */
+public final class Lookup implements Payer, Running {
+  /** How long an announcement waits for its value before it is staged without one. */
+  public static final Duration QUICK = Duration.ofMillis(50);
+
+  private static final Duration REPLICA_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PRIMARY_PATIENCE = Duration.ofMillis(500);
+
+  /** A debt that the primary has left unpaid so long tries even a replica that is behind. */
+  private static final Duration OLD_DEBT = Duration.ofSeconds(2);
+
+  private final Configuration configuration;
+  private final int group;
+  private final boolean fenced;
+  private final Activity activity;
+  private final Endpoint<ItemId, Found> replica;
+  private final @Nullable Endpoint<ItemId, Found> primary;
+  private final ReplicaLag lag = new ReplicaLag();
+
+  /**
+   * @param share the part of the primary's budget that is this node's
+   */
+  public Lookup(
+      Environment environment,
+      Configuration configuration,
+      LookupSettings settings,
+      DoubleSupplier share) {
+    this.configuration = configuration;
+    group = settings.group.id();
+    fenced = environment.has(Defence.LOOKUP_FENCE);
+    activity = new Activity(settings.group.name(), "lookup", environment.meters());
+    activity.enter("running", "");
+    replica = open("url", settings.replica, Budget.UNLIMITED, activity);
+    Budget budget = new Budget(() -> settings.primaryPerSecond * share.getAsDouble());
+    primary =
+        settings.primary == null ? null : open("primary_url", settings.primary, budget, activity);
+  }
+
+  private static Endpoint<ItemId, Found> open(
+      String name, LookupSettings.Copy copy, Budget budget, Activity activity) {
+    return new Endpoint<>(name, copy.transport().apply(activity.secrets()), copy.limits(), budget);
+  }
+
+  public Activity activity() {
+    return activity;
+  }
+
+  /** Asks once for an announcement that is not staged yet. The caller bounds the wait. */
+  public CompletableFuture<Change> quick(Change.Announce announcement) {
+    ItemId id = announcement.id();
+    Version version = announcement.version();
+    Endpoint<ItemId, Found> copy = replica;
+    if (primary != null && lag.isBehind()) {
+      probe(id, version);
+      copy = primary;
+    }
+    return copy.ask(id, Endpoint.Priority.QUICK, QUICK)
+        .thenApply(found -> fence(id, version, found));
+  }
+
+  @Override
+  public CompletableFuture<Change> pay(Claim claim) {
+    ItemId id = claim.debt().id();
+    Version version = claim.debt().version();
+    Endpoint<ItemId, Found> fresher = primary;
+    if (fresher == null) {
+      return askReplica(id, version, claim.priority());
+    }
+    Supplier<CompletableFuture<Change>> askPrimary =
+        () ->
+            fresher
+                .ask(id, claim.priority(), PRIMARY_PATIENCE)
+                .thenApply(found -> fence(id, version, found));
+    if (lag.isBehind() && claim.age().compareTo(OLD_DEBT) < 0) {
+      probe(id, version);
+      return askPrimary.get();
+    }
+    // A retry tells nothing of lag: its version may be old by now, or may never come.
+    CompletableFuture<Change> answer = askReplica(id, version, claim.priority());
+    return (claim.tries() == 0 ? judged(answer) : answer)
+        .exceptionallyCompose(_ -> askPrimary.get());
+  }
+
+  private CompletableFuture<Change> askReplica(
+      ItemId id, Version version, Endpoint.Priority priority) {
+    return replica
+        .ask(id, priority, REPLICA_PATIENCE)
+        .thenApply(found -> fence(id, version, found));
+  }
+
+  private CompletableFuture<Change> judged(CompletableFuture<Change> replicaAnswer) {
+    return replicaAnswer.whenComplete((_, failure) -> {
+      lag.record(failure == null);
+      activity.enter(
+          "running", lag.isBehind() ? "the replica is behind or down; asking the primary" : "");
+    });
+  }
+
+  /**
+   * Asks on the side, after the time that a healthy replica needs, so that no item waits for it.
+   */
+  private void probe(ItemId id, Version version) {
+    if (lag.claimProbe()) {
+      CompletableFuture.delayedExecutor(QUICK.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> judged(askReplica(id, version, Endpoint.Priority.FIRST_TRY)));
+    }
+  }
+
+  private Change fence(ItemId id, Version announced, Found found) {
+    Version version = fenced ? found.version() : announced;
+    if (version == null || announced.isAfter(version)) {
+      throw new UnavailableException(
+          version != null
+              ? "the source is still at version " + version
+              : found.fields() == null
+                  ? "the source does not know the item yet"
+                  : "the source's reply names no version");
+    }
+    return found.fields() == null
+        ? Context.removal(configuration, id, group, version)
+        : new Change.Put(id, group, version, found.fields());
+  }
+
+  @Override
+  public void close() {
+    replica.close();
+    if (primary != null) {
+      primary.close();
+    }
+  }
+}

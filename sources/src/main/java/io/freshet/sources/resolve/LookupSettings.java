@@ -1,0 +1,99 @@
+package io.freshet.sources.resolve;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.support.JsonMapping;
+import io.freshet.sources.support.JsonPath;
+import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A group's {@code lookup} block. */
+public final class LookupSettings {
+  /** One copy of the source, and how it is asked. */
+  record Copy(
+      Function<Secrets, Endpoint.Transport<ItemId, Found>> transport, Endpoint.Limits limits) {}
+
+  private static final int MAX_BATCH = 10_000;
+
+  final GroupSpec group;
+  final Copy replica;
+  final @Nullable Copy primary;
+  final int primaryPerSecond;
+
+  /**
+   * @throws InvalidInputException naming the cause and the place
+   */
+  public LookupSettings(Setting block, GroupSpec group) {
+    this.group = group;
+    boolean sql = block.get("query").isGiven();
+    List<String> own = sql ? List.of("user", "password") : List.of("headers", "paths");
+    block.allowOnly(
+        "url",
+        "primary_url",
+        "primary_per_second",
+        "batch_size",
+        "concurrency",
+        "timeout_ms",
+        "query",
+        own.get(0),
+        own.get(1));
+    Setting primaryUrl = block.get("primary_url");
+    Setting budget = block.get("primary_per_second");
+    if (budget.isGiven() && !primaryUrl.isGiven()) {
+      throw budget.error("needs a primary_url");
+    }
+    Function<Setting, Copy> reader =
+        url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group);
+    replica = reader.apply(block.get("url"));
+    primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
+    primaryPerSecond = Settings.integer(budget, 1, 1_000_000, 100);
+  }
+
+  private static Copy sqlCopy(Setting block, Setting url, GroupSpec group) {
+    Database database = new Database(url, block);
+    String sql = block.get("query").text();
+    if (!sql.contains("?")) {
+      throw block.get("query").error("needs a place for the ids, as in: where id = any(?)");
+    }
+    SqlLookup.Query query = new SqlLookup.Query(sql, group, timeout(block));
+    return new Copy(secrets -> new SqlLookup(database, query, secrets), batched(block));
+  }
+
+  private static Copy httpCopy(Setting block, Setting url, GroupSpec group) {
+    if (url.text().matches("(jdbc:)?postgres.*")) {
+      throw block.get("query").error("missing; a lookup in PostgreSQL needs a query");
+    }
+    HttpService.Address address =
+        HttpService.Address.read(url, block.get("headers"), timeout(block));
+    Setting paths =
+        Settings.optionalBlock(block.get("paths"), "items", "id", "version", "fields", "deleted");
+    JsonMapping mapping = JsonMapping.read(paths, group, "fields");
+    boolean single = address.url().contains(HttpService.ID);
+    if (!single && !block.get("batch_size").isGiven()) {
+      throw url.error("needs {id} for a GET of one item, or batch_size for a POST of many");
+    }
+    JsonPath items = single ? null : JsonPath.read(paths.get("items"), "items");
+    return new Copy(
+        secrets -> new HttpLookup(new HttpService(address, secrets), mapping, items),
+        single ? new Endpoint.Limits(1, concurrency(block, 32)) : batched(block));
+  }
+
+  private static Endpoint.Limits batched(Setting block) {
+    return new Endpoint.Limits(
+        Settings.integer(block.get("batch_size"), 1, MAX_BATCH, 500), concurrency(block, 4));
+  }
+
+  private static int concurrency(Setting block, int absent) {
+    return Settings.integer(block.get("concurrency"), 1, 1024, absent);
+  }
+
+  private static Duration timeout(Setting block) {
+    return Duration.ofMillis(Settings.integer(block.get("timeout_ms"), 1, 60_000, 2000));
+  }
+}

@@ -1,0 +1,57 @@
+package io.freshet.sources.resolve;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Fields;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.json.FieldsReader;
+import io.freshet.model.json.ValueReader;
+import io.freshet.staging.Staging;
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in derivation: the distinct words of its inputs, in lower case and in order. */
+final class Tokenizer implements Endpoint.Transport<Staging.Debt, Fields> {
+  /** Chinese characters are not set apart by spaces, so each counts as a word. */
+  private static final Pattern WORD =
+      Pattern.compile("\\p{IsHan}|[\\p{L}\\p{N}\\p{M}&&[^\\p{IsHan}]]{1,255}");
+
+  private final List<FieldSpec> inputs;
+  private final FieldSpec output;
+
+  Tokenizer(List<FieldSpec> inputs, FieldSpec output) {
+    this.inputs = inputs;
+    this.output = output;
+  }
+
+  @Override
+  public List<Supplier<Fields>> call(List<Staging.Debt> debts) {
+    return debts.stream()
+        .<Supplier<Fields>>map(debt -> () -> tokens(requireNonNull(debt.inputs())))
+        .toList();
+  }
+
+  private Fields tokens(Fields source) {
+    @Nullable Object[] values = new Object[output.id() + 1];
+    values[output.id()] =
+        inputs.stream()
+            .<Object>flatMap(input -> texts(source.get(input.id())))
+            .map(text -> Normalizer.normalize(text.toString(), Normalizer.Form.NFKC))
+            .flatMap(text -> WORD.matcher(text.toLowerCase(Locale.ROOT)).results())
+            .map(MatchResult::group)
+            .distinct()
+            .limit(ValueReader.MAX_KEYWORDS)
+            .toList();
+    return FieldsReader.encode(values);
+  }
+
+  private static Stream<?> texts(@Nullable Object value) {
+    return value instanceof List<?> keywords ? keywords.stream() : Stream.ofNullable(value);
+  }
+}

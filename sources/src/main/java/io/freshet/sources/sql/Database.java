@@ -1,0 +1,145 @@
+package io.freshet.sources.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.support.Secrets;
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.Driver;
+
+/** A PostgreSQL database, and how to log in to it. It holds secrets, so it has no text form. */
+public final class Database {
+  private static final Pattern URL =
+      Pattern.compile(
+          "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?"
+              + "(?<place>[^/?@]+/[^/?@]+)(?:\\?(?<options>.*))?");
+  private static final String SHAPE = "expected postgresql://host:port/database";
+
+  /** Reads the row that a result set stands on. */
+  public interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  private final String url;
+  private final Map<String, String> login = new HashMap<>();
+
+  /**
+   * @param block may hold {@code user} and {@code password}
+   */
+  public Database(Setting url, Setting block) {
+    this.url = url.text();
+    if (!Secrets.startsWithReference(this.url)
+        && !URL.matcher(Secrets.withStandIns(this.url)).matches()) {
+      throw url.error(SHAPE);
+    }
+    for (String key : List.of("user", "password")) {
+      if (block.get(key).isGiven()) {
+        login.put(key, block.get(key).text());
+      }
+    }
+  }
+
+  /**
+   * @param patience the longest silence from the server; zero for no limit
+   */
+  public Connection connect(Secrets secrets, Duration patience) throws SQLException {
+    long seconds = Math.ceilDiv(patience.toMillis(), 1000);
+    return connect(secrets, Map.of("socketTimeout", Long.toString(seconds)));
+  }
+
+  /** Opens a connection that speaks the replication protocol. */
+  public Connection connectForReplication(Secrets secrets) throws SQLException {
+    return connect(secrets, Map.of("replication", "database", "preferQueryMode", "simple"));
+  }
+
+  // The driver logs a URL that it cannot parse, so it gets one that holds no secret.
+  private Connection connect(Secrets secrets, Map<String, String> needed) throws SQLException {
+    Matcher parts = URL.matcher(secrets.expand(url));
+    if (!parts.matches()) {
+      throw new InvalidInputException("the url: " + SHAPE);
+    }
+    Properties properties = new Properties();
+    properties.setProperty("ApplicationName", "freshet");
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("loginTimeout", "10");
+    for (String key : List.of("user", "password")) {
+      if (parts.group(key) != null) {
+        properties.setProperty(key, unescape(parts.group(key)));
+      }
+    }
+    if (parts.group("options") != null) {
+      for (String option : parts.group("options").split("&")) {
+        String[] pair = option.split("=", 2);
+        properties.setProperty(pair[0], pair.length == 2 ? unescape(pair[1]) : "");
+      }
+    }
+    login.forEach((key, value) -> properties.setProperty(key, secrets.expand(value)));
+    secrets.hide(properties.getProperty("password", ""));
+    secrets.hide(properties.getProperty("sslpassword", ""));
+    properties.setProperty("binaryTransfer", "false");
+    properties.setProperty("assumeMinServerVersion", "10");
+    properties.putAll(needed);
+    return requireNonNull(
+        new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
+  }
+
+  private static String unescape(String part) {
+    if (Pattern.compile("%(?!\\p{XDigit}{2})").matcher(part).find()) {
+      throw new InvalidInputException("the url has a % that starts no escape; write it as %25");
+    }
+    return URLDecoder.decode(part.replace("+", "%2B"), UTF_8);
+  }
+
+  /** Runs a query. The server reads each parameter's text as the type that its place needs. */
+  public static <T> List<T> query(
+      Connection connection, String sql, RowReader<T> reader, String... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < parameters.length; i++) {
+        statement.setObject(i + 1, parameters[i], Types.OTHER);
+      }
+      List<T> rows = new ArrayList<>();
+      try (ResultSet results = statement.executeQuery()) {
+        while (results.next()) {
+          rows.add(reader.read(results));
+        }
+      }
+      return rows;
+    }
+  }
+
+  /** Runs a query for the text of its first column. */
+  public static List<String> column(Connection connection, String sql, String... parameters)
+      throws SQLException {
+    return query(connection, sql, row -> row.getString(1), parameters);
+  }
+
+  /** Whether the server refused a value, as when an id does not fit its column's type. */
+  public static boolean isBadValue(SQLException failure) {
+    return failure.getSQLState() != null && failure.getSQLState().startsWith("22");
+  }
+
+  /** Closes a connection from any thread, even while another is blocked on it. */
+  public static void abort(Connection connection) {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      throw new IllegalStateException("the driver refuses only a null executor", e);
+    }
+  }
+}

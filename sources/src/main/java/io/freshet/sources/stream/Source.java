@@ -1,0 +1,43 @@
+package io.freshet.sources.stream;
+
+import io.freshet.model.Change;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Secrets;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** A kind of source with its settings read: one entry under {@code sources}. */
+public interface Source {
+  /** The entry's {@code type}. */
+  String kind();
+
+  List<GroupSpec> groups();
+
+  /** Starts the connector, which keeps trying until it is closed. */
+  Running start(Context context, Activity activity);
+
+  /** Contacts the server, and says what would keep the connector from working. */
+  List<Problem> check(Secrets secrets);
+
+  /**
+   * Reads a dead letter's event again, under the present settings.
+   *
+   * @throws InvalidInputException if it still cannot be used
+   */
+  List<Change> reread(JsonNode event);
+
+  /** Lets a paused connector go on. */
+  default void resume(Context context) throws InterruptedException {
+    throw new InvalidInputException("a " + kind() + " source never pauses");
+  }
+
+  /** Frees what the source holds on its server, once it has left the configuration. */
+  default void retire(Context context, Secrets secrets) throws Exception {}
+
+  /** Something wrong on a server, and how to put it right. */
+  record Problem(String what, String fix) {}
+}

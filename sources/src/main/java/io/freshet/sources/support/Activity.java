@@ -1,0 +1,102 @@
+package io.freshet.sources.support;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one connector, lookup or derivation is doing, for status, metrics and the log. */
+public final class Activity {
+  private static final Logger LOG = LoggerFactory.getLogger(Activity.class);
+  private static final long PROBLEM_SHOWN_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long LOG_GAP_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int MAX_DETAIL_CHARS = 1000;
+
+  /** As {@code SourceStatus} has them. */
+  public record State(String name, String detail) {}
+
+  private final String name;
+  private final String kind;
+  private final Secrets secrets = new Secrets();
+  private final Counter changes;
+  private final Counter problems;
+  private State state = new State("starting", "");
+  private String problem = "";
+  private long problemAt = System.nanoTime() - PROBLEM_SHOWN_NANOS;
+  private long loggedAt = System.nanoTime() - LOG_GAP_NANOS;
+
+  public Activity(String name, String kind, MeterRegistry meters) {
+    this.name = name;
+    this.kind = kind;
+    Tags tags = Tags.of("source", name, "kind", kind);
+    changes = meters.counter("freshet.source.changes", tags);
+    problems = meters.counter("freshet.source.problems", tags);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public String kind() {
+    return kind;
+  }
+
+  /** Settings are expanded through this, so that no report repeats a secret. */
+  public Secrets secrets() {
+    return secrets;
+  }
+
+  public void count(int acknowledged) {
+    changes.increment(acknowledged);
+  }
+
+  public long changes() {
+    return (long) changes.count();
+  }
+
+  public synchronized void enter(String stateName, String detail) {
+    State next = new State(stateName, detail);
+    if (stateName.equals("paused") && !next.equals(state)) {
+      LOG.warn("{} {} is paused: {}", kind, name, detail);
+    }
+    state = next;
+  }
+
+  /** Reports a failure that will be tried again. It shows for some seconds. */
+  public void problem(Throwable failure) {
+    problem(describe(failure));
+  }
+
+  public synchronized void problem(String text) {
+    problems.increment();
+    problem = Ascii.truncate(secrets.redact(text), MAX_DETAIL_CHARS, "...");
+    problemAt = System.nanoTime();
+    if (problemAt - loggedAt >= LOG_GAP_NANOS) {
+      loggedAt = problemAt;
+      LOG.warn("{} {}: {}", kind, name, problem);
+    }
+  }
+
+  public synchronized State state() {
+    boolean recent = System.nanoTime() - problemAt < PROBLEM_SHOWN_NANOS;
+    return recent && !state.name().equals("paused") ? new State("retrying", problem) : state;
+  }
+
+  /** The messages of a failure and its causes, without the wrappers that futures add. */
+  public static String describe(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .filter(cause -> !(cause instanceof CompletionException))
+        .filter(cause -> !(cause instanceof ExecutionException))
+        .map(cause -> Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()))
+        .distinct()
+        .collect(Collectors.joining(": "));
+  }
+}

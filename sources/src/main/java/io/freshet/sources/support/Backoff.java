@@ -1,0 +1,32 @@
+package io.freshet.sources.support;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Pauses that double up to a limit, with jitter. One thread uses it at a time. */
+public final class Backoff {
+  private final long firstNanos;
+  private final long longestNanos;
+  private long nextNanos;
+
+  public Backoff(Duration first, Duration longest) {
+    firstNanos = first.toNanos();
+    longestNanos = longest.toNanos();
+    nextNanos = firstNanos;
+  }
+
+  /** Between half of a pause and all of it, so that those who failed together do not retry so. */
+  public static long jitter(long nanos) {
+    return ThreadLocalRandom.current().nextLong(nanos / 2, nanos + 1);
+  }
+
+  public void sleep() throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(jitter(nextNanos));
+    nextNanos = Math.min(2 * nextNanos, longestNanos);
+  }
+
+  public void reset() {
+    nextNanos = firstNanos;
+  }
+}

@@ -1,0 +1,71 @@
+package io.freshet.sources.support;
+
+import io.freshet.control.Metadata;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The cluster as a source sees it, under one configuration.
+ *
+ * @param writer stages live changes, with their quick lookups, and wakes the resolvers
+ */
+public record Context(
+    Configuration configuration,
+    String clusterId,
+    int shards,
+    Staging staging,
+    Metadata metadata,
+    Writer writer,
+    WakeUps wakeUps) {
+
+  /** Writes as {@link Staging#write} does. */
+  public interface Writer {
+    CompletableFuture<List<WriteResult>> write(
+        Configuration configuration, Origin origin, List<? extends Change> changes);
+  }
+
+  /** Says that the source has no value at this version: the item is gone, or the group is empty. */
+  public static Change removal(Configuration configuration, ItemId id, int group, Version version) {
+    return group == configuration.owner()
+        ? new Change.Delete(id, group, version)
+        : new Change.Put(id, group, version, Fields.EMPTY);
+  }
+
+  /** Sends the changes until staging has decided each one, however long that takes. */
+  public List<WriteResult> deliver(Origin origin, List<? extends Change> changes, Activity activity)
+      throws InterruptedException {
+    WriteResult[] results = new WriteResult[changes.size()];
+    int[] open = IntStream.range(0, changes.size()).toArray();
+    Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(200));
+    while (open.length > 0) {
+      List<? extends Change> sent = Arrays.stream(open).mapToObj(changes::get).toList();
+      List<WriteResult> answers = Task.await(writer.write(configuration, origin, sent));
+      for (int i = 0; i < open.length; i++) {
+        results[open[i]] = answers.get(i);
+      }
+      open = Arrays.stream(open).filter(i -> results[i].outcome().asksForResend()).toArray();
+      activity.count(sent.size() - open.length);
+      if (open.length > 0) {
+        WriteResult refusal = results[open[0]];
+        if (!origin.bulk() || refusal.outcome() == Outcome.UNAVAILABLE) {
+          activity.problem(
+              "staging answers " + refusal.outcome().label() + ": " + refusal.reason());
+        }
+        backoff.sleep();
+      }
+    }
+    return List.of(results);
+  }
+}

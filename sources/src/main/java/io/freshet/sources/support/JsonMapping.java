@@ -1,0 +1,114 @@
+package io.freshet.sources.support;
+
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Setting;
+import io.freshet.model.json.FieldsReader;
+import io.freshet.model.json.ValueReader;
+import io.freshet.model.json.VersionJson;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds an item's id, its version and one group's fields in another system's JSON. Keys that it
+ * does not need are ignored. Its methods throw {@link InvalidInputException}.
+ *
+ * @param container the object that holds the fields
+ * @param places by field, its path within the container
+ * @param deleted where {@code true} says that the source has no value for the item
+ */
+public record JsonMapping(
+    JsonPath id,
+    JsonPath version,
+    JsonPath deleted,
+    JsonPath container,
+    Map<FieldSpec, JsonPath> places,
+    GroupSpec group) {
+
+  /** Reads a {@code paths} block, whose keys the caller has checked. */
+  public static JsonMapping read(Setting paths, GroupSpec group, String usualContainer) {
+    Setting fields = paths.get("fields");
+    boolean byField = fields.json().isObject();
+    if (byField) {
+      fields.allowOnly(group.fields().stream().map(FieldSpec::name).toArray(String[]::new));
+    }
+    Map<FieldSpec, JsonPath> places = new LinkedHashMap<>();
+    for (FieldSpec field : group.fields()) {
+      places.put(field, JsonPath.read(fields.get(field.name()), field.name()));
+    }
+    return new JsonMapping(
+        JsonPath.read(paths.get("id"), "id"),
+        JsonPath.read(paths.get("version"), "version"),
+        JsonPath.read(paths.get("deleted"), "deleted"),
+        byField ? JsonPath.of(".") : JsonPath.read(fields, usualContainer),
+        places,
+        group);
+  }
+
+  public JsonMapping withId(JsonPath path) {
+    return new JsonMapping(path, version, deleted, container, places, group);
+  }
+
+  public static ItemId toId(JsonNode value) {
+    if (!value.isString() && !value.isIntegralNumber()) {
+      throw new InvalidInputException("an id must be a string or an integer");
+    }
+    return ItemId.of(value.asString());
+  }
+
+  public ItemId idOf(JsonNode document) {
+    return toId(id.require(document, "id"));
+  }
+
+  public @Nullable Version versionOf(JsonNode document) {
+    JsonNode value = version.find(document);
+    try {
+      return value == null ? null : VersionJson.read(value);
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException("the version: " + e.getMessage());
+    }
+  }
+
+  public boolean isDeleted(JsonNode document) {
+    JsonNode flag = deleted.find(document);
+    if (flag != null && !flag.isBoolean()) {
+      throw new InvalidInputException("expected true or false at " + Names.quote(deleted.text()));
+    }
+    return flag != null && flag.booleanValue();
+  }
+
+  public Fields fieldsOf(JsonNode document) {
+    return fieldsOf(document, _ -> false);
+  }
+
+  /**
+   * @param unchanged picks the values that stand for "as before", which become {@code KEEP}
+   */
+  public Fields fieldsOf(JsonNode document, Predicate<JsonNode> unchanged) {
+    JsonNode object = container.require(document, "object of fields");
+    if (!object.isObject()) {
+      throw new InvalidInputException("expected an object at " + Names.quote(container.text()));
+    }
+    @Nullable Object[] values = new Object[group.fieldSlots()];
+    places.forEach((field, place) -> {
+      JsonNode value = place.find(object);
+      try {
+        if (value != null) {
+          values[field.id()] =
+              unchanged.test(value) ? Fields.Marker.KEEP : ValueReader.read(value, field);
+        }
+      } catch (InvalidInputException e) {
+        throw new InvalidInputException(group.name() + "." + field.name() + ": " + e.getMessage());
+      }
+    });
+    return FieldsReader.encode(values);
+  }
+}
