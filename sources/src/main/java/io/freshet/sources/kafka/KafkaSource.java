@@ -150,7 +150,8 @@ public final class KafkaSource implements Source {
 
   @Override
   public List<Change> reread(JsonNode event) {
-    return Stream.ofNullable(reader.read(KafkaEvent.of(event))).toList();
+    Change change = reader.read(KafkaEvent.of(event));
+    return change == null ? List.of() : List.of(change);
   }
 
   /**

@@ -272,7 +272,9 @@ final class Catalog {
         Database.query(
             connection,
             MEMBERSHIP,
-            row -> Map.entry(row.getString(1), row.getBoolean(2)), SqlText.array(columns.stream().map(Table.Column::name).toList()), publication,
+            row -> Map.entry(row.getString(1), row.getBoolean(2)),
+            SqlText.array(columns.stream().map(Table.Column::name).toList()),
+            publication,
             Long.toString(table.oid()));
     if (!found.isEmpty()) {
       require(

@@ -84,7 +84,7 @@ final class Connector implements Running {
   }
 
   private Connection own(Connection connection) throws SQLException {
-    for (Connection earlier : connections) {
+    for (Connection earlier : List.copyOf(connections)) {
       if (earlier.isClosed()) {
         connections.remove(earlier);
       }

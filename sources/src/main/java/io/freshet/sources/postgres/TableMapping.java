@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * One entry of a source's {@code tables}.
+ * One table of a source, and the group that it feeds.
  *
  * @param table as in SQL, with or without its schema
  * @param columns the column of each of the group's fields, in their order

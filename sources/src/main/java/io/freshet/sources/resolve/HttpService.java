@@ -55,12 +55,12 @@ final class HttpService {
           throw new InvalidInputException("{id} must be in the path or the query");
         }
       } catch (InvalidInputException e) {
-        throw url.error(e.getMessage());
+        throw url.error(Activity.describe(e));
       }
       try {
         request("http://localhost", address.headers);
       } catch (InvalidInputException e) {
-        throw headers.error(e.getMessage());
+        throw headers.error(Activity.describe(e));
       }
       return address;
     }

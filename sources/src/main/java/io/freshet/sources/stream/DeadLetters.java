@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -42,9 +43,14 @@ import org.jspecify.annotations.Nullable;
  * a crash withholds the same version, and not one that has arrived since.
  */
 public final class DeadLetters {
-  public static final int MAX_LETTERS = 100_000;
-  private static final int MAX_EVENT_CHARS = 16_000;
-  private static final int MAX_REASON_CHARS = 1000;
+  // The control group's store is small, and checkpoints and jobs must always find room in it.
+  private static final int MAX_OF_A_SOURCE = 2500;
+  private static final int MAX_OF_ALL = 5000;
+  private static final int LETTERS_WITH_LONG_EVENTS = 500;
+  private static final int LONG_EVENT_BYTES = 16_000;
+  private static final int SHORT_EVENT_BYTES = 1000;
+  private static final int MAX_REASON_CHARS = 300;
+  private static final String ALL = "sources/dead/";
   private static final int PAGE = 100;
   private static final int PLACEHOLDER_PART = VersionJson.MAX_SOURCE_PARTS;
 
@@ -86,7 +92,7 @@ public final class DeadLetters {
   }
 
   private static String prefix(String source) {
-    return "sources/dead/" + source + "/";
+    return ALL + source + "/";
   }
 
   /** Stores the letters, and gives the announcements that withhold for those without a version. */
@@ -94,13 +100,17 @@ public final class DeadLetters {
     if (rejections.isEmpty()) {
       return List.of();
     }
-    long room = MAX_LETTERS - Task.await(count(context.metadata(), activity.name()));
+    long ofAll = Task.await(context.metadata().count(ALL));
+    long room =
+        Math.min(
+            MAX_OF_ALL - ofAll, MAX_OF_A_SOURCE - Task.await(context.metadata().count(prefix)));
     List<Change> announcements = new ArrayList<>();
     for (List<Map.Entry<Event, Rejection>> page :
         Iterables.partition(rejections.entrySet(), PAGE)) {
       List<CompletableFuture<Letter>> letters = new ArrayList<>();
       for (Map.Entry<Event, Rejection> each : page) {
-        letters.add(keep(each.getKey(), each.getValue(), room-- > 0));
+        int eventBytes = ofAll++ < LETTERS_WITH_LONG_EVENTS ? LONG_EVENT_BYTES : SHORT_EVENT_BYTES;
+        letters.add(keep(each.getKey(), each.getValue(), room-- > 0 ? eventBytes : 0));
       }
       for (CompletableFuture<Letter> future : letters) {
         Letter letter = Task.await(future);
@@ -113,17 +123,20 @@ public final class DeadLetters {
     if (room < 0) {
       Map.Entry<Event, Rejection> last = List.copyOf(rejections.entrySet()).getLast();
       activity.problem(
-          "there are %d dead letters, so no more are kept; replay or discard them. The last, at %s: %s"
-              .formatted(MAX_LETTERS, last.getKey().position(), last.getValue().reason()));
+          "there is no room for more dead letters; replay or discard some. Not kept: %s, since %s"
+              .formatted(last.getKey().position(), last.getValue().reason()));
     }
     return announcements;
   }
 
-  private CompletableFuture<Letter> keep(Event event, Rejection rejection, boolean hasRoom) {
+  /**
+   * @param eventBytes how much of the event to keep; 0 if there is no room for the letter
+   */
+  private CompletableFuture<Letter> keep(Event event, Rejection rejection, int eventBytes) {
     String key = prefix + event.position();
     Function<Letter, CompletableFuture<Letter>> store =
         letter ->
-            hasRoom
+            eventBytes > 0
                 ? context.metadata().put(key, Stored.encode(letter)).thenApply(_ -> letter)
                 : completedFuture(letter);
     return context
@@ -135,7 +148,7 @@ public final class DeadLetters {
                     ? completedFuture(Stored.decode(known.get(), Letter.class))
                     : versionToWithhold(rejection)
                         .thenApplyAsync(
-                            version -> letter(event, rejection, version.orElse(null)),
+                            version -> letter(event, rejection, version.orElse(null), eventBytes),
                             Thread::startVirtualThread)
                         .thenCompose(store),
             Thread::startVirtualThread);
@@ -156,8 +169,9 @@ public final class DeadLetters {
         });
   }
 
-  private static Letter letter(Event event, Rejection rejection, @Nullable Version withheld) {
-    String content = event.content().toString();
+  private static Letter letter(
+      Event event, Rejection rejection, @Nullable Version withheld, int eventBytes) {
+    byte[] content = Json.MAPPER.writeValueAsBytes(event.content());
     return new Letter(
         event.position(),
         rejection.id() == null ? null : rejection.id().toString(),
@@ -166,8 +180,8 @@ public final class DeadLetters {
             ? null
             : IntStream.range(0, withheld.size()).mapToLong(withheld::part).toArray(),
         Ascii.truncate(rejection.reason(), MAX_REASON_CHARS, "..."),
-        Ascii.truncate(content, MAX_EVENT_CHARS, "..."),
-        content.length() <= MAX_EVENT_CHARS,
+        new String(content, 0, Math.min(content.length, eventBytes), UTF_8),
+        content.length <= eventBytes,
         System.currentTimeMillis());
   }
 
