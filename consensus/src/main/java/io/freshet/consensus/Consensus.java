@@ -212,10 +212,11 @@ public final class Consensus {
       // A group may use whatever is spare, and can always claim an equal share.
       replica.tick(ticks, Math.max(budget / open.size(), replica.heapLogBytes() + spare));
     }
-    Set<NodeId> peers = peers();
-    services.links().showStamp(peers);
+    // One tick moves the stamp on, and by the next it has been fsynced and can be shown.
     if (ticks % 2 == 0) {
-      services.check().advance(peers);
+      services.check().advance(peers());
+    } else {
+      services.links().showStamp(peers());
     }
     if (ticks % 5 == 0 && services.check().hasPassed()) {
       for (StoredGroup due : log.shorten()) {

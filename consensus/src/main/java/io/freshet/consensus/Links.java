@@ -8,6 +8,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -33,15 +34,16 @@ final class Links {
   private static final class Outgoing {
     final Envelope.Builder envelope = Envelope.newBuilder();
     long bytes;
+    boolean due;
   }
 
   private final Environment env;
   private final SharedLog log;
   private final DiskCheck check;
   private final Map<NodeId, Outgoing> outgoing = new LinkedHashMap<>();
-  private final Set<NodeId> stamped = new HashSet<>();
+
   private final Set<NodeId> full = new HashSet<>();
-  private long stampedCount;
+  private boolean flushDue;
 
   Links(Environment env, SharedLog log, DiskCheck check) {
     this.env = env;
@@ -89,7 +91,7 @@ final class Links {
   }
 
   void send(NodeId to, GroupMessage message) {
-    Outgoing next = outgoing(to);
+    Outgoing next = due(to);
     next.envelope.addMessages(message);
     next.bytes += message.getSerializedSize();
     if (next.bytes >= Limits.MESSAGE_BYTES) {
@@ -97,40 +99,39 @@ final class Links {
     }
   }
 
-  /**
-   * Sends an envelope to each peer that has not been shown the latest stamp. While the stamp stands
-   * still, for a check or a failing disk, every peer gets one.
-   */
-  void showStamp(Set<NodeId> peers) {
-    boolean stuck = !check.hasPassed() || log.isFull();
-    for (NodeId peer : peers) {
-      if (stuck || stampedCount != check.stamp().getCount() || !stamped.contains(peer)) {
-        outgoing(peer);
-      }
-    }
+  /** Puts a message in the next envelope that goes to a peer anyway, at the latest with a stamp. */
+  void sendLater(NodeId to, GroupMessage message) {
+    outgoing.computeIfAbsent(to, _ -> new Outgoing()).envelope.addMessages(message);
   }
 
-  private Outgoing outgoing(NodeId to) {
-    if (outgoing.isEmpty()) {
+  /** Sends each peer an envelope, even an empty one. */
+  void showStamp(Set<NodeId> peers) {
+    peers.forEach(this::due);
+    List.copyOf(outgoing.keySet()).forEach(this::due);
+  }
+
+  private Outgoing due(NodeId to) {
+    if (!flushDue) {
+      flushDue = true;
       env.loop().execute(this::flush);
     }
-    return outgoing.computeIfAbsent(to, _ -> new Outgoing());
+    Outgoing next = outgoing.computeIfAbsent(to, _ -> new Outgoing());
+    next.due = true;
+    return next;
   }
 
   private void flush() {
-    if (stampedCount != check.stamp().getCount()) {
-      stampedCount = check.stamp().getCount();
-      stamped.clear();
-    }
+    flushDue = false;
     outgoing.forEach((to, next) -> {
-      stamped.add(to);
-      next.envelope
-          .setStamp(check.stamp())
-          .setChecking(!check.hasPassed())
-          .setWitnessed(check.witnessed(to))
-          .setDiskFull(log.isNearlyFull());
-      env.rpc().send(to, ENVELOPE, next.envelope.build());
+      if (next.due) {
+        next.envelope
+            .setStamp(check.stamp())
+            .setChecking(!check.hasPassed())
+            .setWitnessed(check.witnessed(to))
+            .setDiskFull(log.isNearlyFull());
+        env.rpc().send(to, ENVELOPE, next.envelope.build());
+      }
     });
-    outgoing.clear();
+    outgoing.values().removeIf(next -> next.due);
   }
 }

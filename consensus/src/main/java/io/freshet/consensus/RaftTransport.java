@@ -3,6 +3,7 @@ package io.freshet.consensus;
 import io.freshet.consensus.wire.Append;
 import io.freshet.consensus.wire.AppendReply;
 import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.runtime.NodeId;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -131,7 +132,13 @@ final class RaftTransport implements Transport {
             batch,
             () -> {
               held--;
-              services.links().send(((Member) target).node(), message);
+              NodeId to = ((Member) target).node();
+              if (message.hasAccepted() && message.getAccepted().getFlow() == 0) {
+                // The leader is not waiting for it, and learns only that this replica lives.
+                services.links().sendLater(to, message);
+              } else {
+                services.links().send(to, message);
+              }
             });
   }
 

@@ -162,8 +162,8 @@ class ReplicationTest {
     AtomicInteger messages = new AtomicInteger();
     many.world.network().observe(_ -> messages.incrementAndGet());
     many.world.runFor(ofSeconds(1));
-    // At most a heartbeat and a reply in each tick, each way between three pairs.
-    assertThat(messages.get()).isLessThanOrEqualTo(10 * 2 * 6);
+    // At most one envelope in each tick, each way between three pairs.
+    assertThat(messages.get()).isLessThanOrEqualTo(10 * 6);
 
     double before = many.count(id(0), "fsyncs");
     many.world.await(
