@@ -1,0 +1,104 @@
+package io.freshet.staging;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.consensus.Consensus;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.Control;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import io.freshet.staging.wire.Released;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Three simulated staging nodes, with a stand-in assembler that releases whatever it is told of.
+ */
+final class StagingCluster {
+  private static final List<NodeId> NODES =
+      Stream.of("a:1", "b:1", "c:1").map(NodeId::new).toList();
+
+  final World world;
+
+  private final Configuration first;
+  private final Control[] controls = new Control[NODES.size()];
+  private final Staging[] clients = new Staging[NODES.size()];
+
+  StagingCluster(long seed, String yaml) {
+    world = new World(seed);
+    first = Configuration.parse(yaml);
+    for (int node = 0; node < NODES.size(); node++) {
+      start(node, world.node(NODES.get(node)).environment());
+    }
+    world.runUntil(() ->
+        Arrays.stream(controls)
+            .map(control -> control.view().map())
+            .allMatch(map -> map != null && map.configuration() != null));
+  }
+
+  private void start(int node, Environment env) {
+    Control control =
+        new Control(
+            env,
+            new Consensus(env),
+            new NodeSettings(EnumSet.allOf(Role.class), "", "", NODES),
+            ClusterSettings.of(NODES.size()).withConfiguration(first),
+            _ -> {});
+    controls[node] = control;
+    clients[node] = new StagingService(env, control.view(), control::hostShards).client();
+    env.rpc()
+        .listen(
+            StagingMethods.NOTICED,
+            (leader, notices) ->
+                env.rpc()
+                    .send(
+                        leader,
+                        StagingMethods.RELEASED,
+                        Released.newBuilder()
+                            .setShard(notices.getShard())
+                            .setSequence(notices.getSequence())
+                            .build()));
+  }
+
+  /** Node 0 is the client's, and never crashes. */
+  Staging staging() {
+    return clients[0];
+  }
+
+  Configuration configuration() {
+    return requireNonNull(requireNonNull(controls[0].view().map()).configuration());
+  }
+
+  void apply(String yaml) {
+    world.await(controls[0].admin().apply(yaml));
+  }
+
+  void crashAndRestart(int node) {
+    SimulatedNode crashed = world.node(NODES.get(node));
+    crashed.crash();
+    world.runFor(Duration.ofSeconds(2));
+    start(node, crashed.restart());
+  }
+
+  /** Resends until every change is applied or has lost for good, and gives the merged token. */
+  Fence write(List<? extends Change> changes) {
+    List<WriteResult> results;
+    do {
+      results = world.await(staging().write(configuration(), Origin.live("test"), changes));
+    } while (results.stream().anyMatch(result -> result.outcome().asksForResend()));
+    assertThat(results).noneMatch(result -> result.outcome().isFailure());
+    return results.stream().map(WriteResult::token).reduce(Fence.NONE, Fence::merge);
+  }
+}
