@@ -11,6 +11,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.similarities.BM25Similarity;
 
 /**
  * Scores by BM25 from a handful of statistics that can travel in a cursor.
@@ -21,15 +22,23 @@ import org.apache.lucene.search.TermStatistics;
  */
 final class Bm25 extends IndexSearcher {
   private final WordStatistics statistics;
-  private final List<String> fields;
+
   private final List<String> terms;
 
   Bm25(IndexReader reader, Words words, WordStatistics statistics) {
     super(reader);
     setQueryCache(null);
     this.statistics = statistics;
-    this.fields = words.getFieldsList().stream().map(at -> Segment.name(at.getField())).toList();
+    List<String> fields =
+        words.getFieldsList().stream().map(at -> Segment.name(at.getField())).toList();
     this.terms = Cursors.scoredTerms(words);
+    setSimilarity(
+        new BM25Similarity() {
+          @Override
+          protected float avgFieldLength(CollectionStatistics field) {
+            return statistics.getAverageLengths(fields.indexOf(field.field()));
+          }
+        });
   }
 
   static WordStatistics measure(IndexReader reader, Words words, TermLookups lookups)
@@ -55,8 +64,7 @@ final class Bm25 extends IndexSearcher {
   @Override
   public CollectionStatistics collectionStatistics(String field) {
     long items = statistics.getItems();
-    long length = (long) (items * (double) statistics.getAverageLengths(fields.indexOf(field)));
-    return new CollectionStatistics(field, items, items, length, items);
+    return new CollectionStatistics(field, items, items, items, items);
   }
 
   @Override

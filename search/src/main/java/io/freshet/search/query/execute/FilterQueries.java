@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.model.ItemId;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.KeywordBound;
@@ -13,12 +14,11 @@ import org.apache.lucene.search.Query;
 
 /** Builds the Lucene query for a filter. */
 final class FilterQueries {
-  private final ShardSet shards;
+
   private final SearchView view;
 
-  FilterQueries(ShardSet shards) {
-    this.shards = shards;
-    this.view = shards.anyView();
+  FilterQueries(SearchView view) {
+    this.view = view;
   }
 
   /** Adds the filter's conditions one by one, so that Lucene can lead with the rarest. */
@@ -60,7 +60,11 @@ final class FilterQueries {
             range.hasLower() ? bound(range.getLower()) : null,
             range.hasUpper() ? bound(range.getUpper()) : null);
       }
-      case IDS -> new IdQuery(shards, filter.getIds());
+      case IDS ->
+          view.idIn(
+              filter.getIds().getIdsList().stream()
+                  .map(id -> ItemId.fromUtf8(id.toByteArray()))
+                  .toList());
     };
   }
 

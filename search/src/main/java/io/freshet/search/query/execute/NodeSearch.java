@@ -105,7 +105,7 @@ public final class NodeSearch {
 
   private Query restrict(Query scored, Scope scope) throws IOException {
     BooleanQuery.Builder query = new BooleanQuery.Builder().add(scored, Occur.MUST);
-    new FilterQueries(scope.shards).require(search.getFilter(), query);
+    new FilterQueries(scope.shards.anyView()).require(search.getFilter(), query);
     if (words.getUnwantedCount() > 0) {
       query.add(new WordQueries(words, scope.lookups).unwanted(), Occur.MUST_NOT);
     }

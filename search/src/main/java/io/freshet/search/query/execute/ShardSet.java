@@ -55,10 +55,6 @@ final class ShardSet {
     return reader;
   }
 
-  List<Segment> segments() {
-    return segments;
-  }
-
   /** Prepares a query whose scores nobody reads. */
   Weight matcher(Query query) throws IOException {
     IndexSearcher searcher = new IndexSearcher(reader);

@@ -1,0 +1,210 @@
+package io.freshet.search.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.json.Json;
+import io.freshet.search.query.wire.PageCursor;
+import io.freshet.search.query.wire.WordStatistics;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Random searches over churned data, through every node of a cluster, against the plain meaning.
+ */
+class AgainstBruteForceTest {
+  private static final long SEED = Long.getLong("seed", 1);
+  private static final int SEARCHES = Integer.getInteger("searches", 250);
+  private static TestCluster cluster;
+
+  private final RandomSearches random = new RandomSearches(SEED);
+
+  @BeforeAll
+  static void churn(@TempDir Path folder) {
+    cluster = new TestCluster(SEED, folder, 3, 4, 2);
+    RandomSearches changes = new RandomSearches(SEED);
+    for (int size : new int[] {2000, 1500, 300, 300, 40, 10, 3}) {
+      List<ItemRecord> changed = new ArrayList<>();
+      for (int i = 0; i < size; i++) {
+        changed.add(changes.change(cluster));
+        cluster.records.put(changed.getLast().id(), changed.getLast());
+      }
+      cluster.commit(changed);
+    }
+  }
+
+  @AfterAll
+  static void close() {
+    cluster.close();
+  }
+
+  @Test
+  void cursorPagesListEveryMatchOnceInOrderWithItsScore() throws IOException {
+    int withSeveralPages = 0;
+    for (int i = 0; i < SEARCHES; i++) {
+      ObjectNode request = random.request();
+      BruteForce meaning = new BruteForce(request);
+      List<ItemRecord> expected = matches(meaning);
+      JsonNode first = search(request.put("limit", 1));
+      List<JsonNode> hits = new ArrayList<>();
+      JsonNode page = first;
+      for (int limit = 5; ; limit = Math.min(1000, limit * 8)) {
+        page.get("hits").forEach(hits::add);
+        if (!page.has("next")) {
+          break;
+        }
+        page = search(request.deepCopy().put("limit", limit).set("after", page.get("next")));
+      }
+      List<ItemRecord> found = hits.stream().map(AgainstBruteForceTest::recordOf).toList();
+      assertThat(ids(found).stream().sorted().toList())
+          .as("%s", request)
+          .isEqualTo(ids(expected).stream().sorted().toList());
+      if (request.has("sort")) {
+        assertThat(found).as("%s", request).isSortedAccordingTo(meaning.sortOrder());
+      } else if (!hits.isEmpty()) {
+        checkScores(request, meaning, hits, first.get("next").asString());
+      }
+      withSeveralPages += hits.size() > 6 ? 1 : 0;
+    }
+    assertThat(withSeveralPages).isGreaterThan(SEARCHES / 3);
+  }
+
+  private static void checkScores(
+      JsonNode request, BruteForce meaning, List<JsonNode> hits, String cursor) throws IOException {
+    Map<Integer, WordStatistics> statistics = new HashMap<>();
+    for (WordStatistics used :
+        PageCursor.parseFrom(Base64.getUrlDecoder().decode(cursor)).getStatisticsList()) {
+      used.getShardsList().forEach(shard -> statistics.put(shard, used));
+    }
+    for (JsonNode hit : hits) {
+      ItemRecord item = recordOf(hit);
+      double expected = meaning.score(item, statistics.get(cluster.map().shardOf(item.id())));
+      assertThat(hit.get("score").asDouble()).as("%s", request).isCloseTo(expected, within(1e-4));
+    }
+    assertThat(hits)
+        .isSortedAccordingTo(
+            Comparator.<JsonNode>comparingDouble(hit -> -hit.get("score").asDouble())
+                .thenComparing(hit -> recordOf(hit).id()));
+  }
+
+  @Test
+  void anOffsetSkipsExactlySoManyHits() {
+    for (int i = 0; i < SEARCHES / 5; i++) {
+      ObjectNode request = random.request().put("offset", 7).put("limit", 5);
+      request.putArray("sort").add("counts.views:desc");
+      BruteForce meaning = new BruteForce(request);
+      List<ItemRecord> expected =
+          matches(meaning).stream().sorted(meaning.sortOrder()).skip(7).limit(5).toList();
+      assertThat(TestCluster.ids(search(request))).as("%s", request).isEqualTo(ids(expected));
+    }
+  }
+
+  @Test
+  void countsAndFacetsCoverEveryMatch() {
+    for (int i = 0; i < SEARCHES / 2; i++) {
+      ObjectNode request = random.request().put("count", true).put("limit", i % 3);
+      request.set(
+          "facets",
+          TestCluster.json(
+              "{'tags.tags':{'size':4},'counts.live':{},'counts.views':{'edges':[0,30]}}"));
+      List<ItemRecord> expected = matches(new BruteForce(request));
+      JsonNode reply = search(request);
+      assertThat(reply.get("total").asInt()).as("%s", request).isEqualTo(expected.size());
+      Map<Object, Long> tags = tally(expected, "tags.tags", tag -> tag);
+      assertThat(counts(reply, "tags.tags"))
+          .isEqualTo(tags.values().stream().sorted(Comparator.reverseOrder()).limit(4).toList());
+      for (JsonNode bucket : reply.at("/facets/tags.tags/buckets")) {
+        assertThat(tags)
+            .containsEntry(bucket.get("value").asString(), bucket.get("count").asLong());
+      }
+      Map<Object, Long> live = tally(expected, "counts.live", flag -> flag);
+      assertThat(counts(reply, "counts.live"))
+          .containsExactly(live.getOrDefault(false, 0L), live.getOrDefault(true, 0L));
+      Map<Object, Long> views =
+          tally(
+              expected, "counts.views", count -> (long) count < 0 ? 0 : (long) count < 30 ? 1 : 2);
+      assertThat(counts(reply, "counts.views"))
+          .isEqualTo(Stream.of(0, 1, 2).map(range -> views.getOrDefault(range, 0L)).toList());
+    }
+  }
+
+  @Test
+  void aVectorSearchGivesTheNearestItemsThatPassItsFilter() {
+    for (int i = 0; i < SEARCHES / 2; i++) {
+      float[] target = random.vector();
+      ObjectNode request = Json.MAPPER.createObjectNode().put("limit", 20);
+      request
+          .putObject("vector")
+          .put("field", "embedding.vector")
+          .set("values", Json.MAPPER.valueToTree(target));
+      request.set("filter", random.oneIn(3) ? request.objectNode() : random.filter(1));
+      Map<String, Double> cosines = new HashMap<>();
+      for (ItemRecord item : matches(new BruteForce(request))) {
+        for (Object vector : BruteForce.values(item, "embedding.vector")) {
+          if (((float[]) vector).length == target.length) {
+            cosines.put(item.id().toString(), BruteForce.cosine((float[]) vector, target));
+          }
+        }
+      }
+      JsonNode reply = search(request);
+      assertThat(TestCluster.ids(reply))
+          .isEqualTo(
+              cosines.keySet().stream()
+                  .sorted(Comparator.comparingDouble(id -> -cosines.get(id)))
+                  .limit(20)
+                  .toList());
+      for (JsonNode hit : reply.get("hits")) {
+        assertThat(hit.get("score").asDouble())
+            .isCloseTo(cosines.get(hit.get("id").asString()), within(1e-6));
+      }
+    }
+  }
+
+  private JsonNode search(JsonNode request) {
+    return cluster.search(random.pick(cluster.nodes), request);
+  }
+
+  private static List<ItemRecord> matches(BruteForce meaning) {
+    return cluster.records.values().stream().filter(meaning::matches).toList();
+  }
+
+  private static ItemRecord recordOf(JsonNode hit) {
+    return cluster.records.get(ItemId.of(hit.get("id").asString()));
+  }
+
+  private static List<String> ids(List<ItemRecord> items) {
+    return items.stream().map(item -> item.id().toString()).toList();
+  }
+
+  private static Map<Object, Long> tally(
+      List<ItemRecord> items, String field, UnaryOperator<Object> bucket) {
+    return items.stream()
+        .flatMap(item -> BruteForce.values(item, field).stream())
+        .collect(Collectors.groupingBy(bucket, Collectors.counting()));
+  }
+
+  private static List<Long> counts(JsonNode reply, String field) {
+    return reply
+        .at("/facets/" + field + "/buckets")
+        .valueStream()
+        .map(bucket -> bucket.get("count").asLong())
+        .toList();
+  }
+}

@@ -1,0 +1,166 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
+import io.freshet.search.query.request.RequestParser;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+class BadRequestTest {
+  private static final JsonNode ODD_VALUES =
+      json(
+          """
+          [null, true, 0, -1, 1000, 1e308, -1e308, 1e-320, 0.5, 9223372036854775807, 1e999,
+           99999999999999999999, "", " ", "\\"", "\\ud800", "a.b", ".", "score", "score:asc", "0.1",
+           "catalog", "catalog.title", "catalog.note", "counts.live", "embedding.vector", "tags.tags",
+           "9999-12-31", "ﷺ", "aaaaaaaaa😀😀", [], [[]], [0, 0], [1e-45, 0], [3e18, 1], {}, {"not": {}}]
+          """);
+  private static final List<String> KEYS =
+      List.of(
+          "q",
+          "limit",
+          "any",
+          "not",
+          "id",
+          "in",
+          "all",
+          "gt",
+          "half",
+          "max",
+          "min",
+          "weight",
+          "edges",
+          "size",
+          "sort",
+          "after",
+          "offset",
+          "catalog.at",
+          "tags.tags",
+          "counts.quality",
+          "catalog.title");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          [1] | expected a JSON object
+          {'limt':1} | unknown key 'limt'; did you mean 'limit'?
+          {'q':7} | q: expected a string, but found 7
+          {'limit':1001} | limit: expected a number from 0 to 1000, but found 1001
+          {'offset':9995} | offset: offset plus limit may be at most 10000
+          {'filter':{'counts.view':1}} | filter: unknown field 'counts.view'; did you mean 'counts.views'?
+          {'filter':{'views':1}} | counts.views
+          {'filter':{'counts.views':{'gte':'x'}}} | filter.counts.views.gte: expected an integer
+          {'filter':{'counts.views':{'gtee':1}}} | filter.counts.views: unknown key 'gtee'; did you mean 'gte'?
+          {'filter':{'counts.views':null}} | null is no value
+          {'filter':{'catalog.title':'x'}} | catalog.title is of type text
+          {'filter':{'catalog.note':'x'}} | catalog.note is only stored
+          {'sort':['counts.views:down']} | sort[0]: unknown direction 'down'
+          {'boost':{'counts.views':{}}} | boost.counts.views: give either 'max'
+          {'q':'`a b`','search_in':['catalog.body']} | q: a phrase needs a searched field that has phrases
+          {'facets':['counts.views']} | numbers are counted in ranges
+          {'after':'?'} | after: expected the 'next' of an earlier reply
+          {'wait_for':'soon'} | wait_for: 'soon' is not a token
+          {'vector':{'field':'embedding.vector','values':[0,0]}} | vector.values: a vector of zeros
+          {'vector':{'field':'embedding.vector','values':[1]},'sort':'counts.views'} | sort: a vector search
+          """)
+  void aRefusalNamesItsCauseAndPlace(String request, String message) {
+    assertRefused(request, message);
+  }
+
+  @Test
+  void oversizedRequestsAreRefused() {
+    assertRefused("{'q':'" + "a".repeat(3000) + "'}", "at most 2048 characters");
+    assertRefused("{'q':'" + "a ".repeat(200) + "'}", "at most 128 words");
+    assertRefused(
+        "{'filter':" + "{'not':".repeat(20) + "{}" + "}".repeat(21), "nested at most 8 deep");
+    assertRefused(
+        "{'filter':{'counts.views':[" + "1,".repeat(300) + "1]}}", "at most 256 conditions");
+    assertRefused("{'filter':{'id':[" + "'a',".repeat(10_000) + "'a']}}", "at most 10000 entries");
+  }
+
+  @Test
+  void aMangledRequestIsEitherAnsweredOrRefused(@TempDir Path folder) {
+    long seed = Long.getLong("seed", 1);
+    int rounds = 20 * Integer.getInteger("searches", 250);
+    RandomSearches random = new RandomSearches(seed);
+    try (TestCluster cluster = new TestCluster(seed, folder, 1, 2, 1)) {
+      cluster.commit(Stream.generate(() -> random.change(cluster)).limit(100).toList());
+      int refused = 0;
+      for (int i = 0; i < rounds; i++) {
+        ObjectNode request = fullRequest(random);
+        if (random.oneIn(5)) {
+          request.set(
+              "after",
+              mangledCursor(cluster.search(cluster.gateway(), request.put("limit", 1)), random));
+        } else {
+          mangle(request, random);
+        }
+        try {
+          assertThat(cluster.search(cluster.gateway(), request).get("hits").isArray()).isTrue();
+        } catch (InvalidInputException e) {
+          assertThat(e.getMessage()).hasSizeBetween(10, 600);
+          refused++;
+        } catch (RuntimeException e) {
+          throw new AssertionError("seed " + seed + ": " + request, e);
+        }
+      }
+      assertThat(refused).isBetween(rounds / 4, rounds * 9 / 10);
+    }
+  }
+
+  private static ObjectNode fullRequest(RandomSearches random) {
+    ObjectNode request = random.request();
+    request.setAll(
+        (ObjectNode)
+            json(
+                "{'count':true,'facets':{'tags.tags':{'size':2},'catalog.at':{'edges':[0,5]}},'highlight':['catalog.title'],'fields':['counts'],'offset':0}"));
+    if (random.oneIn(4) && request.has("q") && !request.has("sort")) {
+      request.set("vector", json("{'field':'embedding.vector','values':[1,2,3,4,5]}"));
+    }
+    return request;
+  }
+
+  private static JsonNode mangledCursor(JsonNode reply, RandomSearches random) {
+    byte[] cursor = Base64.getUrlDecoder().decode(reply.path("next").asString("AAAA"));
+    for (int i = 0; i < cursor.length; i++) {
+      cursor[i] ^=
+          (byte) (random.oneIn(cursor.length) ? random.pick(List.of(1, 8, 64, 128, 255)) : 0);
+    }
+    return Json.MAPPER.valueToTree(Base64.getUrlEncoder().encodeToString(cursor));
+  }
+
+  /** Puts an odd value somewhere in the tree, in place of another or under a new key. */
+  private static void mangle(JsonNode tree, RandomSearches random) {
+    JsonNode odd = random.pick(ODD_VALUES.valueStream().toList()).deepCopy();
+    List<JsonNode> branches = tree.valueStream().filter(child -> child.size() > 0).toList();
+    if (!branches.isEmpty() && !random.oneIn(3)) {
+      mangle(random.pick(branches), random);
+    } else if (tree instanceof ObjectNode object) {
+      object.set(random.pick(random.oneIn(3) ? KEYS : List.copyOf(object.propertyNames())), odd);
+    } else {
+      ((ArrayNode) tree).set(0, odd);
+    }
+  }
+
+  private static void assertRefused(String request, String message) {
+    assertThatThrownBy(() -> RequestParser.parse(json(request), TestCluster.CONFIGURATION))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(message);
+  }
+}

@@ -1,0 +1,256 @@
+package io.freshet.search.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.model.ItemRecord;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.search.query.wire.WordStatistics;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What {@code docs/search.md} says that a request means, worked out item by item from its JSON. It
+ * shares no code with the product, and knows only words of lower-case letters.
+ */
+final class BruteForce {
+  private record Clause(List<String> words, boolean prefix, int typos) {}
+
+  private final JsonNode request;
+  private final Map<String, Double> weights = new LinkedHashMap<>();
+  private final List<Clause> wanted;
+
+  BruteForce(JsonNode request) {
+    this.request = request;
+    if (request.has("search_in")) {
+      request
+          .get("search_in")
+          .properties()
+          .forEach(at -> weights.put(at.getKey(), at.getValue().asDouble()));
+    } else {
+      weights.put("catalog.title", 3.0);
+      weights.put("catalog.body", 1.0);
+      weights.put("tags.caption", 1.0);
+    }
+    wanted = clauses(request.path("q").asString(""));
+  }
+
+  private List<Clause> clauses(String q) {
+    Set<Clause> clauses = new LinkedHashSet<>();
+    int afterPhrase = q.lastIndexOf('"') + 1;
+    if (afterPhrase > 0) {
+      clauses.add(new Clause(split(q.substring(1, afterPhrase - 1)), false, 0));
+    }
+    List<String> words = split(q.substring(afterPhrase));
+    for (int i = 0; i < words.size(); i++) {
+      int letters = words.get(i).length();
+      boolean prefix =
+          request.path("prefix").asBoolean(false) && i == words.size() - 1 && !q.endsWith(" ");
+      int typos = !request.path("typos").asBoolean(false) || letters < 5 ? 0 : letters < 9 ? 1 : 2;
+      clauses.add(new Clause(List.of(words.get(i)), prefix, typos));
+    }
+    return List.copyOf(clauses);
+  }
+
+  boolean matches(ItemRecord item) {
+    Predicate<Clause> met =
+        clause ->
+            weights.keySet().stream()
+                .anyMatch(
+                    field -> occurrences(clause, item, field) + looseWays(clause, item, field) > 0);
+    boolean any = request.path("match").asString("").equals("any") && !wanted.isEmpty();
+    return item.visibility() == ItemRecord.Visibility.VISIBLE
+        && (any ? wanted.stream().anyMatch(met) : wanted.stream().allMatch(met))
+        && split(request.path("without").asString("")).stream()
+            .map(word -> new Clause(List.of(word), false, 0))
+            .noneMatch(met)
+        && passes(item, request.path("filter"));
+  }
+
+  double score(ItemRecord item, WordStatistics statistics) {
+    List<String> terms =
+        wanted.stream().flatMap(clause -> clause.words().stream()).distinct().toList();
+    List<String> fields = List.copyOf(weights.keySet());
+    double score = wanted.isEmpty() ? 1 : 0;
+    for (Clause clause : wanted) {
+      double rarity = 0;
+      for (String word : clause.words()) {
+        long with = statistics.getItemsWithTerm(terms.indexOf(word));
+        rarity += Math.log(1 + (statistics.getItems() - with + 0.5) / (with + 0.5));
+      }
+      for (String field : fields) {
+        int count = occurrences(clause, item, field);
+        double length =
+            words(item, field).size()
+                / (double) statistics.getAverageLengths(fields.indexOf(field));
+        double bm25 = rarity * count / (count + 1.2 * (0.25 + 0.75 * length));
+        score += weights.get(field) * (bm25 + 0.5 * looseWays(clause, item, field));
+      }
+    }
+    return score * boost(item);
+  }
+
+  private double boost(ItemRecord item) {
+    double factor = 1;
+    for (Map.Entry<String, JsonNode> boost : request.path("boost").properties()) {
+      JsonNode settings = boost.getValue();
+      double min = settings.path("min").asDouble(0);
+      for (Object value : values(item, boost.getKey())) {
+        double above = Math.max(0, ((Number) value).doubleValue() - min);
+        double share =
+            settings.has("half")
+                ? above / (above + settings.get("half").asDouble() - min)
+                : Math.min(1, above / (settings.get("max").asDouble() - min));
+        factor += settings.get("weight").asDouble() * share;
+      }
+    }
+    return factor;
+  }
+
+  Comparator<ItemRecord> sortOrder() {
+    Comparator<ItemRecord> order = (_, _) -> 0;
+    for (JsonNode key : request.get("sort")) {
+      String[] parts = key.asString().split(":");
+      Comparator<Object> rising = BruteForce::compare;
+      Comparator<Object> direction = parts[1].equals("asc") ? rising : rising.reversed();
+      order =
+          order.thenComparing(
+              item -> values(item, parts[0]).stream().min(direction).orElse(null),
+              Comparator.nullsLast(direction));
+    }
+    return order.thenComparing(ItemRecord::id);
+  }
+
+  private static boolean passes(ItemRecord item, JsonNode filter) {
+    return filter.properties().stream()
+        .allMatch(member -> {
+          JsonNode given = member.getValue();
+          return switch (member.getKey()) {
+            case "any" -> given.valueStream().anyMatch(part -> passes(item, part));
+            case "not" -> !passes(item, given);
+            case "id" -> holds(List.of(item.id().toString()), given);
+            default -> holds(values(item, member.getKey()), given);
+          };
+        });
+  }
+
+  private static boolean holds(List<?> values, JsonNode condition) {
+    if (condition.isArray()) {
+      return condition.valueStream().anyMatch(choice -> holds(values, choice));
+    }
+    if (!condition.isObject()) {
+      return values.stream().anyMatch(value -> against(value, condition) == 0);
+    }
+    return switch (condition.propertyNames().iterator().next()) {
+      case "in" -> holds(values, condition.get("in"));
+      case "all" -> condition.get("all").valueStream().allMatch(each -> holds(values, each));
+      case "not" -> !holds(values, condition.get("not"));
+      case "exists" -> condition.get("exists").asBoolean() != values.isEmpty();
+      default ->
+          values.stream()
+              .anyMatch(
+                  value -> condition.properties().stream().allMatch(bound -> within(value, bound)));
+    };
+  }
+
+  private static boolean within(Object value, Map.Entry<String, JsonNode> bound) {
+    int side = against(value, bound.getValue());
+    return side == 0 ? bound.getKey().endsWith("e") : (side > 0) == bound.getKey().startsWith("g");
+  }
+
+  private static int against(Object value, JsonNode literal) {
+    return switch (value) {
+      case Long number -> Long.compare(number, literal.asLong());
+      case Double number -> Double.compare(number, literal.asDouble());
+      case Boolean flag -> Boolean.compare(flag, literal.asBoolean());
+      case Instant time -> time.compareTo(Instant.parse(literal.asString()));
+      default -> compare(value, literal.asString());
+    };
+  }
+
+  @SuppressWarnings("unchecked")
+  private static int compare(Object one, Object other) {
+    return one instanceof String text
+        ? Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) other).getBytes(UTF_8))
+        : ((Comparable<Object>) one).compareTo(other);
+  }
+
+  private static int occurrences(Clause clause, ItemRecord item, String field) {
+    List<String> words = words(item, field);
+    int length = clause.words().size();
+    if (length > 1 && field.equals("catalog.body")) {
+      return 0;
+    }
+    return (int)
+        IntStream.rangeClosed(0, words.size() - length)
+            .filter(at -> words.subList(at, at + length).equals(clause.words()))
+            .count();
+  }
+
+  private static int looseWays(Clause clause, ItemRecord item, String field) {
+    String typed = clause.words().getFirst();
+    List<String> words = words(item, field);
+    boolean completed = clause.prefix() && words.stream().anyMatch(word -> word.startsWith(typed));
+    boolean near =
+        clause.typos() > 0
+            && words.stream()
+                .anyMatch(word ->
+                    word.charAt(0) == typed.charAt(0)
+                        && isNear(word.substring(1), typed.substring(1), clause.typos()));
+    return (completed ? 1 : 0) + (near ? 1 : 0);
+  }
+
+  /** Whether so many insertions, removals, replacements or swaps of neighbours make them equal. */
+  private static boolean isNear(String one, String other, int edits) {
+    if (edits < 0 || one.isEmpty() || other.isEmpty()) {
+      return one.length() + other.length() <= edits;
+    }
+    if (one.charAt(0) == other.charAt(0)) {
+      return isNear(one.substring(1), other.substring(1), edits);
+    }
+    boolean swapped =
+        one.length() > 1
+            && other.length() > 1
+            && one.charAt(0) == other.charAt(1)
+            && one.charAt(1) == other.charAt(0);
+    return isNear(one.substring(1), other, edits - 1)
+        || isNear(one, other.substring(1), edits - 1)
+        || isNear(one.substring(1), other.substring(1), edits - 1)
+        || (swapped && isNear(one.substring(2), other.substring(2), edits - 1));
+  }
+
+  private static List<String> words(ItemRecord item, String field) {
+    return values(item, field).stream().flatMap(text -> split((String) text).stream()).toList();
+  }
+
+  private static List<String> split(String text) {
+    return Stream.of(text.split(" ")).filter(word -> !word.isEmpty()).toList();
+  }
+
+  /** The field's distinct values: none, one, or those of a list. */
+  static List<Object> values(ItemRecord item, String name) {
+    String[] parts = name.split("\\.");
+    GroupSpec group = TestCluster.CONFIGURATION.group(parts[0]);
+    Object value = item.row().cell(group.id()).fields().get(group.field(parts[1]).id());
+    return value instanceof List<?> list
+        ? List.copyOf(new LinkedHashSet<>(list))
+        : Stream.ofNullable(value).toList();
+  }
+
+  static double cosine(float[] one, float[] other) {
+    return dot(one, other) / Math.sqrt(dot(one, one) * dot(other, other));
+  }
+
+  private static double dot(float[] one, float[] other) {
+    return IntStream.range(0, one.length).mapToDouble(i -> (double) one[i] * other[i]).sum();
+  }
+}

@@ -1,0 +1,246 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.ids;
+import static io.freshet.search.query.TestCluster.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.IndexView;
+import io.freshet.search.query.TestCluster.Node;
+import io.freshet.simulation.Conditions;
+import io.freshet.simulation.Network;
+import io.freshet.simulation.SimulatedNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The cut, waiting, and faults. Times here are simulated. */
+class ReadPathTest {
+  private static final int ITEMS = 24;
+  private static final String EVERYTHING = "{'limit':100,'count':true}";
+
+  @TempDir private Path folder;
+  private TestCluster cluster;
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  private void start(int copies) {
+    cluster = new TestCluster(7, folder, 3, 6, copies);
+    cluster.commit(allTitled("old"));
+  }
+
+  private List<ItemRecord> allTitled(String title) {
+    return IntStream.range(0, ITEMS).mapToObj(i -> cluster.titled("i" + i, title)).toList();
+  }
+
+  @Test
+  void whatReplicasHoldBeyondTheCutIsNotShown() {
+    start(3);
+    Fence newer = cluster.publish(allTitled("new"));
+    assertThat(ids(cluster.search("{'q':'new'}"))).isEmpty();
+    cluster.release(newer);
+    assertThat(ids(cluster.search("{'q':'old'}"))).isEmpty();
+    assertThat(cluster.search(EVERYTHING).get("cut").asString()).isEqualTo(newer.toString());
+  }
+
+  @Test
+  void onlyInspectionShowsHiddenAndDeletedItems() {
+    start(3);
+    cluster.commit(
+        List.of(TestCluster.hidden(cluster.titled("i0", "old")), cluster.tombstone("i1")));
+    assertThat(ids(cluster.search(EVERYTHING))).hasSize(ITEMS - 2).doesNotContain("i0", "i1");
+    QueryCoordinator queries = cluster.gateway().queries;
+    for (String name : List.of("i0", "i1", "i2", "absent")) {
+      ItemId id = ItemId.of(name);
+      assertThat(cluster.world.await(queries.inspect(id)).record())
+          .isEqualTo(cluster.records.get(id));
+      assertThat(cluster.world.await(queries.get(id, Fence.NONE)).record())
+          .isEqualTo(name.equals("i2") ? cluster.records.get(id) : null);
+    }
+  }
+
+  @Test
+  void aGatewayWithEveryShardSendsNothing() {
+    start(3);
+    List<Network.Message> sent = new ArrayList<>();
+    cluster.world.network().observe(sent::add);
+    assertThat(ids(cluster.search(cluster.nodes.getFirst(), json(EVERYTHING)))).hasSize(ITEMS);
+    assertThat(sent).isEmpty();
+    cluster.search(EVERYTHING);
+    assertThat(sent).as("one call and its reply, from a gateway without shards").hasSize(2);
+  }
+
+  @Test
+  void anotherReplicaAnswersForAShardWhoseViewIsMissing() {
+    start(3);
+    Node local = cluster.nodes.getFirst();
+    Fence newer = cluster.commit(allTitled("new"));
+    local.dropViews(2, at -> at == newer.sequence(2));
+    cluster.nodes.get(1).dropViews(2, _ -> true);
+    JsonNode reply = cluster.search(local, json(EVERYTHING));
+    assertThat(reply.findValuesAsString("title")).hasSize(ITEMS).containsOnly("new");
+    assertThat(reply.get("total").asInt()).isEqualTo(ITEMS);
+  }
+
+  @Test
+  void aCutThatNoReplicaHoldsAnyMoreIsReadAgain() {
+    start(3);
+    Fence newer = cluster.publish(allTitled("new"));
+    cluster.nodes.subList(0, 3).forEach(node -> node.dropViews(4, at -> at < newer.sequence(4)));
+    cluster.world.schedule(Duration.ofMillis(30), () -> cluster.release(newer));
+    assertThat(cluster.search(EVERYTHING).findValuesAsString("title"))
+        .hasSize(ITEMS)
+        .containsOnly("new");
+  }
+
+  @Test
+  void waitForHoldsASearchUntilItsWriteIsInTheCut() {
+    start(3);
+    Fence token = cluster.publish(allTitled("new"));
+    cluster.world.schedule(Duration.ofSeconds(2), () -> cluster.release(token));
+    assertThat(ids(cluster.search("{'q':'new','wait_for':'" + token + "'}"))).hasSize(10);
+    assertThat(cluster.world.await(cluster.gateway().queries.await(token, Duration.ofSeconds(1))))
+        .isEqualTo(token);
+  }
+
+  @Test
+  void waitForFailsExplicitlyAtItsDeadline() {
+    start(3);
+    assertThatThrownBy(() -> cluster.search("{'wait_for':'1.999','timeout_ms':300}"))
+        .isInstanceOf(CutTimeoutException.class)
+        .hasMessageContaining("within 300 ms: shard 1 is at 26 of 999");
+    assertThatThrownBy(() -> cluster.search("{'wait_for':'6.1'}"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessage("the token names shard 6, but this cluster has only 6");
+  }
+
+  @Test
+  void withoutTheCutThereIsNoAnswerUntilItIsBack() {
+    start(3);
+    cluster.cutUnreadable = true;
+    assertThatThrownBy(() -> cluster.search("{'partial':true}"))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("no quorum");
+    cluster.world.schedule(Duration.ofSeconds(1), () -> cluster.cutUnreadable = false);
+    assertThat(ids(cluster.search(EVERYTHING))).hasSize(ITEMS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "power", "freeze", "cut off"})
+  void aLostNodeStallsNoQueryForAQuarterOfASecond(String fault) {
+    start(2);
+    List<Duration> times = new ArrayList<>();
+    for (int victim = 0; victim < (fault.equals("freeze") ? 3 : 1); victim++) {
+      SimulatedNode node = cluster.nodes.get(victim).process;
+      cluster.world.schedule(Duration.ofMillis(101), () -> fail(node, fault));
+      times.addAll(searchEvery(Duration.ofMillis(5), 200));
+      node.resume();
+      cluster.world.runFor(Duration.ofSeconds(2));
+      searchEvery(Duration.ofMillis(100), 5);
+    }
+    assertThat(Collections.max(times)).isLessThan(Duration.ofMillis(250));
+    assertThat(times.getLast()).as("the node is avoided by now").isLessThan(Duration.ofMillis(15));
+  }
+
+  @Test
+  void aLostShardFailsTheSearchUnlessAPartialAnswerIsAskedFor() {
+    start(1);
+    cluster.nodes.get(1).process.pause();
+    assertThatThrownBy(() -> cluster.search(EVERYTHING))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("no search replica of shard 1 answered");
+    JsonNode reply = cluster.search("{'limit':100,'partial':true}");
+    assertThat(reply.get("partial").asBoolean()).isTrue();
+    assertThat(reply.get("missing_shards")).isEqualTo(json("[1,4]"));
+    assertThat(ids(reply))
+        .isNotEmpty()
+        .allMatch(id -> cluster.map().shardOf(ItemId.of(id)) % 3 != 1);
+    cluster.nodes.get(1).process.resume();
+    cluster.world.runFor(Duration.ofMillis(10));
+    assertThat(cluster.search("{'partial':true}").has("partial")).isFalse();
+  }
+
+  @Test
+  void theReplySaysWhichShardsCannotTakeWrites() {
+    start(2);
+    assertThat(cluster.search("{}").has("lagging")).isFalse();
+    cluster.declareDead(cluster.nodes.getFirst());
+    assertThat(cluster.search("{}").get("lagging_shards")).isEqualTo(json("[0,2,3,5]"));
+  }
+
+  @Test
+  void everyAnswerIsWholeOnALossyNetwork() {
+    start(3);
+    cluster
+        .world
+        .network()
+        .setConditions(Conditions.HEALTHY.withLoss(0.02).withDuplication(0.05).withReordering(0.2));
+    assertThat(searchEvery(Duration.ofMillis(5), 300)).hasSize(300);
+  }
+
+  @Test
+  void aFloodIsRefusedAndLeavesNothingBehind() {
+    start(1);
+    List<CompletableFuture<SearchResult>> flood =
+        Stream.generate(() -> cluster.gateway().queries.search(json("{'limit':0}")))
+            .limit(9000)
+            .toList();
+    assertThat(flood.getLast()).isCompletedExceptionally();
+    cluster.world.runUntil(flood.getFirst()::isDone);
+    cluster.world.runFor(Duration.ofSeconds(6));
+    assertThat(flood).allMatch(CompletableFuture::isDone);
+    assertThat(ids(cluster.search(EVERYTHING))).hasSize(ITEMS);
+    IndexView view = cluster.nodes.getFirst().views.get(0).lastEntry().getValue();
+    cluster.commit(allTitled("new"));
+    cluster.nodes.getFirst().dropViews(0, at -> at == view.sequence());
+    assertThat(view.tryRetain()).as("every reference was given back").isFalse();
+  }
+
+  private void fail(SimulatedNode node, String fault) {
+    switch (fault) {
+      case "kill" -> node.kill();
+      case "power" -> node.crash();
+      case "freeze" -> node.pause();
+      default -> cluster.world.network().isolate(node.id());
+    }
+  }
+
+  /** Sends searches at a fixed pace, checks that each answer is whole, and gives their times. */
+  private List<Duration> searchEvery(Duration period, int count) {
+    List<CompletableFuture<Duration>> searches = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Duration sent = cluster.world.now();
+      searches.add(
+          cluster
+              .gateway()
+              .queries
+              .search(json(EVERYTHING))
+              .thenApply(result -> {
+                assertThat(result.hits()).hasSize(ITEMS);
+                assertThat(result.total()).isEqualTo(ITEMS);
+                return cluster.world.now().minus(sent);
+              }));
+      cluster.world.runFor(period);
+    }
+    return searches.stream().map(cluster.world::await).toList();
+  }
+}

@@ -1,0 +1,286 @@
+package io.freshet.search.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Cuts;
+import io.freshet.control.NodeInfo;
+import io.freshet.control.Placement;
+import io.freshet.model.Cell;
+import io.freshet.model.Fence;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.RecordWriter;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.Views;
+import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.vector.QuantizedVectors;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Real indexes, servers and coordinators in a simulated world. The test plays the assembler and
+ * keeps the cut.
+ */
+final class TestCluster implements AutoCloseable, ClusterView {
+  static final Configuration CONFIGURATION =
+      Configuration.parse(
+          """
+          owner: catalog
+          groups:
+            catalog:
+              fields:
+                title: {type: text, weight: 3}
+                body: {type: text, phrases: false}
+                category: keyword
+                at: timestamp
+                note: {type: keyword, index: false}
+            counts:
+              fields: {views: long, quality: double, live: boolean}
+            tags:
+              fields: {tags: keyword, caption: text}
+            embedding:
+              fields: {vector: vector}
+          """);
+
+  final World world;
+  final List<Node> nodes = new ArrayList<>();
+  final NavigableMap<ItemId, ItemRecord> records = new TreeMap<>();
+  boolean cutUnreadable;
+
+  private final SortedMap<Integer, Long> cut = new TreeMap<>();
+  private ClusterMap map;
+  private long sequence;
+
+  /** A node with its own indexes. It holds every view that it opened until the test drops it. */
+  final class Node implements Views, Cuts {
+    final SimulatedNode process;
+    final QueryCoordinator queries;
+    final Map<Integer, NavigableMap<Long, IndexView>> views = new TreeMap<>();
+    private final ShardIndexes factory;
+    private final Map<Integer, ShardIndex> indexes = new TreeMap<>();
+
+    Node(String name, Path folder) {
+      process = world.node(name);
+      factory = new ShardIndexes(folder.resolve(name), 256 << 20, QuantizedVectors::open);
+      queries = new QueryCoordinator(process.environment(), TestCluster.this, this);
+      new QueryServer(process.environment(), this);
+    }
+
+    @Override
+    public @Nullable IndexView acquire(int shard, long at) {
+      IndexView view = views.getOrDefault(shard, new TreeMap<>()).get(at);
+      return view != null && view.tryRetain() ? view : null;
+    }
+
+    @Override
+    public CompletableFuture<Fence> read() {
+      CompletableFuture<Fence> read = new CompletableFuture<>();
+      Fence now = new Fence(cut);
+      process
+          .environment()
+          .loop()
+          .schedule(
+              Duration.ofMillis(1),
+              () -> {
+                if (cutUnreadable) {
+                  read.completeExceptionally(new UnavailableException("no quorum"));
+                } else {
+                  read.complete(now);
+                }
+              });
+      return read;
+    }
+
+    @Override
+    public CompletableFuture<Long> release(int shard, long at) {
+      throw new AssertionError("a query released a cut");
+    }
+
+    void dropViews(int shard, Predicate<Long> which) {
+      views
+          .get(shard)
+          .entrySet()
+          .removeIf(view -> {
+            boolean dropped = which.test(view.getKey());
+            if (dropped) {
+              view.getValue().release();
+            }
+            return dropped;
+          });
+    }
+
+    private void apply(int shard, List<ItemRecord> changed) {
+      ShardIndex index = indexes.computeIfAbsent(shard, _ -> factory.open(shard, CONFIGURATION));
+      index.apply(CONFIGURATION, changed, new Progress(sequence, sequence));
+      views.computeIfAbsent(shard, _ -> new TreeMap<>()).put(sequence, index.openView());
+    }
+  }
+
+  /** Shard s lives on the nodes s, s + 1 and so on. One more node is a gateway without replicas. */
+  TestCluster(long seed, Path folder, int searchNodes, int shards, int copies) {
+    world = new World(seed);
+    SortedMap<NodeId, NodeInfo> members = new TreeMap<>();
+    for (int i = 0; i <= searchNodes; i++) {
+      nodes.add(new Node("n" + i, folder));
+      NodeId id = nodes.getLast().process.id();
+      members.put(id, new NodeInfo(id, Set.of(), "", "", true, false));
+    }
+    List<Placement> placements = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      List<NodeId> holders =
+          IntStream.range(shard, shard + copies)
+              .mapToObj(i -> nodes.get(i % searchNodes).process.id())
+              .toList();
+      placements.add(
+          new Placement(shard, (int) ((1L << 32) / shards * shard), holders, holders, holders));
+    }
+    map = new ClusterMap(1, "test", members, placements, CONFIGURATION, new TreeMap<>());
+    commit(List.of());
+  }
+
+  Node gateway() {
+    return nodes.getLast();
+  }
+
+  /** A visible record. Each entry is a {@code group.field} and its value. */
+  ItemRecord record(String id, Map<String, ?> values) {
+    Row row = Row.EMPTY;
+    sequence++;
+    for (GroupSpec group : CONFIGURATION.groups()) {
+      Object[] fields =
+          group.fields().stream()
+              .map(field -> values.get(group.name() + "." + field.name()))
+              .toArray();
+      row =
+          row.with(
+              new Cell(
+                  group.id(), sequence, Version.of(sequence), null, false, 0, Fields.of(fields)));
+    }
+    return new ItemRecord(ItemId.of(id), ItemRecord.Visibility.VISIBLE, row);
+  }
+
+  ItemRecord titled(String id, String title) {
+    return record(id, Map.of("catalog.title", title));
+  }
+
+  ItemRecord tombstone(String id) {
+    sequence++;
+    return new ItemRecord(
+        ItemId.of(id),
+        ItemRecord.Visibility.DELETED,
+        Row.tombstone(sequence, Version.of(sequence)));
+  }
+
+  static ItemRecord hidden(ItemRecord record) {
+    return new ItemRecord(record.id(), ItemRecord.Visibility.HIDDEN, record.row());
+  }
+
+  /** Gives every replica a view with these records, and returns the fence that would show them. */
+  Fence publish(Collection<ItemRecord> changed) {
+    sequence++;
+    changed.forEach(record -> records.put(record.id(), record));
+    SortedMap<Integer, Long> fence = new TreeMap<>();
+    for (Placement placement : map.shards()) {
+      List<ItemRecord> own =
+          changed.stream()
+              .map(ItemRecord::id)
+              .distinct()
+              .filter(id -> map.shardOf(id) == placement.shard())
+              .map(records::get)
+              .toList();
+      nodes.stream()
+          .filter(node -> placement.search().contains(node.process.id()))
+          .forEach(node -> node.apply(placement.shard(), own));
+      fence.put(placement.shard(), sequence);
+    }
+    return new Fence(fence);
+  }
+
+  void release(Fence fence) {
+    cut.putAll(fence.sequences());
+  }
+
+  Fence commit(Collection<ItemRecord> changed) {
+    Fence fence = publish(changed);
+    release(fence);
+    return fence;
+  }
+
+  void declareDead(Node node) {
+    TreeMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());
+    NodeId id = node.process.id();
+    members.put(id, new NodeInfo(id, Set.of(), "", "", false, false));
+    map =
+        new ClusterMap(
+            map.version() + 1, "test", members, map.shards(), CONFIGURATION, new TreeMap<>());
+  }
+
+  /** Reads JSON in which ' stands for ", and ` for a quote inside a string. */
+  static JsonNode json(String text) {
+    return Json.readTree(text.replace("'", "\"").replace("`", "\\\"").getBytes(UTF_8));
+  }
+
+  /** The reply as a client gets it. */
+  JsonNode search(Node through, JsonNode request) {
+    SearchResult result = world.await(through.queries.search(request));
+    return Json.readTree(
+        Json.render(out ->
+            result.writeTo(
+                out, record -> RecordWriter.writeRecordProperties(out, CONFIGURATION, record))));
+  }
+
+  JsonNode search(String request) {
+    return search(gateway(), json(request));
+  }
+
+  static List<String> ids(JsonNode reply) {
+    return reply.get("hits").valueStream().map(hit -> hit.get("id").asString()).toList();
+  }
+
+  @Override
+  public ClusterMap map() {
+    return map;
+  }
+
+  @Override
+  public void watch(Consumer<ClusterMap> listener) {
+    throw new AssertionError("queries read the map when they need it");
+  }
+
+  @Override
+  public void close() {
+    for (Node node : nodes) {
+      node.views.keySet().forEach(shard -> node.dropViews(shard, _ -> true));
+      node.indexes.values().forEach(ShardIndex::close);
+      node.factory.close();
+    }
+  }
+}
