@@ -1,0 +1,146 @@
+package io.freshet.testbed.queries;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.assembly.RecordBuilder;
+import io.freshet.cli.cluster.Quillmarket;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.vector.QuantizedVectors;
+import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.ChangeStream;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.Mix;
+import io.freshet.testbed.workload.Write;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A node's shards of the Quillmarket catalogue, fed directly with the live mix of changes. */
+final class ChangingIndexes implements AutoCloseable {
+  static final Configuration CONFIGURATION = Configuration.parse(Quillmarket.yaml());
+  private static final int GENERATION = 2000;
+
+  private final Catalogue catalogue;
+  private final ChangeStream changes;
+  private final int items;
+  private final RecordBuilder builder = new RecordBuilder(CONFIGURATION);
+  private final ShardIndexes factory;
+  private final List<ShardIndex> shards = new ArrayList<>();
+  private final NavigableMap<Integer, IndexView> views = new TreeMap<>();
+
+  /** One for each item loaded, then one for each change. */
+  private long sequence;
+
+  /** Loads the catalogue and changes it twice over, unless an earlier run left it in the folder. */
+  ChangingIndexes(Path folder, long seed, int items, int shardCount) {
+    this.catalogue = new Catalogue(seed);
+    this.changes = new ChangeStream(seed, items, Mix.QUILLMARKET);
+    this.items = items;
+    this.factory =
+        new ShardIndexes(
+            folder.resolve(seed + "-" + items + "-" + shardCount),
+            Runtime.getRuntime().maxMemory(),
+            QuantizedVectors::open);
+    for (int shard = 0; shard < shardCount; shard++) {
+      shards.add(factory.open(shard, CONFIGURATION));
+    }
+    sequence = shards.stream().mapToLong(shard -> shard.progress().newest()).max().orElseThrow();
+    apply(List.of());
+    while (sequence < items) {
+      int first = (int) sequence;
+      sequence = Math.min(items, sequence + GENERATION);
+      apply(IntStream.range(first, (int) sequence).parallel().mapToObj(this::loaded).toList());
+    }
+    while (sequence < 3L * items) {
+      change(GENERATION);
+    }
+  }
+
+  SortedMap<Integer, IndexView> views() {
+    return views;
+  }
+
+  /** Applies the next changes as one generation, and opens new views. */
+  void change(int count) {
+    Map<ItemId, Row> rows = new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      Write write = changes.at(sequence++ - items);
+      ItemId id = ItemId.of(Items.id(write.item()));
+      Row row = rows.computeIfAbsent(id, this::held);
+      if (!row.isDeleted()) {
+        rows.put(
+            id,
+            write.kind() == Write.Kind.DELETE
+                ? Row.tombstone(sequence, Version.of(write.version()))
+                : row.with(cell(write, sequence)));
+      }
+    }
+    apply(
+        rows.entrySet().stream().map(row -> builder.build(row.getKey(), row.getValue())).toList());
+  }
+
+  private Row held(ItemId id) {
+    ItemRecord record = requireNonNull(views.get(shardOf(id))).get(id);
+    return record == null ? Row.EMPTY : record.row();
+  }
+
+  private ItemRecord loaded(int item) {
+    Row row = Row.EMPTY;
+    for (Group group : Group.ALL) {
+      row = row.with(cell(Write.put(item, group, ChangeStream.FIRST_VERSION), item + 1L));
+    }
+    return builder.build(ItemId.of(Items.id(item)), row);
+  }
+
+  private Cell cell(Write write, long changedAt) {
+    Fields fields = catalogue.fields(write.item(), write.group(), write.version());
+    return new Cell(
+        write.group().id(), changedAt, Version.of(write.version()), null, false, 0, fields);
+  }
+
+  private void apply(List<ItemRecord> records) {
+    Map<Integer, List<ItemRecord>> byShard =
+        records.stream().collect(Collectors.groupingBy(record -> shardOf(record.id())));
+    for (int shard = 0; shard < shards.size(); shard++) {
+      shards
+          .get(shard)
+          .apply(
+              CONFIGURATION,
+              byShard.getOrDefault(shard, List.of()),
+              new Progress(sequence, sequence));
+      IndexView older = views.put(shard, shards.get(shard).openView());
+      if (older != null) {
+        older.release();
+      }
+    }
+  }
+
+  private int shardOf(ItemId id) {
+    return (int) ((Integer.toUnsignedLong(id.hash()) * shards.size()) >>> Integer.SIZE);
+  }
+
+  @Override
+  public void close() {
+    views.values().forEach(IndexView::release);
+    shards.forEach(ShardIndex::close);
+    factory.close();
+  }
+}

@@ -1,0 +1,99 @@
+package io.freshet.testbed.queries;
+
+import io.freshet.model.json.Json;
+import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.Dice;
+import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.QueryStream;
+import io.freshet.testbed.workload.Search;
+import io.freshet.testbed.workload.Vocabulary;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The kinds of query that are timed, by name. Words are drawn as viewers draw them. */
+final class QueryKinds {
+  private final Dice dice;
+  private final Map<String, Supplier<ObjectNode>> kinds = new LinkedHashMap<>();
+
+  QueryKinds(long seed, int items) {
+    dice = new Dice(seed);
+    QueryStream keywords = new QueryStream(seed, false);
+    QueryStream withVectors = new QueryStream(seed);
+    Supplier<ObjectNode> vector =
+        () ->
+            Stream.generate(() -> withVectors.at(dice.nextInt(1 << 30)))
+                .filter(search -> search.vector() != null)
+                .findFirst()
+                .orElseThrow()
+                .toJson();
+    kinds.put("viewers", () -> keywords.at(dice.nextInt(1 << 30)).toJson());
+    kinds.put("one-word", () -> boosted(words(1)));
+    kinds.put("two-words", () -> boosted(words(2)));
+    kinds.put("three-words", () -> boosted(words(3)));
+    kinds.put("any-of-three", () -> boosted(words(3)).put("match", "any"));
+    kinds.put("commonest", () -> boosted(Vocabulary.word(0)));
+    kinds.put("two-commonest", () -> boosted(Vocabulary.word(0) + " " + Vocabulary.word(1)));
+    kinds.put("plain-word", () -> with("{}").put("q", words(1)));
+    kinds.put("sorted", () -> search(words(1), true));
+    kinds.put("sorted-commonest", () -> search(Vocabulary.word(0), true));
+    kinds.put("sorted-everything", () -> with("{'sort':['engagement.views:desc']}"));
+    kinds.put(
+        "sorted-by-keyword", () -> with("{'sort':['catalog.creator_id']}").put("q", words(1)));
+    kinds.put("phrase", () -> boosted('"' + words(2) + '"'));
+    kinds.put("prefix-of-one", () -> boosted(words(1).substring(0, 1)).put("prefix", true));
+    kinds.put(
+        "word-and-prefix",
+        () -> boosted(words(1) + " " + longWord().substring(0, 3)).put("prefix", true));
+    kinds.put("typos", () -> boosted(longWord() + "x " + words(1)).put("typos", true));
+    kinds.put(
+        "highlight",
+        () ->
+            boosted(words(2))
+                .setAll(with("{'highlight':['catalog.title','catalog.description']}")));
+    kinds.put("page-of-1000", () -> boosted(words(1)).put("limit", 1000));
+    kinds.put("everything", () -> with("{}"));
+    kinds.put("range", () -> with("{'filter':{'quality.score':{'gte':0.9}}}"));
+    kinds.put(
+        "creator",
+        () -> with("{'filter':{'catalog.creator_id':'c" + dice.nextInt(100_000) + "'}}"));
+    kinds.put("id", () -> with("{'filter':{'id':'" + Items.id(dice.nextInt(items)) + "'}}"));
+    kinds.put("count", () -> boosted(words(1)).put("count", true));
+    kinds.put("facet", () -> with("{'facets':['catalog.category']}").put("q", words(1)));
+    kinds.put("facet-of-tags", () -> with("{'facets':['tags.tags']}").put("q", words(1)));
+    kinds.put("vector", vector);
+    kinds.put("vector-unfiltered", () -> vector.get().without("filter"));
+    kinds.put("hybrid", () -> vector.get().put("q", words(2)));
+  }
+
+  Map<String, Supplier<ObjectNode>> byName() {
+    return kinds;
+  }
+
+  private ObjectNode boosted(String words) {
+    return search(words, false);
+  }
+
+  private ObjectNode search(String words, boolean sorted) {
+    String category = Catalogue.category(dice.nextInt(Catalogue.CATEGORIES));
+    return new Search(List.of(words), null, category, null, sorted).toJson();
+  }
+
+  private String words(int count) {
+    return String.join(" ", Vocabulary.words(dice, count));
+  }
+
+  private String longWord() {
+    return Stream.generate(() -> words(1))
+        .filter(word -> word.length() >= 6)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static ObjectNode with(String json) {
+    return (ObjectNode) Json.MAPPER.readTree(json.replace('\'', '"'));
+  }
+}
