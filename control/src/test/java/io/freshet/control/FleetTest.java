@@ -1,6 +1,7 @@
 package io.freshet.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
 import java.time.Duration;
@@ -10,7 +11,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-/** What the control plane costs a node does not grow with the fleet. Set -Dnodes for a large one. */
+
+/**
+ * What the control plane costs a node does not grow with the fleet. Set -Dnodes for a large one.
+ */
 class FleetTest {
   private static final int NODES = Integer.getInteger("nodes", 60);
 
@@ -25,8 +29,9 @@ class FleetTest {
     cluster.writeToEachShard();
 
     Map<NodeId, Long> bytesReceived = new HashMap<>();
-    world.network().observe(
-        message -> bytesReceived.merge(message.to(), (long) message.bytes(), Long::sum));
+    world
+        .network()
+        .observe(message -> bytesReceived.merge(message.to(), (long) message.bytes(), Long::sum));
     world.runFor(Duration.ofSeconds(10));
     long atLeader = bytesReceived.remove(new NodeId(cluster.controlLeader())) / 10;
     long atOthers = Collections.max(bytesReceived.values()) / 10;

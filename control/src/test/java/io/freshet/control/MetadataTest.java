@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.freshet.model.InvalidInputException;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -69,6 +70,15 @@ class MetadataTest {
                     held.map(entry -> Long.parseLong(entry.value().toStringUtf8())).orElse(0L)
                         + 1)))
         .thenCompose(won -> increment(metadata, won ? times - 1 : times));
+  }
+
+  @Test
+  void aLeaderWithAFullDiskIsNotAskedInATightLoop() {
+    cluster.running().forEach(name -> world.node(name).disk().fill());
+    long before = world.steps();
+    cluster.running().forEach(name -> cluster.control(name).metadata().put(name, text(1)));
+    world.afterEachStep(() -> assertThat(world.steps() - before).isLessThan(50_000));
+    world.runFor(Duration.ofSeconds(5));
   }
 
   @Test

@@ -109,7 +109,7 @@ public final class Heartbeats {
     beatQueued = false;
     if (!local.hasLeft()) {
       reportedConfiguration = local.latest().configuration();
-      link.attempt(request());
+      link.probe(request());
     }
   }
 

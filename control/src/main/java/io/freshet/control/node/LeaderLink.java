@@ -33,6 +33,7 @@ public final class LeaderLink {
   private final List<Runnable> leaderListeners = new ArrayList<>();
   private @Nullable NodeId leader;
   private int guesses;
+  private long redirectedAtNanos;
   private volatile @Nullable Contact contact;
   private volatile String lastProblem = "no node has answered yet";
 
@@ -40,6 +41,7 @@ public final class LeaderLink {
     this.env = env;
     this.local = local;
     this.seeds = seeds;
+    redirectedAtNanos = env.loop().nanoTime() - RETRY_PAUSE.toNanos();
   }
 
   /** Where requests go now; only a guess. */
@@ -92,9 +94,13 @@ public final class LeaderLink {
     });
   }
 
-  /** Sends a request once, to the best guess. */
-  CompletableFuture<Reply> attempt(Request.Builder request) {
-    return attempt(target(), request, FIRST_TIMEOUT);
+  /**
+   * Sends a heartbeat once. Only its failure counts against the leader: another request may fail at
+   * one that is alive, for example when its disk is full.
+   */
+  void probe(Request.Builder heartbeat) {
+    NodeId to = target();
+    Callbacks.whenDone(env.loop(), attempt(to, heartbeat, FIRST_TIMEOUT), _ -> {}, _ -> doubt(to));
   }
 
   private CompletableFuture<Reply> attempt(NodeId to, Request.Builder request, Duration timeout) {
@@ -102,9 +108,6 @@ public final class LeaderLink {
     Consumer<String> fail =
         problem -> {
           lastProblem = problem;
-          if (to.equals(leader)) {
-            leader = null;
-          }
           answer.completeExceptionally(new UnavailableException(problem));
         };
     Request sent = request.setCluster(local.latest().cluster()).build();
@@ -113,11 +116,13 @@ public final class LeaderLink {
         env.rpc().call(to, Protocol.REQUEST, sent, timeout),
         reply -> {
           if (!reply.getRefusal().isEmpty()) {
+            doubt(to);
             fail.accept(reply.getRefusal());
           } else if (reply.hasRedirect()) {
+            doubt(to);
             fail.accept(to + " is not the leader" + (isHint(reply, to) ? "" : ", and knows none"));
             if (isHint(reply, to) && leader == null) {
-              follow(new NodeId(reply.getRedirect()));
+              redirected(new NodeId(reply.getRedirect()));
             }
           } else {
             contact = new Contact(to, env.loop().nanoTime());
@@ -126,12 +131,29 @@ public final class LeaderLink {
             }
             answer.complete(reply);
             if (leader == null) {
-              follow(to);
+              leader = to;
             }
           }
         },
         failure -> fail.accept(String.valueOf(failure.getMessage())));
     return answer;
+  }
+
+  private void doubt(NodeId node) {
+    if (node.equals(leader)) {
+      leader = null;
+    }
+  }
+
+  /** Two nodes may point at each other, so redirects are followed at once only now and then. */
+  private void redirected(NodeId node) {
+    long now = env.loop().nanoTime();
+    if (now - redirectedAtNanos >= RETRY_PAUSE.toNanos()) {
+      redirectedAtNanos = now;
+      follow(node);
+    } else {
+      leader = node;
+    }
   }
 
   private static boolean isHint(Reply reply, NodeId from) {
