@@ -1,0 +1,199 @@
+package io.freshet.cli;
+
+import com.google.common.net.HostAndPort;
+import io.freshet.cli.cluster.ClusterCommand;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Names;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.NodeId;
+import io.freshet.server.Server;
+import io.freshet.server.ServerSettings;
+import io.freshet.server.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node until it is told to stop. */
+@Command(
+    name = "node",
+    header = "Runs one node, for real machines.",
+    description = {
+      "Example: freshet node --data /var/lib/freshet --http a.example:7400 --address a.example:7500 \\",
+      "           --seeds a.example:7500,b.example:7500,c.example:7500 --credentials /etc/freshet/node",
+      ""
+    })
+public class NodeCommand implements Subcommand {
+  private static final int DEFAULT_PEER_PORT = ClusterCommand.DEFAULT_PORT + 100;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "The node's own folder.")
+  private Path data = Path.of("");
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "Where clients reach it (default: ${DEFAULT-VALUE}).")
+  private String http = "127.0.0.1:" + ClusterCommand.DEFAULT_PORT;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description =
+          "Where its peers reach it; also its name (default: the host of --http, port "
+              + DEFAULT_PEER_PORT
+              + ").")
+  private @Nullable String address;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "Listens on this interface instead, such as 0.0.0.0.")
+  private @Nullable String bind;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "The --address of the first three nodes, the same on every node. None: it runs alone.")
+  private List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The node folder from 'freshet credentials'. Needed beyond loopback.")
+  private @Nullable Path credentials;
+
+  @Option(
+      names = "--roles",
+      paramLabel = "ROLE",
+      split = ",",
+      description = "Any of control, staging, assembler, search, gateway, source (default: all).")
+  private List<Role> roles = new ArrayList<>();
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Its failure domain (default: its host).")
+  private String zone = "";
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The configuration, if the cluster has none yet.")
+  private @Nullable Path config;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "A new cluster waits for this many nodes (default: the number of seeds).")
+  private @Nullable Integer nodes;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "A new cluster's shards (default: one for each staging node).")
+  private int shards;
+
+  @Option(
+      names = "--staging-copies",
+      paramLabel = "N",
+      description = "A new cluster's Raft replicas of each shard (default: ${DEFAULT-VALUE}).")
+  private int stagingCopies = ClusterSettings.DEFAULT_COPIES;
+
+  @Option(
+      names = "--search-copies",
+      paramLabel = "N",
+      description = "A new cluster's search replicas of each shard (default: ${DEFAULT-VALUE}).")
+  private int searchCopies = ClusterSettings.DEFAULT_COPIES;
+
+  @Option(
+      names = "--replace-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a new cluster lets a node be away before it replaces its replicas (default: 60).")
+  private @Nullable Integer replaceAfter;
+
+  @Override
+  public Integer call() throws IOException {
+    Server server = Server.start(settings(), defences());
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "freshet-stop"));
+    Optional<Throwable> failure = server.awaitStop();
+    if (failure.isPresent()) {
+      throw new CommandException("the node has stopped itself: " + failure.get());
+    }
+    return 0;
+  }
+
+  /** All of them. Only the testbed overrides this. */
+  protected Set<Defence> defences() {
+    return EnumSet.allOf(Defence.class);
+  }
+
+  private ServerSettings settings() throws IOException {
+    HostAndPort clients = parse("--http", http, ClusterCommand.DEFAULT_PORT);
+    HostAndPort peers =
+        parse("--address", address != null ? address : clients.getHost(), DEFAULT_PEER_PORT);
+    NodeSettings node =
+        new NodeSettings(
+            roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
+            zone,
+            (credentials == null ? "http://" : "https://") + clients,
+            seeds.stream()
+                .map(seed -> new NodeId(parse("--seeds", seed, DEFAULT_PEER_PORT).toString()))
+                .toList());
+    return new ServerSettings(
+        data,
+        new NodeId(peers.toString()),
+        bound(peers),
+        bound(clients),
+        node,
+        clusterSettings(),
+        credentials == null ? null : new NodeCredentials(credentials));
+  }
+
+  private ClusterSettings clusterSettings() throws IOException {
+    ClusterSettings cluster =
+        ClusterSettings.of(nodes != null ? nodes : Math.max(1, seeds.size()))
+            .withShards(shards)
+            .withCopies(stagingCopies, searchCopies)
+            .withConfiguration(
+                config == null ? null : Configuration.parse(Files.readString(config)));
+    return replaceAfter == null
+        ? cluster
+        : cluster.withReplaceAfter(Duration.ofSeconds(replaceAfter));
+  }
+
+  private InetSocketAddress bound(HostAndPort advertised) {
+    return new InetSocketAddress(bind != null ? bind : advertised.getHost(), advertised.getPort());
+  }
+
+  private static HostAndPort parse(String flag, String text, int defaultPort) {
+    try {
+      HostAndPort parsed = HostAndPort.fromString(text).withDefaultPort(defaultPort);
+      if (!parsed.getHost().isEmpty() && parsed.getPort() > 0) {
+        return parsed;
+      }
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException(flag + " takes HOST:PORT: " + e.getMessage());
+    }
+    throw new InvalidInputException(flag + " takes HOST:PORT, not " + Names.quote(text));
+  }
+}

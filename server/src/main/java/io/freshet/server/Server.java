@@ -1,0 +1,175 @@
+package io.freshet.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.control.Control;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.network.PeerTls;
+import io.freshet.runtime.system.RuntimeSettings;
+import io.freshet.runtime.system.SystemRuntime;
+import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.vector.QuantizedVectors;
+import io.freshet.server.http.Door;
+import io.freshet.server.http.HttpListener;
+import io.freshet.server.http.Route;
+import io.freshet.server.routes.Api;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.security.Keys;
+import io.freshet.server.security.NodeCredentials;
+import io.freshet.sources.Sources;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A real node: the {@link Node} on sockets and a disk, with its sources and its HTTP API. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final Duration HANDOVER_TIME = Duration.ofSeconds(10);
+
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  /** Completes once the server has closed, or fails when the node stops itself. */
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  /** What has been started, the latest first. */
+  private final Deque<AutoCloseable> started = new ArrayDeque<>();
+
+  private Server() {}
+
+  /** Returns once the node listens. It joins its cluster in the background. */
+  public static Server start(ServerSettings settings) {
+    return start(settings, EnumSet.allOf(Defence.class));
+  }
+
+  /** For the testbed, which takes defences away to show that its checkers notice. */
+  public static Server start(ServerSettings settings, Set<Defence> defences) {
+    if (settings.cluster().configuration() != null) {
+      Sources.validate(settings.cluster().configuration());
+    }
+    Server server = new Server();
+    try {
+      server.startParts(settings, defences);
+      return server;
+    } catch (RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  /** Blocks until the server has closed, or the node has stopped itself for the given reason. */
+  public Optional<Throwable> awaitStop() {
+    return stopped.handle((_, failure) -> Optional.ofNullable(failure)).join();
+  }
+
+  /** Finishes the requests under way, hands leadership over, and makes everything durable. */
+  @Override
+  public synchronized void close() {
+    while (!started.isEmpty()) {
+      try {
+        started.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A part of the node did not stop cleanly", e);
+      }
+    }
+    stopped.complete(true);
+  }
+
+  private synchronized void startParts(ServerSettings settings, Set<Defence> defences) {
+    NodeCredentials credentials = settings.credentials();
+    String adminDigest = credentials == null ? null : credentials.readAdminDigest();
+    measureProcess();
+
+    PeerTls tls =
+        credentials == null
+            ? null
+            : PeerTls.fromPem(
+                credentials.authority(), credentials.certificate(), credentials.privateKey());
+    RuntimeSettings where =
+        new RuntimeSettings(settings.self(), settings.peerBind(), settings.data(), tls);
+    Environment environment =
+        own(SystemRuntime.start(where, meters, defences, stopped::completeExceptionally))
+            .environment();
+    Backend backend = startNode(settings, environment);
+
+    Keys keys =
+        adminDigest == null
+            ? null
+            : new Keys(backend.metadata(), environment.loop()::nanoTime, adminDigest);
+    List<Route> routes = Api.routes(backend, keys, meters, settings.node().roles());
+    Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
+    own(new HttpListener(routes, door, environment.heapBytes(), meters))
+        .listen(settings.httpBind(), credentials);
+    backend.sources().start();
+    LOG.info("Node {} serves {}", settings.self(), settings.node().url());
+  }
+
+  private Backend startNode(ServerSettings settings, Environment environment) {
+    Loop loop = environment.loop();
+    ShardIndexes indexes = own(new ShardIndexes(environment, QuantizedVectors::open));
+    Node node =
+        unlessStopped(
+            Futures.onLoop(
+                loop,
+                () ->
+                    completedFuture(
+                        new Node(
+                            environment,
+                            settings.node(),
+                            settings.cluster(),
+                            Sources::validate,
+                            indexes))));
+    started.push(() -> {
+      if (!stopped.isDone()) {
+        unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
+      }
+    });
+    Control control = node.control();
+    Sources sources =
+        own(new Sources(environment, node.staging(), control.metadata(), control.view()));
+    return new Backend(
+        environment,
+        control.view(),
+        control.admin(),
+        control.metadata(),
+        node.staging(),
+        node.queries(),
+        sources);
+  }
+
+  private void measureProcess() {
+    new ProcessorMetrics().bindTo(meters);
+    new FileDescriptorMetrics().bindTo(meters);
+    new JvmMemoryMetrics().bindTo(meters);
+    own(new JvmGcMetrics()).bindTo(meters);
+  }
+
+  /** Waits for work on the loop, which never ends if the node stops itself meanwhile. */
+  private <T extends @Nullable Object> T unlessStopped(CompletableFuture<T> work) {
+    CompletableFuture.anyOf(work, stopped).join();
+    return work.join();
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    started.push(part);
+    return part;
+  }
+}
