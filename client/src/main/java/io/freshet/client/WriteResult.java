@@ -36,7 +36,8 @@ public record WriteResult(
       return this == CONFLICT || this == INVALID || asksForResend();
     }
 
-    boolean asksForResend() {
+    /** Whether the change still has no final answer. */
+    public boolean asksForResend() {
       return this == THROTTLED || this == UNAVAILABLE;
     }
   }

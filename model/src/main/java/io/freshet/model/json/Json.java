@@ -90,7 +90,8 @@ public final class Json {
     return in;
   }
 
-  static InvalidInputException malformed(JacksonException e) {
+  /** Jackson's complaint, worded for the user. */
+  public static InvalidInputException malformed(JacksonException e) {
     // Jackson ends some messages with the names of its own settings, which users cannot change.
     String cause =
         switch (e) {

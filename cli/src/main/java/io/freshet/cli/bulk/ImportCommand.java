@@ -1,0 +1,143 @@
+package io.freshet.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import io.freshet.cli.files.FileOptions;
+import io.freshet.cli.remote.RemoteCommand;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.VersionJson;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "import",
+    header = "Loads CSV, JSON Lines or Parquet in bulk, and returns when it is searchable.",
+    description = {
+      "Example: freshet import scores.csv --group quality --version 20260301",
+      "Bad rows are listed and skipped, and make the exit code 1. A job that was",
+      "interrupted goes on where it stopped when the same command is run again.",
+      ""
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+public final class ImportCommand extends RemoteCommand {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final int NAME_HASH_CHARS = 12;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A file with an id column, or a folder of them. Text may be gzipped.")
+  private Path path;
+
+  @Option(
+      names = "--group",
+      required = true,
+      paramLabel = "GROUP",
+      description = "The group that each row replaces.")
+  private String group;
+
+  @Option(
+      names = "--version",
+      paramLabel = "V",
+      description = "The version at which all rows were read.")
+  private @Nullable String version;
+
+  @Option(
+      names = "--version-column",
+      paramLabel = "COLUMN",
+      description = "Holds the version at which each row was read.")
+  private @Nullable String versionColumn;
+
+  @Option(
+      names = "--as-of",
+      paramLabel = "FENCE",
+      description = "For a group that staging numbers: a fence from before the export.")
+  private @Nullable String asOf;
+
+  @Mixin private FileOptions options = new FileOptions();
+
+  // Declared here because this command's --version displaces the standard pair.
+  @SuppressWarnings("unused")
+  @Option(
+      names = {"-h", "--help"},
+      order = 200,
+      usageHelp = true,
+      description = "Show this help message and exit.")
+  private boolean help;
+
+  @Override
+  protected int run(FreshetClient client) throws IOException {
+    if (Stream.of(version, versionColumn, asOf).filter(Objects::nonNull).count() != 1) {
+      throw new InvalidInputException(
+          "give exactly one of --version, --version-column and --as-of; without one, a bulk row could overwrite a newer value");
+    }
+    Target target =
+        Target.of(
+            client.call(Request.of("GET", "/v1/config")),
+            group,
+            parseVersion(),
+            versionColumn,
+            asOf,
+            options);
+    ProgressBar bar = new ProgressBar(err());
+    JobRecord job;
+    JsonNode done;
+    try (FreshetClient patient = connect(PATIENCE);
+        Input input = new Input(path, target.columns(), options, bar::note)) {
+      job = new JobRecord(patient, jobName(input, target), group, path.toAbsolutePath().toString());
+      done = new Importer(patient, input, target, job, bar).run();
+    } finally {
+      bar.clear();
+    }
+    print(done, this::describe);
+    return job.failures() == 0 ? 0 : 1;
+  }
+
+  private @Nullable JsonNode parseVersion() {
+    try {
+      JsonNode parsed = version == null ? null : Json.readTree(version.getBytes(UTF_8));
+      if (parsed != null) {
+        VersionJson.read(parsed);
+      }
+      return parsed;
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException(
+          "--version takes an integer such as 20260301, or parts such as [3,17]: "
+              + e.getMessage());
+    }
+  }
+
+  /** The same command on the same files is the same job, which is how a rerun finds its place. */
+  private String jobName(Input input, Target target) throws IOException {
+    String hash = Hashing.sha256().hashString(input.fingerprint() + target, UTF_8).toString();
+    return Ascii.truncate(group, 40, "") + "-" + hash.substring(0, NAME_HASH_CHARS);
+  }
+
+  private void describe(JsonNode job) {
+    String outcomes =
+        job.path("outcomes")
+            .propertyStream()
+            .map(count -> "%,d %s".formatted(count.getValue().asLong(), count.getKey()))
+            .collect(Collectors.joining(", "));
+    say(
+        "%,d rows%s. The import is searchable."
+            .formatted(job.path("rows").asLong(), outcomes.isEmpty() ? "" : ": " + outcomes));
+    if (job.path("outcomes").has("superseded")) {
+      say("A superseded row lost to a value that is at least as new.");
+    }
+  }
+}

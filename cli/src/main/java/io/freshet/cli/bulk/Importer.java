@@ -1,0 +1,182 @@
+package io.freshet.cli.bulk;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.files.Row;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.WriteResult;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.ChangeReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Sends a job's rows, and settles their answers in the order of the input. */
+final class Importer {
+  private static final int BATCH_ROWS = 4000;
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int BATCHES_UNDER_WAY = 6;
+  private static final int MAX_REPORTED_ROWS = 1000;
+  private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
+
+  /**
+   * Where a row stands in the input.
+   *
+   * @param problem why it was not sent, if it was not
+   */
+  private record Place(Path file, long line, @Nullable String problem) {}
+
+  private record Batch(
+      List<Place> places, double progress, CompletableFuture<List<WriteResult>> answers) {}
+
+  private final FreshetClient client;
+  private final Input input;
+  private final Target target;
+  private final JobRecord job;
+  private final ProgressBar bar;
+  private final Deque<Batch> underWay = new ArrayDeque<>();
+  private final long resumedAt;
+  private long reportedAt = System.nanoTime();
+  private int reportedRows;
+  private @Nullable InvalidInputException unreadable;
+
+  Importer(FreshetClient client, Input input, Target target, JobRecord job, ProgressBar bar) {
+    this.client = client;
+    this.input = input;
+    this.target = target;
+    this.job = job;
+    this.bar = bar;
+    resumedAt = job.rows();
+  }
+
+  /** Returns the finished job, once all of it is searchable. */
+  JsonNode run() {
+    if (resumedAt > 0) {
+      bar.note("Resuming job %s after %,d rows.".formatted(job.name(), resumedAt));
+    }
+    Row first = input.next();
+    for (long skipped = 0; skipped < resumedAt; skipped++) {
+      first = input.next();
+    }
+    job.reportStart();
+    for (Row row = first; row != null; ) {
+      row = sendBatch(row);
+      while (underWay.size() >= BATCHES_UNDER_WAY || (row == null && !underWay.isEmpty())) {
+        settle(underWay.remove());
+      }
+    }
+    if (unreadable != null) {
+      job.reportProgress(input.progress());
+      throw new InvalidInputException(
+          "%s. The %,d rows before that were sent.".formatted(unreadable.getMessage(), job.rows()));
+    }
+    String token = job.token();
+    if (token != null) {
+      client.awaitSearchable(token);
+    }
+    return job.reportDone();
+  }
+
+  /** Sends a batch that begins with this row, and gives the row after it. */
+  private @Nullable Row sendBatch(Row first) {
+    List<Place> places = new ArrayList<>();
+    List<byte[]> lines = new ArrayList<>();
+    Row row = first;
+    for (int bytes = 0;
+        row != null && places.size() < BATCH_ROWS && bytes < BATCH_BYTES;
+        row = nextRow()) {
+      String problem = row.problem();
+      if (problem == null) {
+        byte[] line = target.toLine(row);
+        if (line.length > ChangeReader.MAX_LINE_BYTES) {
+          problem = "the row is larger than " + (ChangeReader.MAX_LINE_BYTES >> 20) + " MiB";
+        } else {
+          lines.add(line);
+          bytes += line.length;
+        }
+      }
+      places.add(new Place(input.file(), row.line(), problem));
+    }
+    underWay.add(
+        new Batch(
+            places,
+            input.progress(),
+            CompletableFuture.supplyAsync(
+                () -> client.writeBulk(job.name(), target.asOf(), lines),
+                Thread::startVirtualThread)));
+    return row;
+  }
+
+  /** A file that breaks off ends the input, so that the rows before it are settled first. */
+  private @Nullable Row nextRow() {
+    try {
+      return input.next();
+    } catch (InvalidInputException e) {
+      unreadable = e;
+      return null;
+    }
+  }
+
+  private void settle(Batch batch) {
+    List<WriteResult> answers = await(batch);
+    Iterator<WriteResult> answer = answers.iterator();
+    for (Place place : batch.places()) {
+      WriteResult result =
+          place.problem() == null
+              ? answer.next()
+              : new WriteResult(WriteResult.Outcome.INVALID, null, null, null, place.problem());
+      job.settle(result);
+      if (result.outcome().isFailure()) {
+        reportBadRow(place, result);
+      }
+    }
+    bar.show(batch.progress(), job.rows(), job.rows() - resumedAt);
+    if (System.nanoTime() - reportedAt > REPORT_PERIOD.toNanos()) {
+      if (!job.reportProgress(batch.progress())) {
+        throw stopped("the job was cancelled");
+      }
+      reportedAt = System.nanoTime();
+    }
+  }
+
+  private List<WriteResult> await(Batch batch) {
+    List<WriteResult> answers;
+    try {
+      answers = batch.answers().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    for (WriteResult answer : answers) {
+      if (answer.outcome().asksForResend()) {
+        throw stopped("the cluster takes no rows (" + answer.reason() + ")");
+      }
+    }
+    return answers;
+  }
+
+  private void reportBadRow(Place place, WriteResult result) {
+    if (++reportedRows <= MAX_REPORTED_ROWS) {
+      bar.note(
+          place.file()
+              + ": line "
+              + place.line()
+              + ": "
+              + Objects.requireNonNullElse(result.reason(), result.outcome()));
+    } else if (reportedRows == MAX_REPORTED_ROWS + 1) {
+      bar.note("Further bad rows are only counted.");
+    }
+  }
+
+  private CommandException stopped(String why) {
+    return new CommandException(
+        "%s after %,d rows; the same command goes on from there".formatted(why, job.rows()));
+  }
+}

@@ -1,0 +1,123 @@
+package io.freshet.cli.bulk;
+
+import com.google.common.collect.Streams;
+import io.freshet.cli.files.Column;
+import io.freshet.cli.files.FileOptions;
+import io.freshet.cli.files.Row;
+import io.freshet.cli.files.TypedRows;
+import io.freshet.model.InvalidInputException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a file, or of all the files under a folder in the order of their names. */
+final class Input implements Closeable {
+  private final List<Path> files;
+  private final List<Column> columns;
+  private final FileOptions options;
+  private final Consumer<String> notes;
+  private final Set<List<String>> notedAsMissing = new HashSet<>();
+  private int opened;
+  private @Nullable TypedRows rows;
+
+  Input(Path path, List<Column> columns, FileOptions options, Consumer<String> notes)
+      throws IOException {
+    this.files = list(path);
+    this.columns = columns;
+    this.options = options;
+    this.notes = notes;
+  }
+
+  /** The same for the same files, unchanged. A pipe is never the same twice. */
+  String fingerprint() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (Path file : files) {
+      text.append(
+          Files.isRegularFile(file)
+              ? List.of(
+                  file.toRealPath().toString(), Files.size(file), Files.getLastModifiedTime(file))
+              : UUID.randomUUID());
+    }
+    return text.append(options).append(columns).toString();
+  }
+
+  @Nullable Row next() {
+    try {
+      Row row = rows == null ? null : rows.next();
+      while (row == null && opened < files.size()) {
+        row = openNext().next();
+      }
+      return row;
+    } catch (InvalidInputException | IOException | UncheckedIOException e) {
+      throw new InvalidInputException(file() + ": " + e.getMessage());
+    }
+  }
+
+  /** The file of the last row. */
+  Path file() {
+    return files.get(opened - 1);
+  }
+
+  double progress() {
+    return rows == null ? 0 : (opened - 1 + rows.progress()) / files.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (rows != null) {
+      rows.close();
+      rows = null;
+    }
+  }
+
+  private TypedRows openNext() throws IOException {
+    close();
+    rows = TypedRows.open(files.get(opened++), columns, options);
+    List<String> missing = rows.missingFields();
+    if (!missing.isEmpty() && notedAsMissing.add(missing)) {
+      notes.accept(
+          file()
+              + " has no column for "
+              + String.join(", ", missing)
+              + ", so its rows leave that empty");
+    }
+    return rows;
+  }
+
+  private static List<Path> list(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      throw new InvalidInputException("there is no file or folder " + path);
+    }
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> files =
+          all.filter(Files::isRegularFile)
+              .filter(file -> !isBookkeeping(path.relativize(file)))
+              .sorted()
+              .toList();
+      if (files.isEmpty()) {
+        throw new InvalidInputException("the folder " + path + " holds no files");
+      }
+      return files;
+    }
+  }
+
+  /** Such as {@code _SUCCESS}, {@code .part-0.crc} and all under {@code _temporary}. */
+  private static boolean isBookkeeping(Path relative) {
+    return Streams.stream(relative)
+        .map(Path::toString)
+        .anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
+  }
+}

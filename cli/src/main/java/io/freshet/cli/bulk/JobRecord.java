@@ -1,0 +1,101 @@
+package io.freshet.cli.bulk;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import io.freshet.client.Tokens;
+import io.freshet.client.WriteResult;
+import io.freshet.model.json.Json;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a job has settled so far, and its copy in the cluster. */
+final class JobRecord {
+  private final FreshetClient client;
+  private final String name;
+  private final String group;
+  private final String input;
+  private final Map<WriteResult.Outcome, Long> outcomes = new EnumMap<>(WriteResult.Outcome.class);
+  private final Tokens tokens = new Tokens();
+
+  /** Takes up where an earlier run of the job stopped, unless that one finished. */
+  JobRecord(FreshetClient client, String name, String group, String input) {
+    this.client = client;
+    this.name = name;
+    this.group = group;
+    this.input = input;
+    client
+        .find(Request.of("GET", "/v1/jobs/%s", name))
+        .filter(job -> !job.path("state").asString().equals("done"))
+        .ifPresent(job -> {
+          job.path("outcomes")
+              .forEachEntry((outcome, count) ->
+                  outcomes.put(
+                      WriteResult.Outcome.valueOf(outcome.toUpperCase(Locale.ROOT)),
+                      count.asLong()));
+          tokens.add(job.path("token").stringValue(null));
+        });
+  }
+
+  String name() {
+    return name;
+  }
+
+  /** How many rows, from the start of the input, have their final outcome. */
+  long rows() {
+    return outcomes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  long failures() {
+    return outcomes.entrySet().stream()
+        .filter(count -> count.getKey().isFailure())
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** What a search waits for to see those rows. */
+  @Nullable String token() {
+    return tokens.merged();
+  }
+
+  void settle(WriteResult result) {
+    outcomes.merge(result.outcome(), 1L, Long::sum);
+    tokens.add(result.token());
+  }
+
+  void reportStart() {
+    send(report(0).put("start", true));
+  }
+
+  /** Says whether the job should go on, which it should not once someone has cancelled it. */
+  boolean reportProgress(double progress) {
+    return !send(report(progress)).path("state").asString().equals("cancelled");
+  }
+
+  /** Gives the finished job as the API shows it. */
+  JsonNode reportDone() {
+    return send(report(1).put("done", true));
+  }
+
+  private ObjectNode report(double progress) {
+    ObjectNode report =
+        Json.MAPPER
+            .createObjectNode()
+            .put("group", group)
+            .put("input", input)
+            .put("rows", rows())
+            .put("progress", progress)
+            .put("token", token());
+    ObjectNode counts = report.putObject("outcomes");
+    outcomes.forEach(
+        (outcome, count) -> counts.put(outcome.name().toLowerCase(Locale.ROOT), count));
+    return report;
+  }
+
+  private JsonNode send(ObjectNode report) {
+    return client.call(Request.of("PUT", "/v1/jobs/%s", name).withJson(report));
+  }
+}

@@ -1,0 +1,79 @@
+package io.freshet.cli.bulk;
+
+import io.freshet.cli.files.Column;
+import io.freshet.cli.files.FileOptions;
+import io.freshet.cli.files.Row;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.Names;
+import io.freshet.model.json.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The group that a job writes, and what orders its rows against live writes: exactly one of a
+ * version for all rows, a column of versions, and an as-of fence.
+ */
+record Target(
+    String group,
+    List<Column> columns,
+    @Nullable JsonNode version,
+    boolean hasVersionColumn,
+    @Nullable String asOf) {
+  /**
+   * @param schema the reply of {@code /v1/config}
+   */
+  static Target of(
+      JsonNode schema,
+      String group,
+      @Nullable JsonNode version,
+      @Nullable String versionColumn,
+      @Nullable String asOf,
+      FileOptions options) {
+    JsonNode spec = schema.path("groups").get(group);
+    if (spec == null) {
+      throw new InvalidInputException(
+          Names.unknown("group", group, schema.path("groups").propertyNames()));
+    }
+    boolean numberedByStaging = spec.path("versions").asString().equals("staging");
+    if (numberedByStaging != (asOf != null)) {
+      throw new InvalidInputException(
+          numberedByStaging
+              ? "group "
+                  + group
+                  + " is numbered by staging, so it takes --as-of with a fence from before the export (see `freshet fence`)"
+              : "group "
+                  + group
+                  + " is numbered by its source, so it takes --version or --version-column: the version at which the rows were read");
+    }
+    List<Column> columns = new ArrayList<>(List.of(Column.id(options)));
+    if (versionColumn != null) {
+      columns.add(Column.version(versionColumn));
+    }
+    spec.path("fields")
+        .forEachEntry((name, type) ->
+            columns.add(
+                Column.field(
+                    name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options)));
+    return new Target(group, columns, version, versionColumn != null, asOf);
+  }
+
+  /** The row as a line for {@code /v1/changes}. */
+  byte[] toLine(Row row) {
+    ObjectNode line = Json.MAPPER.createObjectNode().set("id", row.cell(0)).put("group", group);
+    if (asOf == null) {
+      line.set("version", hasVersionColumn ? row.cell(1) : version);
+    }
+    ObjectNode fields = line.putObject("fields");
+    for (int column = hasVersionColumn ? 2 : 1; column < columns.size(); column++) {
+      if (row.cell(column) != null) {
+        fields.set(columns.get(column).name(), row.cell(column));
+      }
+    }
+    return Json.MAPPER.writeValueAsBytes(line);
+  }
+}

@@ -1,0 +1,95 @@
+package io.freshet.cli.credentials;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
+import io.freshet.cli.Subcommand;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.server.security.NodeCredentials;
+import io.freshet.server.security.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "credentials",
+    header = "Makes the certificates and the admin key that a cluster needs beyond loopback.",
+    description = {
+      "Example: freshet credentials --dir secrets --host a.example,b.example,c.example",
+      "Run it again on the same folder to renew the certificate or change its hosts.",
+      ""
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+public final class CredentialsCommand implements Subcommand {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where the files go.")
+  private Path dir;
+
+  @Option(
+      names = "--host",
+      required = true,
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "Each name or address at which clients reach a node; *.example covers a domain.")
+  private List<String> hosts;
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    for (String host : hosts) {
+      if (!InetAddresses.isInetAddress(host)
+          && !InternetDomainName.isValid(host.replaceFirst("^\\*\\.", ""))) {
+        throw new InvalidInputException(
+            Names.quote(host) + " is not a host name or an address; leave out any port");
+      }
+    }
+    NodeCredentials node = new NodeCredentials(dir.resolve("node"));
+    Path authorityKey = dir.resolve("ca.key");
+    Path authorityCertificate = dir.resolve("ca.pem");
+    Path adminKey = dir.resolve("admin.key");
+    Files.createDirectories(node.folder());
+    if (Files.notExists(authorityCertificate)) {
+      Authority.Pem authority = Authority.create().toPem();
+      String key = Secrets.newKey();
+      writeSecret(authorityKey, authority.key());
+      writeSecret(adminKey, key + "\n");
+      Files.writeString(node.adminDigest(), Secrets.digest(key) + "\n");
+      Files.writeString(node.authority(), authority.certificate());
+      Files.writeString(authorityCertificate, authority.certificate());
+    }
+    Authority.Pem issued =
+        Authority.fromPem(
+                new Authority.Pem(
+                    Files.readString(authorityCertificate), Files.readString(authorityKey)))
+            .issue(hosts);
+    Files.writeString(node.certificate(), issued.certificate());
+    Files.deleteIfExists(node.privateKey());
+    writeSecret(node.privateKey(), issued.key());
+    spec.commandLine()
+        .getOut()
+        .printf(
+            """
+            %s  copy to every node, and start it with --credentials
+            %s  give to every client (--ca); it is not secret
+            %s  the first admin key (--key-file)
+            %s  signs node certificates; keep it off the nodes
+            """,
+            node.folder(), authorityCertificate, adminKey, authorityKey);
+    return 0;
+  }
+
+  /** Fails rather than replace a secret. No other user can ever read the file. */
+  private static void writeSecret(Path file, String content) throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, content);
+  }
+}

@@ -1,0 +1,2 @@
+/** Makes the certificates and the first key of a cluster that listens beyond loopback. */
+package io.freshet.cli.credentials;

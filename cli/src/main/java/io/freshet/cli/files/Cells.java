@@ -1,0 +1,98 @@
+package io.freshet.cli.files;
+
+import com.google.common.base.Splitter;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.Names;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/**
+ * Turns one file's cells into the JSON that the API takes for each type. The API checks the rest.
+ */
+final class Cells {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  /** What stands for "no value" in a column that does not hold words. */
+  private static final Set<String> NOTHING =
+      Set.of("", "null", "\\n", "na", "n/a", "#n/a", "none", "nan");
+
+  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1");
+  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
+
+  private final boolean typed;
+  private final Numbers numbers;
+  private final Times times;
+  private final @Nullable Splitter lists;
+
+  Cells(Table table, FileOptions options) {
+    typed = table.isTyped();
+    numbers = new Numbers(options.decimal, table.impliesDecimalPoint());
+    times = new Times(options.dateOrder, options.timeZone);
+    String separator = options.listSeparator;
+    lists =
+        separator == null || separator.isEmpty()
+            ? null
+            : Splitter.on(separator).trimResults().omitEmptyStrings();
+  }
+
+  /**
+   * @param type null for a version
+   * @return null if the cell holds no value
+   */
+  @Nullable JsonNode convert(JsonNode cell, @Nullable FieldType type) {
+    if (type == FieldType.TEXT || type == FieldType.KEYWORD) {
+      return type == FieldType.KEYWORD && cell.isString() ? keywords(cell) : asWords(cell);
+    }
+    if (!cell.isString() || (typed && type == FieldType.JSON)) {
+      return cell;
+    }
+    String text = cell.stringValue().strip();
+    if (text.length() <= 4 && NOTHING.contains(text.toLowerCase(Locale.ROOT))) {
+      return null;
+    }
+    return switch (type) {
+      case null ->
+          text.startsWith("[")
+              ? JsonLinesTable.parseJson(text)
+              : NODES.numberNode(numbers.read(text, true));
+      case LONG, DOUBLE -> NODES.numberNode(numbers.read(text, type == FieldType.LONG));
+      case BOOLEAN -> NODES.booleanNode(flag(text));
+      case TIMESTAMP -> NODES.stringNode(times.read(text).toString());
+      case VECTOR, JSON, TEXT, KEYWORD -> JsonLinesTable.parseJson(text);
+    };
+  }
+
+  /** Ids and categories are often stored as integers. */
+  private static JsonNode asWords(JsonNode cell) {
+    if (cell.isArray()) {
+      return NODES.arrayNode().addAll(cell.valueStream().map(Cells::asWords).toList());
+    }
+    return cell.isIntegralNumber() || cell.isBoolean() ? NODES.stringNode(cell.asString()) : cell;
+  }
+
+  private JsonNode keywords(JsonNode cell) {
+    String text = cell.stringValue();
+    if (!typed && text.endsWith("]") && (text.startsWith("[\"") || text.equals("[]"))) {
+      return asWords(JsonLinesTable.parseJson(text));
+    }
+    if (lists == null) {
+      return cell;
+    }
+    ArrayNode list = NODES.arrayNode();
+    lists.split(text).forEach(list::add);
+    return list.size() == 1 ? list.get(0) : list;
+  }
+
+  private static boolean flag(String text) {
+    String word = text.toLowerCase(Locale.ROOT);
+    if (!YES.contains(word) && !NO.contains(word)) {
+      throw new InvalidInputException("expected true or false, but found " + Names.quote(text));
+    }
+    return YES.contains(word);
+  }
+}

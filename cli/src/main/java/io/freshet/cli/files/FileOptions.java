@@ -1,0 +1,88 @@
+package io.freshet.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say how a file is written, for where the file itself does not. */
+public final class FileOptions {
+  enum Format {
+    CSV,
+    JSONL,
+    PARQUET
+  }
+
+  enum Decimal {
+    POINT,
+    COMMA
+  }
+
+  enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  @Option(
+      names = "--format",
+      order = 50,
+      paramLabel = "FORMAT",
+      description = "csv, jsonl or parquet (default: by the file's name, else csv).")
+  @Nullable Format format;
+
+  @Option(
+      names = "--column",
+      order = 51,
+      paramLabel = "FIELD=COLUMN",
+      description =
+          "Takes a field, or the id, from a column of another name; FIELD= takes it from none.")
+  Map<String, String> columns = new LinkedHashMap<>();
+
+  @Option(
+      names = "--encoding",
+      order = 52,
+      paramLabel = "CHARSET",
+      description = "Of a file without a byte-order mark (default: UTF-8).")
+  Charset encoding = UTF_8;
+
+  @Option(
+      names = "--decimal",
+      order = 53,
+      paramLabel = "MARK",
+      description = "point or comma: says what 1.234 and 1,234 mean.")
+  @Nullable Decimal decimal;
+
+  @Option(
+      names = "--date-order",
+      order = 54,
+      paramLabel = "ORDER",
+      description = "dmy or mdy: says what 01/02/2026 means.")
+  @Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--time-zone",
+      order = 55,
+      paramLabel = "ZONE",
+      description = "Of times that name none, such as Europe/Paris (default: UTC).")
+  ZoneId timeZone = ZoneOffset.UTC;
+
+  @Option(
+      names = "--list-separator",
+      order = 56,
+      paramLabel = "TEXT",
+      description = "Splits keyword cells into lists. A JSON array needs none.")
+  @Nullable String listSeparator;
+
+  /** Every setting, so that a job read one way is never resumed in another. */
+  @Override
+  public String toString() {
+    return Arrays.asList(format, columns, encoding, decimal, dateOrder, timeZone, listSeparator)
+        .toString();
+  }
+}

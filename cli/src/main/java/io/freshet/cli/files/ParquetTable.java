@@ -1,0 +1,135 @@
+package io.freshet.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.base.Utf8;
+import dev.hardwood.InputFile;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqList;
+import dev.hardwood.row.PqMap;
+import dev.hardwood.row.PqStruct;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import io.freshet.model.InvalidInputException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.temporal.Temporal;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A Parquet file. Only the wanted columns are decoded. */
+final class ParquetTable implements Table {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  private final ParquetFileReader file;
+  private final List<String> header;
+  private final int[] decoded;
+  private final RowReader rows;
+  private long number;
+
+  ParquetTable(Path path, Predicate<String> wanted) throws IOException {
+    try {
+      file = ParquetFileReader.open(InputFile.of(path));
+      header =
+          file.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
+      decoded =
+          IntStream.range(0, header.size())
+              .filter(column -> wanted.test(header.get(column)))
+              .toArray();
+      String[] names = IntStream.of(decoded).mapToObj(header::get).toArray(String[]::new);
+      rows =
+          file.buildRowReader()
+              .projection(
+                  names.length == 0 ? ColumnProjection.all() : ColumnProjection.columns(names))
+              .build();
+    } catch (IOException | RuntimeException e) {
+      throw unreadable(e);
+    }
+  }
+
+  @Override
+  public List<String> header() {
+    return header;
+  }
+
+  @Override
+  public @Nullable Row next() {
+    try {
+      if (!rows.hasNext()) {
+        return null;
+      }
+      rows.next();
+      number++;
+      @Nullable JsonNode[] cells = new JsonNode[header.size()];
+      for (int column : decoded) {
+        Object value = rows.getValue(header.get(column));
+        cells[column] = value == null ? null : toJson(value);
+      }
+      return new Row(number, cells, null);
+    } catch (InvalidInputException e) {
+      return Row.bad(number, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      throw unreadable(e);
+    }
+  }
+
+  @Override
+  public double progress() {
+    return (double) number / Math.max(1, file.getFileMetaData().numRows());
+  }
+
+  @Override
+  public void close() throws IOException {
+    rows.close();
+    file.close();
+  }
+
+  private static JsonNode toJson(@Nullable Object value) {
+    return switch (value) {
+      case null -> NODES.nullNode();
+      case String text -> NODES.stringNode(text);
+      case Boolean flag -> NODES.booleanNode(flag);
+      case BigDecimal decimal -> NODES.numberNode(decimal);
+      case Double real -> NODES.numberNode(real);
+      // Written with its own shortest digits, so that 0.1f arrives as 0.1.
+      case Float real -> NODES.numberNode(real);
+      case BigInteger whole -> NODES.numberNode(whole);
+      case Number whole -> NODES.numberNode(whole.longValue());
+      case Temporal _, UUID _ -> NODES.stringNode(value.toString());
+      case byte[] bytes when Utf8.isWellFormed(bytes) -> NODES.stringNode(new String(bytes, UTF_8));
+      case PqList list ->
+          NODES.arrayNode().addAll(list.values().stream().map(ParquetTable::toJson).toList());
+      case PqStruct struct -> {
+        ObjectNode object = NODES.objectNode();
+        IntStream.range(0, struct.getFieldCount())
+            .mapToObj(struct::getFieldName)
+            .forEach(name -> object.set(name, toJson(struct.getValue(name))));
+        yield object;
+      }
+      case PqMap map -> {
+        ObjectNode object = NODES.objectNode();
+        map.getEntries()
+            .forEach(entry -> object.set(String.valueOf(entry.getKey()), toJson(entry.getValue())));
+        yield object;
+      }
+      default ->
+          throw new InvalidInputException(
+              "a value is binary, an interval or a variant, which no field can hold");
+    };
+  }
+
+  private static InvalidInputException unreadable(Exception cause) {
+    return new InvalidInputException(
+        "the file cannot be read as Parquet: " + Throwables.getRootCause(cause).getMessage());
+  }
+}

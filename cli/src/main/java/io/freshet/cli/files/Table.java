@@ -1,0 +1,53 @@
+package io.freshet.cli.files;
+
+import com.google.common.io.Files;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A file's rows, with the cells as the file has them. */
+interface Table extends Closeable {
+  /** The columns' names. JSON Lines adds to them as new keys appear. */
+  List<String> header();
+
+  /** The next row that is not empty; null after the last. */
+  @Nullable Row next() throws IOException;
+
+  /** How much of the file has been read, from 0 to 1. */
+  double progress();
+
+  /** Whether the format tells strings, numbers and lists apart. In CSV every cell is text. */
+  default boolean isTyped() {
+    return true;
+  }
+
+  /** Whether 1.234 may be taken as a fraction without further evidence. */
+  default boolean impliesDecimalPoint() {
+    return true;
+  }
+
+  /**
+   * @param id finds the header of a CSV file
+   * @param wanted says which columns a Parquet file needs to decode
+   */
+  static Table open(Path file, FileOptions options, Column id, Predicate<String> wanted)
+      throws IOException {
+    String name = file.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+    FileOptions.Format byName =
+        switch (Files.getFileExtension(name)) {
+          case "jsonl", "ndjson", "json" -> FileOptions.Format.JSONL;
+          case "parquet", "pq" -> FileOptions.Format.PARQUET;
+          default -> FileOptions.Format.CSV;
+        };
+    return switch (Objects.requireNonNullElse(options.format, byName)) {
+      case PARQUET -> new ParquetTable(file, wanted);
+      case JSONL -> new JsonLinesTable(new TextFile(file, options.encoding));
+      case CSV -> new CsvTable(new TextFile(file, options.encoding), id);
+    };
+  }
+}

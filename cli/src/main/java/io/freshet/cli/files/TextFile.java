@@ -1,0 +1,71 @@
+package io.freshet.cli.files;
+
+import com.google.common.io.CountingInputStream;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** The text of a file, which may be gzipped. */
+final class TextFile implements Closeable {
+  /** Stands for bytes that are not of the encoding, so that the row that has them can be named. */
+  static final char UNDECODABLE = '\uFFFF';
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  final BufferedReader text;
+  private final CountingInputStream bytes;
+  private final long size;
+  private final Charset charset;
+
+  TextFile(Path file, Charset unlessMarked) throws IOException {
+    size = Files.size(file);
+    bytes = new CountingInputStream(new FileInputStream(file.toFile()));
+    InputStream plain =
+        file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
+            ? new GZIPInputStream(bytes, BUFFER_BYTES)
+            : bytes;
+    BOMInputStream unmarked =
+        BOMInputStream.builder()
+            .setInputStream(plain)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    charset = unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : unlessMarked;
+    text =
+        new BufferedReader(
+            new InputStreamReader(
+                unmarked,
+                charset
+                    .newDecoder()
+                    .onMalformedInput(CodingErrorAction.REPLACE)
+                    .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                    .replaceWith(String.valueOf(UNDECODABLE))),
+            BUFFER_BYTES);
+  }
+
+  String encodingProblem() {
+    return "the text is not "
+        + charset
+        + "; name the file's encoding with --encoding, such as windows-1252";
+  }
+
+  /** A pipe has no size, and stays at 0. */
+  double progress() {
+    return size == 0 ? 0 : Math.min(1, (double) bytes.getCount() / size);
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+}

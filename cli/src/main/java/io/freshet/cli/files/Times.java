@@ -1,0 +1,161 @@
+package io.freshet.cli.files;
+
+import com.google.common.base.Strings;
+import io.freshet.cli.files.FileOptions.DateOrder;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one file's dates and times, in their usual spellings. */
+final class Times {
+  private static final Pattern CLOCK =
+      Pattern.compile(
+          "(?i)(?:T|,? +(?:at )?)(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?"
+              + "[ \u202f]*(?<half>[AP]M)? *(?<zone>Z|UTC|GMT)? *(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?$");
+  private static final Pattern YEAR_FIRST = Pattern.compile("(\\d{4})([-/.])(\\d\\d?)\\2(\\d\\d?)");
+  private static final Pattern YEAR_LAST =
+      Pattern.compile("(\\d\\d?)([-/.]) ?(\\d\\d?)\\2 ?(\\d{4}|\\d\\d)");
+  private static final Pattern DIGITS = Pattern.compile("\\d{8,13}");
+  private static final Pattern ORNAMENTS =
+      Pattern.compile(
+          "(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*|(?<=\\d)(st|nd|rd|th)\\b|(?<=sep)t\\b");
+  private static final DateTimeFormatter NAMED_MONTH =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .appendPattern("[d MMMM ][d MMM ][MMMM d ][MMM d ]")
+          .appendValueReduced(ChronoField.YEAR, 2, 4, 1969)
+          .parseLenient()
+          .toFormatter(Locale.ENGLISH)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  /** Two-digit years run from this one, as in POSIX. */
+  private static final int FIRST_SHORT_YEAR = 1969;
+
+  private final @Nullable DateOrder told;
+  private final ZoneId zone;
+
+  /** The orders of the dates that can be read in only one way. */
+  private final Set<DateOrder> evidence = EnumSet.noneOf(DateOrder.class);
+
+  Times(@Nullable DateOrder told, ZoneId zone) {
+    this.told = told;
+    this.zone = zone;
+  }
+
+  Instant read(String text) {
+    try {
+      if (DIGITS.matcher(text).matches()) {
+        return fromDigits(text);
+      }
+      Matcher clock = CLOCK.matcher(text);
+      return clock.find()
+          ? date(text.substring(0, clock.start()))
+              .atTime(time(clock))
+              .atZone(zone(clock))
+              .toInstant()
+          : date(text).atStartOfDay(zone).toInstant();
+    } catch (DateTimeException e) {
+      throw new InvalidInputException(
+          "expected a date or a time such as 2026-03-01T09:30:00Z, but found " + Names.quote(text));
+    }
+  }
+
+  /** 20260301, or seconds or milliseconds since 1970, which their length tells apart. */
+  private Instant fromDigits(String digits) {
+    return switch (digits.length()) {
+      case 8 ->
+          LocalDate.parse(digits, DateTimeFormatter.BASIC_ISO_DATE).atStartOfDay(zone).toInstant();
+      case 9, 10 -> Instant.ofEpochSecond(Long.parseLong(digits));
+      default -> Instant.ofEpochMilli(Long.parseLong(digits));
+    };
+  }
+
+  private LocalDate date(String text) {
+    Matcher iso = YEAR_FIRST.matcher(text);
+    if (iso.matches()) {
+      return LocalDate.of(number(iso, 1), number(iso, 3), number(iso, 4));
+    }
+    Matcher local = YEAR_LAST.matcher(text);
+    if (!local.matches()) {
+      return LocalDate.parse(
+          ORNAMENTS.matcher(text).replaceAll("").replaceAll("[-/., ]+", " ").strip(), NAMED_MONTH);
+    }
+    int year =
+        local.group(4).length() == 4
+            ? number(local, 4)
+            : FIRST_SHORT_YEAR + Math.floorMod(number(local, 4) - FIRST_SHORT_YEAR, 100);
+    return order(local) == DateOrder.DMY
+        ? LocalDate.of(year, number(local, 3), number(local, 1))
+        : LocalDate.of(year, number(local, 1), number(local, 3));
+  }
+
+  private DateOrder order(Matcher date) {
+    if (told != null) {
+      return told;
+    }
+    int first = number(date, 1);
+    int second = number(date, 3);
+    // With a short year, 26/03/01 could also begin with its year.
+    if (date.group(4).length() == 4) {
+      if (date.group(2).equals(".") || first == second) {
+        return DateOrder.DMY;
+      }
+      if (first > 12 || second > 12) {
+        DateOrder only = first > 12 ? DateOrder.DMY : DateOrder.MDY;
+        if (Math.min(first, second) <= 12) {
+          evidence.add(only);
+        }
+        return only;
+      }
+      if (evidence.size() == 1) {
+        return evidence.iterator().next();
+      }
+    }
+    throw new AmbiguityException(
+        "the date "
+            + Names.quote(date.group())
+            + " can be read in more than one order; say which with --date-order dmy or --date-order mdy");
+  }
+
+  private static LocalTime time(Matcher clock) {
+    int hour = Integer.parseInt(clock.group("hour"));
+    if (clock.group("half") != null) {
+      hour =
+          ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
+              + (clock.group("half").equalsIgnoreCase("PM") ? 12 : 0);
+    }
+    return LocalTime.of(
+        hour,
+        Integer.parseInt(clock.group("minute")),
+        Integer.parseInt(Objects.requireNonNullElse(clock.group("second"), "0")),
+        Integer.parseInt(
+            Strings.padEnd(Objects.requireNonNullElse(clock.group("fraction"), ""), 9, '0')));
+  }
+
+  private ZoneId zone(Matcher clock) {
+    if (clock.group("offset") != null) {
+      return ZoneOffset.of(clock.group("offset"));
+    }
+    return clock.group("zone") != null ? ZoneOffset.UTC : zone;
+  }
+
+  private static int number(Matcher match, int group) {
+    return Integer.parseInt(match.group(group));
+  }
+}

@@ -1,0 +1,202 @@
+package io.freshet.cli.files;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A file's rows, with a cell of the right type for each wanted column. */
+public final class TypedRows implements Closeable {
+  /** The first rows are read twice: once for how the file spells its numbers and dates. */
+  static final int SAMPLE_ROWS = 1000;
+
+  private static final int ABSENT = -1;
+
+  private final Table table;
+  private final List<Column> columns;
+  private final Cells cells;
+  private final Deque<Row> sample = new ArrayDeque<>();
+  private int[] places = {};
+  private int headersSeen;
+
+  private TypedRows(Table table, List<Column> columns, FileOptions options) {
+    this.table = table;
+    this.columns = columns;
+    cells = new Cells(table, options);
+  }
+
+  /**
+   * Opens a file, and refuses it if its start shows that it cannot be read safely.
+   *
+   * @param columns the id first
+   */
+  public static TypedRows open(Path file, List<Column> columns, FileOptions options)
+      throws IOException {
+    List<String> names = columns.stream().map(Column::name).toList();
+    for (String renamed : options.columns.keySet()) {
+      if (!names.contains(renamed)) {
+        throw new InvalidInputException("--column: " + Names.unknown("field", renamed, names));
+      }
+    }
+    Table table =
+        Table.open(
+            file,
+            options,
+            columns.getFirst(),
+            header -> columns.stream().anyMatch(column -> column.isCalled(header)));
+    try {
+      TypedRows rows = new TypedRows(table, columns, options);
+      rows.studySample();
+      return rows;
+    } catch (IOException | RuntimeException e) {
+      table.close();
+      throw e;
+    }
+  }
+
+  /** The fields that the file has no column for, so far. */
+  public List<String> missingFields() {
+    return IntStream.range(0, columns.size())
+        .filter(column -> places[column] == ABSENT && !columns.get(column).header().isEmpty())
+        .mapToObj(column -> columns.get(column).name())
+        .toList();
+  }
+
+  /** The next row, with its cells in the order of the wanted columns; null after the last. */
+  public @Nullable Row next() throws IOException {
+    Row raw = sample.isEmpty() ? table.next() : sample.poll();
+    return raw == null ? null : convert(raw);
+  }
+
+  public double progress() {
+    return table.progress();
+  }
+
+  @Override
+  public void close() throws IOException {
+    table.close();
+  }
+
+  private void studySample() throws IOException {
+    for (Row row; sample.size() < SAMPLE_ROWS && (row = table.next()) != null; ) {
+      sample.add(row);
+    }
+    findColumns();
+    if (table.header().isEmpty()) {
+      return;
+    }
+    checkColumns();
+    for (Row row : sample) {
+      for (int column = 0; column < columns.size(); column++) {
+        try {
+          convert(row, column);
+        } catch (InvalidInputException e) {
+          // This pass only gathers evidence. The next one reports what stays wrong.
+        }
+      }
+    }
+    sample.forEach(this::convert);
+  }
+
+  private Row convert(Row raw) {
+    if (raw.problem() != null) {
+      return raw;
+    }
+    if (headersSeen != table.header().size()) {
+      findColumns();
+    }
+    @Nullable JsonNode[] values = new JsonNode[columns.size()];
+    for (int column = 0; column < values.length; column++) {
+      try {
+        values[column] = convert(raw, column);
+      } catch (AmbiguityException e) {
+        throw new InvalidInputException(
+            "line "
+                + raw.line()
+                + ", column "
+                + columns.get(column).header()
+                + ": "
+                + e.getMessage());
+      } catch (InvalidInputException e) {
+        return Row.bad(raw.line(), columns.get(column).header() + ": " + e.getMessage());
+      }
+      if (values[column] == null && columns.get(column).required()) {
+        return Row.bad(raw.line(), "the row has no " + columns.get(column).header());
+      }
+    }
+    return new Row(raw.line(), values, null);
+  }
+
+  private @Nullable JsonNode convert(Row raw, int column) {
+    JsonNode cell = raw.cell(places[column]);
+    return cell == null ? null : cells.convert(cell, columns.get(column).type());
+  }
+
+  private void findColumns() {
+    headersSeen = table.header().size();
+    places = columns.stream().mapToInt(this::place).toArray();
+  }
+
+  /** A column's own spelling wins over others. */
+  private int place(Column column) {
+    List<String> header = table.header();
+    List<String> alike = header.stream().filter(column::isCalled).toList();
+    List<String> candidates =
+        alike.contains(column.header())
+            ? alike.stream().filter(column.header()::equals).toList()
+            : alike;
+    if (candidates.size() > 1) {
+      throw new InvalidInputException(
+          "more than one column could be "
+              + column.name()
+              + ": "
+              + candidates
+              + "; rename one, or choose with --column "
+              + column.name()
+              + "=COLUMN");
+    }
+    return candidates.isEmpty() ? ABSENT : header.indexOf(candidates.getFirst());
+  }
+
+  /** A row replaces its whole group, so a column that is overlooked would erase its field. */
+  private void checkColumns() {
+    List<String> spare =
+        table.header().stream()
+            .filter(header ->
+                !header.isBlank() && columns.stream().noneMatch(column -> column.isCalled(header)))
+            .toList();
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      if (places[index] != ABSENT || (column.header().isEmpty() && !column.required())) {
+        continue;
+      }
+      if (column.required() || !column.header().equals(column.name())) {
+        throw new InvalidInputException(
+            Names.unknown("column", column.header(), table.header())
+                + (index == 0 ? " (see --column id=NAME)" : ""));
+      }
+      String near = Names.nearest(column.header(), spare);
+      if (near != null) {
+        throw new InvalidInputException(
+            "no column is called %1$s, but %2$s is close. Use it with --column %1$s=%2$s, or import without the field with --column %1$s="
+                .formatted(column.name(), Names.quote(near)));
+      }
+    }
+    if (IntStream.range(0, columns.size())
+        .noneMatch(index -> !columns.get(index).required() && places[index] != ABSENT)) {
+      throw new InvalidInputException(
+          "none of the columns "
+              + table.header()
+              + " is one of the group's fields "
+              + missingFields()
+              + "; match them with --column FIELD=COLUMN");
+    }
+  }
+}

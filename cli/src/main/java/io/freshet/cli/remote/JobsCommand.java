@@ -1,0 +1,47 @@
+package io.freshet.cli.remote;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "jobs",
+    header = "Lists and cancels bulk jobs.",
+    description = "Example: freshet jobs list",
+    subcommands = {JobsCommand.ListAll.class, JobsCommand.Cancel.class})
+public final class JobsCommand extends CommandGroup {
+  @Command(
+      name = "list",
+      header = "Lists the jobs with their progress, the newest first.",
+      description = "Example: freshet jobs list")
+  static final class ListAll extends RemoteCommand {
+    @Override
+    protected int run(FreshetClient client) {
+      TextTable table =
+          new TextTable()
+              .properties("name", "group", "state")
+              .column("progress", job -> Math.round(100 * job.path("progress").asDouble()) + "%")
+              .properties("rows", "outcomes", "updated_at", "input");
+      return print(
+          client.call(Request.of("GET", "/v1/jobs")),
+          reply -> table.print(reply.path("jobs"), out()));
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      header = "Stops a job. The rows that it has written stay.",
+      description = "Example: freshet jobs cancel quality-3f9a1c07d2e4")
+  static final class Cancel extends RemoteCommand {
+    @Parameters(paramLabel = "NAME")
+    private String name = "";
+
+    @Override
+    protected int run(FreshetClient client) {
+      return print(
+          client.call(Request.of("POST", "/v1/jobs/%s/cancel", name).safeToRepeat()),
+          _ -> say("Cancelled " + name + "."));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.freshet.cli.remote;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "keys",
+    header = "Makes, lists and revokes API keys.",
+    description = "Example: freshet keys create website --role search",
+    subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class})
+public final class KeysCommand extends CommandGroup {
+  @Command(
+      name = "create",
+      header = "Makes a key and prints it. It cannot be shown again.",
+      description = "Example: freshet keys create scorer --role write --group quality > scorer.key")
+  static final class Create extends RemoteCommand {
+    @Parameters(paramLabel = "NAME")
+    private String name = "";
+
+    @Option(
+        names = "--role",
+        required = true,
+        split = ",",
+        paramLabel = "ROLE",
+        description = "Any of search, write, feed, monitor, admin.")
+    private List<String> roles = new ArrayList<>();
+
+    @Option(
+        names = "--group",
+        split = ",",
+        paramLabel = "GROUP",
+        description = "The groups that it may write.")
+    private List<String> groups = new ArrayList<>();
+
+    @Override
+    protected int run(FreshetClient client) {
+      Request request =
+          Request.of("POST", "/v1/keys")
+              .withJson(Map.of("name", name, "roles", roles, "groups", groups));
+      return print(client.call(request), reply -> say(reply.path("key").asString()));
+    }
+  }
+
+  @Command(
+      name = "list",
+      header = "Lists the keys' names and roles.",
+      description = "Example: freshet keys list")
+  static final class ListAll extends RemoteCommand {
+    @Override
+    protected int run(FreshetClient client) {
+      return print(
+          client.call(Request.of("GET", "/v1/keys")),
+          reply ->
+              new TextTable()
+                  .properties("name", "roles", "groups")
+                  .print(reply.path("keys"), out()));
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      header = "Revokes a key. Every node refuses it within 2 seconds.",
+      description = "Example: freshet keys revoke website")
+  static final class Revoke extends RemoteCommand {
+    @Parameters(paramLabel = "NAME")
+    private String name = "";
+
+    @Override
+    protected int run(FreshetClient client) {
+      return print(
+          client.call(Request.of("DELETE", "/v1/keys/%s", name)),
+          _ -> say("Revoked " + name + "."));
+    }
+  }
+}

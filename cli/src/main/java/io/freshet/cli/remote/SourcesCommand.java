@@ -1,0 +1,100 @@
+package io.freshet.cli.remote;
+
+import io.freshet.cli.Subcommand;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.json.Json;
+import io.freshet.sources.Finding;
+import io.freshet.sources.Sources;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "sources",
+    header = "Checks, lists and resumes connectors.",
+    description = "Example: freshet sources check freshet.yaml",
+    subcommands = {
+      SourcesCommand.Check.class,
+      SourcesCommand.ListAll.class,
+      SourcesCommand.Resume.class
+    })
+public final class SourcesCommand extends CommandGroup {
+  static TextTable table() {
+    return new TextTable()
+        .column("source", source -> source.path("name").asString())
+        .properties("kind", "state", "node", "changes", "dead_letters", "detail");
+  }
+
+  @Command(
+      name = "check",
+      header = "Dials a configuration's sources, and names each problem with its fix.",
+      description = "Example: freshet sources check freshet.yaml")
+  @SuppressWarnings("NullAway.Init") // picocli sets the fields
+  static final class Check implements Subcommand {
+    @Spec private CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "The configuration. No cluster is needed.")
+    private Path file;
+
+    @Option(names = "--json", description = "Prints JSON, for scripts.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+      Configuration configuration = Configuration.parse(Files.readString(file));
+      Sources.validate(configuration);
+      List<Finding> findings = Sources.check(configuration);
+      PrintWriter out = spec.commandLine().getOut();
+      if (json) {
+        out.println(Json.MAPPER.writeValueAsString(Map.of("findings", findings)));
+      } else if (findings.isEmpty()) {
+        out.println("No problems found.");
+      } else {
+        findings.forEach(finding ->
+            out.printf(
+                "%s: %s%n  Fix: %s%n",
+                finding.source(), TextTable.printable(finding.problem()), finding.fix()));
+      }
+      return findings.isEmpty() ? 0 : 1;
+    }
+  }
+
+  @Command(
+      name = "list",
+      header = "Shows how each connector, lookup and derivation is doing.",
+      description = "Example: freshet sources list")
+  static final class ListAll extends RemoteCommand {
+    @Override
+    protected int run(FreshetClient client) {
+      return print(
+          client.call(Request.of("GET", "/v1/sources")),
+          reply -> table().print(reply.path("sources"), out()));
+    }
+  }
+
+  @Command(
+      name = "resume",
+      header = "Lets a paused source go on. Read why it paused first.",
+      description = "Example: freshet sources resume catalog-db")
+  static final class Resume extends RemoteCommand {
+    @Parameters(paramLabel = "SOURCE")
+    private String source = "";
+
+    @Override
+    protected int run(FreshetClient client) {
+      return print(
+          client.call(Request.of("POST", "/v1/sources/%s/resume", source)),
+          _ -> say("Resumed " + source + "."));
+    }
+  }
+}

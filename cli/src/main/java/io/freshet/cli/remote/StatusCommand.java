@@ -1,0 +1,71 @@
+package io.freshet.cli.remote;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "status",
+    header = "Shows the cluster's health, and how fresh each source is.",
+    description = "Example: freshet status --url http://127.0.0.1:7400")
+public final class StatusCommand extends RemoteCommand {
+  @Option(names = "--check", description = "Exits with 1 if the cluster has any problem.")
+  private boolean check;
+
+  @Override
+  protected int run(FreshetClient client) {
+    JsonNode status = client.call(Request.of("GET", "/v1/status"));
+    print(status, this::describe);
+    return check && !status.path("healthy").asBoolean() ? 1 : 0;
+  }
+
+  private void describe(JsonNode status) {
+    say(
+        "%s: %,d items, %d nodes, %d shards, configuration %d"
+            .formatted(
+                status.path("healthy").asBoolean() ? "Healthy" : "Not healthy",
+                status.path("items").asLong(),
+                status.path("nodes").size(),
+                status.path("shards").size(),
+                status.path("configuration").asLong()));
+    status.path("problems").forEach(problem -> say("  ! " + problem.asString()));
+    List<ObjectNode> groups =
+        status
+            .path("groups")
+            .propertyStream()
+            .map(group -> ((ObjectNode) group.getValue()).put("group", group.getKey()))
+            .toList();
+    section(
+        groups,
+        new TextTable()
+            .properties("group")
+            .column("behind", group -> group.path("unserved_ms").asLong() + " ms")
+            .properties("owed")
+            .column("oldest owed", group -> group.path("owed_ms").asLong() + " ms"));
+    section(status.path("sources"), SourcesCommand.table());
+    section(
+        status.path("nodes"),
+        new TextTable()
+            .column("node", node -> node.path("id").asString())
+            .column(
+                "state",
+                node ->
+                    (node.path("alive").asBoolean() ? "up" : "down")
+                        + (node.path("draining").asBoolean() ? ", draining" : ""))
+            .properties("url", "zone", "roles"));
+    section(
+        status.path("shards"),
+        new TextTable().properties("shard", "leader", "items", "head", "cut", "search"));
+  }
+
+  private void section(Iterable<? extends JsonNode> rows, TextTable table) {
+    if (rows.iterator().hasNext()) {
+      out().println();
+      table.print(rows, out());
+    }
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * The commands that talk to a running cluster, through the Java client.
+ *
+ * <p>Results go to standard output, as tables or with {@code --json} as the API's reply. Progress
+ * and diagnostics go to standard error.
+ */
+package io.freshet.cli.remote;
