@@ -11,9 +11,11 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -196,6 +198,11 @@ public final class Consensus {
    */
   public List<NodeId> awaitedWitnesses() {
     return services.check().hasPassed() ? List.of() : services.check().witnesses();
+  }
+
+  /** The open replicas, by group. */
+  public SortedMap<String, Replica<?, ?>> openGroups() {
+    return Collections.unmodifiableSortedMap(replicas);
   }
 
   /** Hints that a peer's process has ended, so that the groups it led elect at once. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulated time, and the events that wait for it. Ties run in the order they were made. */
 final class Scheduler {
-  private static final int MAX_EVENTS_IN_AN_INSTANT = 5_000_000;
+  private static final int MAX_EVENTS_IN_AN_INSTANT = 500_000;
 
   /** Something that will happen. */
   static final class Event implements Comparable<Event>, Loop.Timer {
@@ -39,6 +39,7 @@ final class Scheduler {
   private long made;
   private long steps;
   private long stepsWhenTimeMoved;
+  private @Nullable AssertionError spinning;
 
   long now() {
     return now;
@@ -50,6 +51,10 @@ final class Scheduler {
 
   /** The action is given its own event, which it may {@link #putBack}. */
   Event at(long time, Consumer<Event> action) {
+    if (steps - stepsWhenTimeMoved > MAX_EVENTS_IN_AN_INSTANT) {
+      // Made here, so that its stack trace shows one of the tasks.
+      spinning = new AssertionError("tasks keep queueing each other without ever waiting");
+    }
     Event event = new Event(time, made++, action);
     events.add(event);
     return event;
@@ -66,8 +71,9 @@ final class Scheduler {
       events.remove();
       if (next.action != null) {
         advanceTo(next.time);
-        if (++steps - stepsWhenTimeMoved > MAX_EVENTS_IN_AN_INSTANT) {
-          throw new AssertionError("tasks keep queueing each other without ever waiting");
+        steps++;
+        if (spinning != null) {
+          throw spinning;
         }
         requireNonNull(next.action).accept(next);
         return true;

@@ -75,6 +75,22 @@ public final class SimulatedDisk {
     image.files.put(file, FileContent.of(bytes));
   }
 
+  /** Flips a random byte of a random file that has any, and says which. */
+  public String corruptAnyFile() {
+    List<String> files = files().stream().filter(name -> sizeOf(name) > 0).toList();
+    if (files.isEmpty()) {
+      return "no file";
+    }
+    String file = files.get(random.nextInt(files.size()));
+    int offset = random.nextInt(sizeOf(file));
+    corrupt(file, offset);
+    return "byte %d of %d in %s".formatted(offset, sizeOf(file), file);
+  }
+
+  private int sizeOf(String file) {
+    return requireNonNull(image.files.get(file)).read().length;
+  }
+
   Disk mount() {
     mounted = new MountedDisk(this, image);
     return mounted;

@@ -102,7 +102,12 @@ public final class World {
 
   /** Runs a task later, outside any node, so that no fault touches it. */
   public Loop.Timer schedule(Duration delay, Runnable task) {
-    return scheduler.at(scheduler.now() + delay.toNanos(), _ -> task.run());
+    return scheduler.at(
+        scheduler.now() + delay.toNanos(),
+        _ -> {
+          label("world");
+          task.run();
+        });
   }
 
   /** Runs a check after every event from now on. */
@@ -181,8 +186,12 @@ public final class World {
 
   void enter(SimulatedNode node, Executor thread) {
     running = thread;
+    label(node);
+  }
+
+  private void label(Object actor) {
     if (labelsLogs) {
-      Thread.currentThread().setName("%.4f %s".formatted(scheduler.now() / 1e9, node));
+      Thread.currentThread().setName("%.4f %s".formatted(scheduler.now() / 1e9, actor));
     }
   }
 

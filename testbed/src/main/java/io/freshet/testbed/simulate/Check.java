@@ -1,0 +1,26 @@
+package io.freshet.testbed.simulate;
+
+/** What a run is held to. */
+public enum Check {
+  /** A staging read shows every write that was acknowledged before it began. */
+  ACKNOWLEDGED_WRITES_SURVIVE,
+  /** A bulk row replaces neither a newer value nor a stream value of its own version. */
+  BULK_NEVER_OVERWRITES,
+  /** Outcomes follow the write rules; counters and compare-and-swaps count each write once. */
+  WRITES_APPLY_ONCE,
+  /** A query shows nothing older than any query that ended before it began, on any node. */
+  READS_NEVER_GO_BACKWARDS,
+  /** No served value is older than a version announced within the cut. */
+  NEVER_OLDER_THAN_ANNOUNCED,
+  /** A view or an answer holds the writes up to its sequence and no others, on every replica. */
+  SERVED_EXACTLY_AT_THE_CUT,
+  /** Every value belongs to its version, and hidden items are hidden. */
+  RECORDS_ARE_TRUE,
+  DELETED_STAYS_DELETED,
+  /** In a healthy cluster, a live write is served within five seconds of being sent. */
+  FRESH_WHEN_HEALTHY,
+  /** After healing, every write is decided, every copy is back, and records equal their rows. */
+  CONVERGES,
+  /** No node stops itself, and nothing fails in a way that it does not declare. */
+  NODES_KEEP_RUNNING
+}

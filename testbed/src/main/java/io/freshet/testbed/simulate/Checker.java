@@ -1,0 +1,336 @@
+package io.freshet.testbed.simulate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.runtime.NodeId;
+import io.freshet.search.IndexView;
+import io.freshet.testbed.simulate.ItemHistory.Answer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds what clients and replicas see against what clients sent and were told. It shares no logic
+ * with the code under test.
+ */
+final class Checker {
+  private record ViewName(int shard, long sequence) {}
+
+  private final Referee referee;
+  private final Map<ItemId, ItemHistory> items = new LinkedHashMap<>();
+  private final Map<ViewName, Long> viewDigests = new HashMap<>();
+
+  Checker(Referee referee) {
+    this.referee = referee;
+  }
+
+  ItemHistory track(ItemId id) {
+    return items.computeIfAbsent(id, ItemHistory::new);
+  }
+
+  Collection<ItemHistory> items() {
+    return items.values();
+  }
+
+  /** A change has its final answer. {@code earlier} were known before it was first sent. */
+  void answered(ItemHistory item, Answer answer, List<Answer> earlier) {
+    Outcome outcome = answer.result().outcome();
+    boolean mayConflict =
+        answer.change() instanceof Change.Expect || answer.change() instanceof Change.Amend;
+    referee.require(
+        outcome != Outcome.INVALID && (outcome != Outcome.CONFLICT || mayConflict),
+        Check.WRITES_APPLY_ONCE,
+        "%s: %s was refused: %s",
+        item.id,
+        answer,
+        answer.result().reason());
+    referee.require(
+        outcome != Outcome.DELETED || item.deleteSent,
+        Check.RECORDS_ARE_TRUE,
+        "%s is said to be deleted, but nobody deleted it",
+        item.id);
+    if (outcome == Outcome.APPLIED) {
+      earlier.forEach(before -> appliedAfter(item, answer, before));
+    }
+    item.answers.add(answer);
+  }
+
+  private void appliedAfter(ItemHistory item, Answer answer, Answer before) {
+    referee.require(
+        !before.provesDeletion(),
+        Check.DELETED_STAYS_DELETED,
+        "%s: %s came after %s",
+        item.id,
+        answer,
+        before);
+    if (before.took()
+        && before.change().group() == answer.change().group()
+        && !(before.change() instanceof Change.Announce)) {
+      int order = version(answer).compareTo(version(before));
+      boolean streamWinsTie =
+          order == 0
+              && before.bulk()
+              && !answer.bulk()
+              && Schema.isNumberedBySource(answer.change().group());
+      referee.require(
+          order > 0 || streamWinsTie,
+          answer.bulk() ? Check.BULK_NEVER_OVERWRITES : Check.ACKNOWLEDGED_WRITES_SURVIVE,
+          "%s: %s came after %s",
+          item.id,
+          answer,
+          before);
+    }
+  }
+
+  /** An as-of row must lose to a live write that was sent after its fence had been taken. */
+  void answeredAsOf(ItemHistory item, Answer answer, List<Answer> earlier, Duration fenceKnownAt) {
+    for (Answer before : earlier) {
+      referee.require(
+          answer.result().outcome() != Outcome.APPLIED
+              || !before.took()
+              || !(before.change() instanceof Change.Patch)
+              || before.sentAt().compareTo(fenceKnownAt) <= 0,
+          Check.BULK_NEVER_OVERWRITES,
+          "%s: %s replaced %s, which its file cannot hold",
+          item.id,
+          answer,
+          before);
+    }
+  }
+
+  /** Starts a linearizable read of staging; the result takes its row. */
+  Consumer<Row> beginStagingRead(ItemHistory item) {
+    List<Answer> earlier = item.answersSoFar();
+    Row floor = item.staged;
+    return row -> {
+      reflects(item, row, earlier, false, Check.ACKNOWLEDGED_WRITES_SURVIVE);
+      notBefore(item, row, floor, Check.ACKNOWLEDGED_WRITES_SURVIVE);
+      holdsTrueValues(item, row);
+      item.staged = row.sequence() > item.staged.sequence() ? row : item.staged;
+    };
+  }
+
+  /** Starts a query; the result takes its record, hidden or not, and the cut that it was at. */
+  BiConsumer<@Nullable ItemRecord, Long> beginQuery(ItemHistory item) {
+    Row floor = item.served;
+    return (record, cut) -> {
+      Row row = record == null ? Row.EMPTY : record.row();
+      notBefore(item, row, floor, Check.READS_NEVER_GO_BACKWARDS);
+      isExactlyAt(item, record, cut);
+      item.served = row.sequence() > item.served.sequence() ? row : item.served;
+    };
+  }
+
+  /**
+   * A replica has opened a view. All views of one sequence must be equal, and the first is checked.
+   */
+  void viewOpened(NodeId node, int shard, IndexView view, long digest, Predicate<ItemId> inShard) {
+    Long first = viewDigests.putIfAbsent(new ViewName(shard, view.sequence()), digest);
+    referee.require(
+        first == null || first == digest,
+        Check.SERVED_EXACTLY_AT_THE_CUT,
+        "%s's view of shard %d at %d differs from another replica's",
+        node,
+        shard,
+        view.sequence());
+    if (first == null) {
+      for (ItemHistory item : items.values()) {
+        if (inShard.test(item.id)) {
+          isExactlyAt(item, view.get(item.id), view.sequence());
+        }
+      }
+    }
+  }
+
+  /** All writes are decided and all debts paid, and this is the item's row and record. */
+  void settled(ItemHistory item, Row row, @Nullable ItemRecord record) {
+    Row served = record == null ? Row.EMPTY : record.row();
+    referee.require(
+        served.equals(row),
+        Check.CONVERGES,
+        "%s is staged as %s but served as %s",
+        item.id,
+        row,
+        served);
+    if (row.isDeleted()) {
+      return;
+    }
+    referee.require(
+        row.owedCells().isEmpty(),
+        Check.CONVERGES,
+        "%s owes what no list of debts shows: %s",
+        item.id,
+        row);
+    for (int group : List.of(Schema.ENGAGEMENT, Schema.STOCK, Schema.LABELS)) {
+      Version version = row.cell(group).version();
+      long applied = version == null ? 0 : version.part(0);
+      // An as-of row whose answer was lost may apply, and then lose to a later write when resent.
+      referee.require(
+          group == Schema.LABELS || applied == item.countTaken(group),
+          Check.WRITES_APPLY_ONCE,
+          "%s: group %d took %d writes, but %d were acknowledged",
+          item.id,
+          group,
+          applied,
+          item.countTaken(group));
+    }
+  }
+
+  private void isExactlyAt(ItemHistory item, @Nullable ItemRecord record, long sequence) {
+    Row row = record == null ? Row.EMPTY : record.row();
+    referee.require(
+        row.sequence() <= sequence,
+        Check.SERVED_EXACTLY_AT_THE_CUT,
+        "%s is served at %d with a change from %d",
+        item.id,
+        sequence,
+        row.sequence());
+    reflects(item, row, item.answersThrough(sequence), true, Check.SERVED_EXACTLY_AT_THE_CUT);
+    holdsTrueValues(item, row);
+    referee.require(
+        record == null || record.visibility() == visibilityOf(row),
+        Check.RECORDS_ARE_TRUE,
+        "%s has the wrong visibility: %s",
+        item.id,
+        record);
+  }
+
+  private static ItemRecord.Visibility visibilityOf(Row row) {
+    if (row.isDeleted()) {
+      return ItemRecord.Visibility.DELETED;
+    }
+    Cell moderation = row.cell(Schema.MODERATION);
+    boolean hidden =
+        row.cell(Schema.CATALOG).version() == null
+            || moderation.owed() != null
+            || (moderation.version() != null && Schema.hides(moderation.version()));
+    return hidden ? ItemRecord.Visibility.HIDDEN : ItemRecord.Visibility.VISIBLE;
+  }
+
+  private void reflects(
+      ItemHistory item, Row row, List<Answer> answers, boolean served, Check check) {
+    if (row.isDeleted()) {
+      return;
+    }
+    Cell[] cells = IntStream.rangeClosed(0, Schema.TOKENS).mapToObj(row::cell).toArray(Cell[]::new);
+    for (Answer answer : answers) {
+      Check broken =
+          answer.provesDeletion()
+              ? Check.DELETED_STAYS_DELETED
+              : answer.took()
+                  ? brokenBy(cells[answer.change().group()], item.id, answer, served, check)
+                  : null;
+      if (broken != null) {
+        referee.fail(
+            broken,
+            "%s is %s as %s, despite %s"
+                .formatted(item.id, served ? "served" : "staged", row, answer),
+            null);
+      }
+    }
+  }
+
+  /**
+   * The check that a cell breaks, given that the answered change took effect before it was read.
+   */
+  private static @Nullable Check brokenBy(
+      Cell cell, ItemId id, Answer answer, boolean served, Check check) {
+    Version written = version(answer);
+    if (answer.change() instanceof Change.Announce) {
+      if (served && cell.version() != null && written.isAfter(cell.version())) {
+        return Check.NEVER_OLDER_THAN_ANNOUNCED;
+      }
+      return written.isAfter(latest(cell)) ? check : null;
+    }
+    if (written.isAfter(served ? latest(cell) : cell.version())) {
+      return cell.bulk() && Schema.isNumberedBySource(cell.group()) && !served
+          ? Check.BULK_NEVER_OVERWRITES
+          : check;
+    }
+    if (!written.equals(cell.version()) || answer.bulk()) {
+      return null;
+    }
+    if (Schema.isNumberedBySource(cell.group())) {
+      return Schema.value(id, cell.group(), written, false).equals(cell.fields())
+          ? null
+          : Check.BULK_NEVER_OVERWRITES;
+    }
+    // A duplicate's answer names the group's present version, which may be a later write's.
+    return answer.change() instanceof Change.Patch patch
+            && answer.result().outcome() == Outcome.APPLIED
+            && !patch.fields().equals(cell.fields())
+        ? Check.WRITES_APPLY_ONCE
+        : null;
+  }
+
+  private void notBefore(ItemHistory item, Row row, Row floor, Check check) {
+    referee.require(
+        row.isDeleted() || !floor.isDeleted(),
+        Check.DELETED_STAYS_DELETED,
+        "%s came back as %s",
+        item.id,
+        row);
+    boolean holds = row.sequence() > floor.sequence() || row.equals(floor);
+    for (Cell was : row.isDeleted() ? List.<Cell>of() : floor.cells()) {
+      holds &= !requireNonNull(latest(was)).isAfter(latest(row.cell(was.group())));
+    }
+    referee.require(holds, check, "%s was read as %s, and later as %s", item.id, floor, row);
+  }
+
+  private void holdsTrueValues(ItemHistory item, Row row) {
+    referee.require(
+        !row.isDeleted() || item.deleteSent,
+        Check.RECORDS_ARE_TRUE,
+        "%s has a tombstone, but nobody deleted it",
+        item.id);
+    for (Cell cell : row.cells()) {
+      Version version = cell.version();
+      referee.require(
+          version == null || isTrue(item, row, cell, version),
+          Check.RECORDS_ARE_TRUE,
+          "%s holds a value that does not belong to its version in group %d: %s",
+          item.id,
+          cell.group(),
+          row);
+    }
+  }
+
+  private static boolean isTrue(ItemHistory item, Row row, Cell cell, Version version) {
+    int group = cell.group();
+    if (group == Schema.TOKENS) {
+      Fields catalog = row.cell(Schema.CATALOG).fields();
+      return cell.owed() != null
+          || (catalog != null && Schema.tokensOf(catalog).equals(cell.fields()));
+    }
+    return version.part(0) <= item.issued[group]
+        && switch (group) {
+          case Schema.ENGAGEMENT, Schema.STOCK -> Schema.number(cell.fields()) == version.part(0);
+          case Schema.LABELS -> Schema.number(cell.fields()) > 0;
+          default -> Schema.value(item.id, group, version, cell.bulk()).equals(cell.fields());
+        };
+  }
+
+  private static Version version(Answer answer) {
+    return requireNonNull(answer.result().version());
+  }
+
+  private static @Nullable Version latest(Cell cell) {
+    return cell.owed() != null ? cell.owed() : cell.version();
+  }
+}

@@ -1,0 +1,214 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.rpc.TransportRpc;
+import io.freshet.search.IndexView;
+import io.freshet.search.ShardIndex;
+import io.freshet.server.Node;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The real nodes on a world's machines. */
+final class Cluster {
+  static final int ZONES = 3;
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
+
+  private final World world;
+  private final Referee referee;
+  private final Checker checker;
+  private final Shape shape;
+  private final List<SimulatedNode> machines;
+  private final Map<SimulatedNode, Node> nodes = new HashMap<>();
+  private final Set<SimulatedNode> destroyed = new HashSet<>();
+  private Duration indexCost = Duration.ZERO;
+
+  Cluster(World world, Referee referee, Checker checker, Shape shape) {
+    this.world = world;
+    this.referee = referee;
+    this.checker = checker;
+    this.shape = shape;
+    String name = "n%0" + String.valueOf(shape.nodes() - 1).length() + "d";
+    machines =
+        IntStream.range(0, shape.nodes()).mapToObj(i -> world.node(name.formatted(i))).toList();
+    for (SimulatedNode machine : machines) {
+      machine.setHeapBytes(shape.heapBytes());
+      machine.kill();
+    }
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
+  /** All but the destroyed ones. */
+  List<SimulatedNode> machines() {
+    return destroyed.isEmpty()
+        ? machines
+        : machines.stream().filter(machine -> !destroyed.contains(machine)).toList();
+  }
+
+  SimulatedNode anyMachine() {
+    List<SimulatedNode> all = machines();
+    return all.get(world.random().nextInt(all.size()));
+  }
+
+  /** The node that runs on a machine, paused or not. */
+  @Nullable Node nodeOn(SimulatedNode machine) {
+    return machine.isUp() ? nodes.get(machine) : null;
+  }
+
+  @Nullable ClusterMap mapOn(SimulatedNode machine) {
+    Node node = nodeOn(machine);
+    return node == null ? null : node.control().view().map();
+  }
+
+  /** The newest map that any node holds. */
+  @Nullable ClusterMap map() {
+    ClusterMap newest = null;
+    for (SimulatedNode machine : machines) {
+      ClusterMap map = mapOn(machine);
+      if (map != null && (newest == null || map.version() > newest.version())) {
+        newest = map;
+      }
+    }
+    return newest;
+  }
+
+  /** Makes each record take this long to index. */
+  void setIndexCost(Duration cost) {
+    indexCost = cost;
+  }
+
+  /** Starts the machine's node, unless it runs already or the machine is gone. */
+  void start(SimulatedNode machine) {
+    if (machine.isUp() || destroyed.contains(machine)) {
+      return;
+    }
+    checkHandlers(machine);
+    nodes.remove(machine);
+    Environment env = machine.restart();
+    int index = machines.indexOf(machine);
+    List<NodeId> seeds = machines.stream().limit(3).map(SimulatedNode::id).toList();
+    NodeSettings settings =
+        new NodeSettings(shape.rolesOf(index), "zone" + index % ZONES, "http://" + machine, seeds);
+    ClusterSettings cluster =
+        ClusterSettings.of(shape.nodes())
+            .withShards(shape.shards())
+            .withCopies(shape.stagingCopies(), shape.searchCopies())
+            .withReplaceAfter(shape.replaceAfter())
+            .withConfiguration(Schema.CONFIGURATION);
+    ShardIndex.Factory indexes = StoreIndex.factory(env.disk(), new IndexWatch(machine));
+    env.loop()
+        .execute(() -> nodes.put(machine, new Node(env, settings, cluster, _ -> {}, indexes)));
+  }
+
+  /** Stops a node as an operator would, and ends its process once it has closed. */
+  void stop(SimulatedNode machine) {
+    Node node = nodeOn(machine);
+    if (node != null) {
+      nodes.remove(machine);
+      Loop loop = machine.environment().loop();
+      loop.execute(() -> node.stop().whenComplete((_, _) -> loop.execute(machine::kill)));
+    }
+  }
+
+  void destroy(SimulatedNode machine) {
+    machine.disk().wipe();
+    destroyed.add(machine);
+  }
+
+  /** Fails the run if one of the node's handlers has failed with anything but a refusal. */
+  void checkHandlers(SimulatedNode machine) {
+    referee.require(
+        machine.environment().meters().counter(TransportRpc.HANDLER_FAILURES).count() == 0,
+        Check.NODES_KEEP_RUNNING,
+        "a handler on %s failed unexpectedly; --verbose shows how",
+        machine);
+  }
+
+  /**
+   * Asks a node something from one of its request threads. Exactly one of the callbacks runs, later
+   * and outside any node.
+   */
+  <T extends @Nullable Object> void ask(
+      SimulatedNode machine,
+      Function<Node, CompletableFuture<T>> request,
+      Consumer<T> answered,
+      Runnable failed) {
+    Node node = nodeOn(machine);
+    if (node == null) {
+      world.schedule(Duration.ofMillis(1), failed);
+      return;
+    }
+    CompletableFuture<Runnable> ending = new CompletableFuture<>();
+    Loop.Timer timeout = world.schedule(CLIENT_TIMEOUT, () -> ending.complete(failed));
+    ending.thenAccept(callback -> {
+      timeout.cancel();
+      world.schedule(Duration.ZERO, callback);
+    });
+    Environment env = machine.environment();
+    BiConsumer<T, @Nullable Throwable> reply =
+        (result, failure) -> {
+          if (failure != null && !(Futures.cause(failure) instanceof UnavailableException)) {
+            referee.fail(
+                Check.NODES_KEEP_RUNNING,
+                "a request to " + machine + " failed: " + failure,
+                failure);
+          }
+          ending.complete(failure == null ? () -> answered.accept(result) : failed);
+        };
+    // Through the loop, so that a process that dies before it has replied says nothing.
+    env.workers()
+        .queries()
+        .execute(() ->
+            request
+                .apply(node)
+                .whenComplete(
+                    (result, failure) -> env.loop().execute(() -> reply.accept(result, failure))));
+  }
+
+  private final class IndexWatch implements StoreIndex.Observer {
+    private final SimulatedNode machine;
+
+    IndexWatch(SimulatedNode machine) {
+      this.machine = machine;
+    }
+
+    @Override
+    public void applied(int records) {
+      world.spend(indexCost.multipliedBy(records));
+    }
+
+    @Override
+    public void opened(int shard, IndexView view, long digest) {
+      ClusterMap map = mapOn(machine);
+      if (map != null) {
+        checker.viewOpened(machine.id(), shard, view, digest, id -> map.shardOf(id) == shard);
+      }
+    }
+
+    @Override
+    public void broke(String contract) {
+      referee.fail(Check.SERVED_EXACTLY_AT_THE_CUT, "on " + machine + ", " + contract, null);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.freshet.testbed.simulate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.consensus.Members;
+import io.freshet.consensus.Replica;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ControlStatus;
+import io.freshet.control.NodeInfo;
+import io.freshet.control.Placement;
+import io.freshet.model.Fence;
+import io.freshet.runtime.NodeId;
+import io.freshet.search.IndexView;
+import io.freshet.server.Node;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Looks inside the nodes to tell whether the cluster has all its copies back. */
+final class Health {
+  private static final String CONTROL_GROUP = "control";
+
+  private final World world;
+  private final Cluster cluster;
+
+  Health(World world, Cluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+  }
+
+  /** The machine that leads the control group, if one thinks so. */
+  Optional<SimulatedNode> controlLeader() {
+    return leaderOf(CONTROL_GROUP, cluster.machines());
+  }
+
+  Optional<SimulatedNode> shardLeader(int shard) {
+    ClusterMap map = cluster.map();
+    return map == null
+        ? Optional.empty()
+        : leaderOf(groupOf(map, shard), machines(map.placement(shard).staging()));
+  }
+
+  /** The first thing that is missing, if anything is. */
+  Optional<String> problem() {
+    ClusterMap map = cluster.map();
+    if (map == null || map.configuration() == null) {
+      return Optional.of("no node has a map with a configuration");
+    }
+    for (SimulatedNode machine : cluster.machines()) {
+      ClusterMap own = cluster.mapOn(machine);
+      if (own == null || own.version() != map.version()) {
+        return Optional.of(machine + " lacks the newest map");
+      }
+      NodeInfo info = map.nodes().get(machine.id());
+      if (info == null || !info.alive() || info.draining()) {
+        return Optional.of(machine + " is not a live member: " + info);
+      }
+    }
+    ControlStatus status =
+        requireNonNull(cluster.nodeOn(cluster.machines().getFirst())).control().admin().status();
+    if (status.moving() > 0) {
+      return Optional.of(status.moving() + " replicas are on the move: " + map.shards());
+    }
+    return groupProblem(CONTROL_GROUP, status.controllers())
+        .or(() ->
+            map.shards().stream()
+                .flatMap(placement -> shardProblem(map, placement).stream())
+                .findFirst());
+  }
+
+  private Optional<String> shardProblem(ClusterMap map, Placement placement) {
+    if (!placement.search().stream().allMatch(map::isAlive)) {
+      return Optional.of("a search replica of shard " + placement.shard() + " is on a dead node");
+    }
+    return groupProblem(groupOf(map, placement.shard()), placement.staging());
+  }
+
+  private Optional<String> groupProblem(String group, List<NodeId> placed) {
+    Members wanted = new Members(placed.stream().sorted().toList(), List.of());
+    for (SimulatedNode machine : machines(placed)) {
+      Replica<?, ?> replica = replica(machine, group);
+      if (replica == null || replica.machine() == null || !replica.members().equals(wanted)) {
+        return Optional.of(
+            "%s is not a full member of %s on %s: it has %s"
+                .formatted(
+                    machine, group, placed, replica == null ? "no replica" : replica.members()));
+      }
+    }
+    return leaderOf(group, machines(placed)).isPresent()
+        ? Optional.empty()
+        : Optional.of(group + " has no leader");
+  }
+
+  /** The first search replica that holds no view of the cut, if any. */
+  Optional<String> replicaBehind(Fence cut) {
+    for (Placement placement : requireNonNull(cluster.map()).shards()) {
+      int shard = placement.shard();
+      for (SimulatedNode machine : machines(placement.search())) {
+        Node node = cluster.nodeOn(machine);
+        IndexView view = node == null ? null : node.views().acquire(shard, cut.sequence(shard));
+        if (view == null) {
+          return Optional.of(
+              "%s has no view of shard %d at %d".formatted(machine, shard, cut.sequence(shard)));
+        }
+        view.release();
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<SimulatedNode> leaderOf(String group, List<SimulatedNode> candidates) {
+    return candidates.stream()
+        .filter(machine -> {
+          Replica<?, ?> replica = replica(machine, group);
+          return replica != null && replica.isLeader();
+        })
+        .findFirst();
+  }
+
+  private @Nullable Replica<?, ?> replica(SimulatedNode machine, String group) {
+    Node node = cluster.nodeOn(machine);
+    return node == null ? null : node.consensus().openGroups().get(group);
+  }
+
+  private List<SimulatedNode> machines(List<NodeId> ids) {
+    return ids.stream().map(world::node).toList();
+  }
+
+  private static String groupOf(ClusterMap map, int shard) {
+    return "shard-" + shard + "-" + map.clusterId();
+  }
+}

@@ -1,0 +1,73 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.WriteResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What clients have sent for one item, and what they were told. */
+final class ItemHistory {
+  /**
+   * A change and its final answer.
+   *
+   * @param sentAt when it was first sent
+   */
+  record Answer(Change change, boolean bulk, Duration sentAt, WriteResult result) {
+    /** Whether this very change took effect. */
+    boolean took() {
+      return result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.DUPLICATE;
+    }
+
+    /** A resend that is answered without a version has found a tombstone. */
+    boolean provesDeletion() {
+      return result.outcome() == Outcome.DELETED
+          || (took() && (change instanceof Change.Delete || result.version() == null));
+    }
+
+    @Override
+    public String toString() {
+      return "%s%s of group %d (%s at version %s, sequence %d)"
+          .formatted(
+              bulk ? "bulk " : "",
+              change.getClass().getSimpleName(),
+              change.group(),
+              result.outcome().label(),
+              result.version(),
+              result.sequence());
+    }
+  }
+
+  final ItemId id;
+
+  /** In the order that they came, so a prefix is what was known at some moment. */
+  final List<Answer> answers = new ArrayList<>();
+
+  /** By group: the highest version that its source has reached, or how many writes were sent. */
+  final long[] issued = new long[Schema.TOKENS];
+
+  /** The newest row that any query has shown, and that any staging read has. */
+  Row served = Row.EMPTY;
+
+  Row staged = Row.EMPTY;
+  boolean deleteSent;
+
+  ItemHistory(ItemId id) {
+    this.id = id;
+  }
+
+  List<Answer> answersSoFar() {
+    return List.copyOf(answers);
+  }
+
+  List<Answer> answersThrough(long sequence) {
+    return answers.stream().filter(answer -> answer.result().sequence() <= sequence).toList();
+  }
+
+  long countTaken(int group) {
+    return answers.stream().filter(a -> a.change().group() == group && a.took()).count();
+  }
+}

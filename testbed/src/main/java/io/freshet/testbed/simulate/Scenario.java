@@ -1,0 +1,49 @@
+package io.freshet.testbed.simulate;
+
+import java.util.random.RandomGenerator;
+
+/** What happens to the cluster before it heals and is checked for convergence. */
+public enum Scenario {
+  /** Rounds of random faults, on a cluster of a random shape. */
+  RANDOM(1),
+  /** An old copy of a disk comes back, and can reach only a replica that missed the same writes. */
+  OLD_DISK(3),
+  /** A replica falls far behind, and either end fails while the snapshot travels. */
+  SNAPSHOT(3),
+  /**
+   * A bulk job offers far more than the index can take, beside live writes that must stay fresh.
+   */
+  FLOOD(1),
+  /** A mass start, and then a third of the nodes lost at once, with the traffic measured. */
+  FLEET(3);
+
+  private final int minimumNodes;
+
+  Scenario(int minimumNodes) {
+    this.minimumNodes = minimumNodes;
+  }
+
+  int minimumNodes() {
+    return minimumNodes;
+  }
+
+  Shape shape(int nodes, RandomGenerator random) {
+    return switch (this) {
+      case RANDOM -> Shape.draw(nodes, random);
+      case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
+      case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
+      case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
+    };
+  }
+
+  void play(Simulation simulation) {
+    Scripts scripts = new Scripts(simulation);
+    switch (this) {
+      case RANDOM -> scripts.randomFaults();
+      case OLD_DISK -> scripts.oldDisk();
+      case SNAPSHOT -> scripts.snapshotUnderFire();
+      case FLOOD -> scripts.flood();
+      case FLEET -> new FleetScript(simulation).play();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The simulated cluster's groups, and the one value that belongs to each version. */
+final class Schema {
+  static final Configuration CONFIGURATION =
+      Configuration.parse(
+          """
+          owner: catalog
+          groups:
+            catalog:
+              fields: {title: text, creator: keyword}
+            moderation:
+              fields: {state: keyword}
+              hide_when: {state: [taken_down]}
+            quality:
+              fields: {note: text}
+            engagement:
+              versions: staging
+              fields: {views: long}
+            stock:
+              versions: staging
+              fields: {sold: long}
+            labels:
+              versions: staging
+              fields: {write: long}
+            tokens:
+              derive: {from: [catalog.title], url: "http://127.0.0.1:1/unused"}
+              fields: {length: long}
+          """);
+
+  static final int CATALOG = 0;
+  static final int MODERATION = 1;
+  static final int QUALITY = 2;
+
+  /** Written only with adds of 1. */
+  static final int ENGAGEMENT = 3;
+
+  /** Written only with expects that add 1. */
+  static final int STOCK = 4;
+
+  /** Written with patches and as-of rows, each with a number of its own. */
+  static final int LABELS = 5;
+
+  static final int TOKENS = 6;
+
+  private Schema() {}
+
+  static boolean isNumberedBySource(int group) {
+    return group <= QUALITY;
+  }
+
+  /** Every other version is large, so that values move in and out of their rows. */
+  static Fields value(ItemId id, int group, Version version, boolean bulk) {
+    long number = version.part(0);
+    String text =
+        id
+            + (bulk ? " bulk " : " live ")
+            + number
+            + ".".repeat(number % 2 == 0 ? 40 + (int) (number % 50) : 0);
+    return switch (group) {
+      case CATALOG -> Fields.of(text, creator(id));
+      case MODERATION -> Fields.of(List.of(hides(version) ? "taken_down" : "fine"));
+      default -> Fields.of(text);
+    };
+  }
+
+  /** The catalog's value, as a change that keeps the creator. */
+  static Fields amendment(ItemId id, Version version) {
+    return Fields.of(value(id, CATALOG, version, false).get(0), Fields.Marker.KEEP);
+  }
+
+  static boolean hides(Version moderation) {
+    return moderation.part(0) % 4 == 0;
+  }
+
+  static Fields tokensOf(Fields catalog) {
+    return Fields.of((long) String.valueOf(catalog.get(0)).hashCode());
+  }
+
+  static long number(@Nullable Fields fields) {
+    return fields != null && fields.get(0) instanceof Long number ? number : 0;
+  }
+
+  private static List<String> creator(ItemId id) {
+    return List.of("by " + id);
+  }
+}

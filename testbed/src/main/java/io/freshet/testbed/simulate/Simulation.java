@@ -1,0 +1,175 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.model.Fence;
+import io.freshet.model.Row;
+import io.freshet.search.query.ItemLookup;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One run: its parts, and the phases that every scenario shares. */
+final class Simulation {
+  private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  final World world;
+  final Referee referee;
+  final Cluster cluster;
+  final Health health;
+  final Clients clients;
+  final Nemesis nemesis;
+  final Traffic traffic;
+
+  private final Trial trial;
+  private final Checker checker;
+
+  Simulation(Trial trial, boolean labelLogs) {
+    this.trial = trial;
+    world = new World(trial.seed(), trial.defences());
+    if (labelLogs) {
+      world.labelLogs();
+    }
+    referee = new Referee(world);
+    checker = new Checker(referee);
+    cluster =
+        new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random()));
+    health = new Health(world, cluster);
+    clients = new Clients(world, referee, checker, cluster);
+    nemesis = new Nemesis(world, referee, cluster, health);
+    traffic = new Traffic(world, checker, cluster, clients);
+  }
+
+  Report run() {
+    Violation violation = null;
+    try {
+      referee.tell("starting " + cluster.shape());
+      trial.scenario().play(this);
+      checkFreshness(Duration.ofSeconds(1));
+      traffic.stop();
+      checkConvergence();
+    } catch (Violation broken) {
+      violation = broken;
+    } catch (RuntimeException | AssertionError crash) {
+      violation = new Violation(Check.NODES_KEEP_RUNNING, "the run ended with " + crash, crash);
+    }
+    return new Report(
+        trial,
+        world.now(),
+        world.steps(),
+        clients.writes(),
+        clients.reads(),
+        referee.story(),
+        referee.finishDigest(),
+        violation);
+  }
+
+  /** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
+  void boot() {
+    for (SimulatedNode machine : cluster.machines()) {
+      world.schedule(Duration.ofMillis(world.random().nextInt(1000)), () -> cluster.start(machine));
+    }
+    await(health::problem);
+    referee.tell("the cluster is whole");
+    traffic.start();
+  }
+
+  /** Ends all faults, and waits until every copy is back. */
+  void heal() {
+    referee.tell("healing");
+    nemesis.heal();
+    await(() -> {
+      nemesis.restore();
+      return health.problem();
+    });
+    referee.tell("the cluster is whole");
+  }
+
+  /** For a while, holds every live write to the promised freshness. */
+  void checkFreshness(Duration duration) {
+    clients.expectFreshness(true);
+    world.runFor(duration);
+    clients.expectFreshness(false);
+  }
+
+  /** Runs until there is no problem left, which a healed cluster must reach. */
+  void await(Supplier<Optional<String>> problem) {
+    Duration deadline = world.now().plus(HEALING_LIMIT);
+    for (Optional<String> left = problem.get(); left.isPresent(); left = problem.get()) {
+      referee.require(
+          world.now().compareTo(deadline) < 0,
+          Check.CONVERGES,
+          "after %d s, %s",
+          HEALING_LIMIT.toSeconds(),
+          left.get());
+      referee.throwIfViolated();
+      world.runFor(POLL);
+    }
+    referee.throwIfViolated();
+  }
+
+  private void checkConvergence() {
+    referee.tell("writes stop");
+    world.runFor(Duration.ofSeconds(1));
+    awaitClients();
+    await(() -> payAllDebts() ? Optional.empty() : Optional.of("some groups are still owed"));
+    Fence head =
+        this.<Fence>insist((done, failed) ->
+            cluster.ask(cluster.anyMachine(), node -> node.staging().fence(), done, failed));
+    await(() -> health.problem().or(() -> health.replicaBehind(head)));
+    this.<Fence>insist((done, failed) ->
+        cluster.ask(
+            cluster.anyMachine(),
+            node -> node.queries().await(head, Clients.FRESHNESS),
+            done,
+            failed));
+    for (ItemHistory item : checker.items()) {
+      Row row = this.<Row>insist((done, failed) -> clients.readStaging(item, done, failed));
+      ItemLookup served =
+          this.<ItemLookup>insist((done, failed) -> clients.query(item, done, failed));
+      checker.settled(item, row, served.record());
+    }
+    cluster.machines().forEach(cluster::checkHandlers);
+    referee.throwIfViolated();
+  }
+
+  void awaitClients() {
+    await(() ->
+        clients.unfinished() == 0
+            ? Optional.empty()
+            : Optional.of(clients.unfinished() + " writes have no answer"));
+  }
+
+  /** Says whether there were none, and nothing was on its way that could make one. */
+  private boolean payAllDebts() {
+    boolean quiet = clients.unfinished() == 0;
+    List<Boolean> hadNone = new ArrayList<>();
+    int shards = cluster.shape().shards();
+    for (int shard = 0; shard < shards; shard++) {
+      traffic.payDebts(shard, Schema.MODERATION, false, hadNone::add);
+      traffic.payDebts(shard, Schema.TOKENS, false, hadNone::add);
+      traffic.payDebts(shard, Schema.TOKENS, true, hadNone::add);
+    }
+    world.runUntil(() -> hadNone.size() == 3 * shards);
+    return quiet && clients.unfinished() == 0 && !hadNone.contains(false);
+  }
+
+  /** Repeats a request until it is answered. */
+  private <T> T insist(BiConsumer<Consumer<T>, Runnable> request) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    new Runnable() {
+      @Override
+      public void run() {
+        request.accept(answer::complete, () -> world.schedule(POLL, this));
+      }
+    }.run();
+    referee.await(Check.CONVERGES, HEALING_LIMIT, answer::isDone, () -> "a read has no answer");
+    return answer.join();
+  }
+}

@@ -1,0 +1,189 @@
+package io.freshet.testbed.simulate;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.UnsafeByteOperations;
+import io.freshet.model.Cell;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.KeyValueStore.Write;
+import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.replica.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's records in a simulated store, in place of Lucene. It syncs now and then, so a crash
+ * takes it back to an earlier progress, and it meets every fault of the node's disk.
+ */
+final class StoreIndex implements ShardIndex {
+  /** Watches the indexes of a run. */
+  interface Observer {
+    void applied(int records);
+
+    /** {@code digest} is equal for equal content. */
+    void opened(int shard, IndexView view, long digest);
+
+    void broke(String contract);
+  }
+
+  private static final byte[] STATE_KEY = {};
+  private static final int APPLIES_PER_SYNC = 20;
+
+  private final KeyValueStore store;
+  private final int shard;
+  private final Observer observer;
+  private Progress progress = Progress.EMPTY;
+  private long digest;
+  private int applies;
+
+  private StoreIndex(KeyValueStore store, int shard, Observer observer) {
+    this.store = store;
+    this.shard = shard;
+    this.observer = observer;
+    byte[] stored = store.get(STATE_KEY);
+    if (stored != null) {
+      ByteBuffer state = ByteBuffer.wrap(stored);
+      progress = new Progress(state.getLong(), state.getLong());
+      digest = state.getLong();
+    }
+  }
+
+  static Factory factory(Disk disk, Observer observer) {
+    return new Factory() {
+      @Override
+      public ShardIndex open(int shard, Configuration configuration) {
+        return new StoreIndex(disk.openStore("search/" + shard), shard, observer);
+      }
+
+      @Override
+      public void delete(int shard) {
+        disk.delete("search/" + shard);
+      }
+    };
+  }
+
+  @Override
+  public Progress progress() {
+    return progress;
+  }
+
+  @Override
+  public void apply(Configuration configuration, List<ItemRecord> records, Progress next) {
+    Map<ItemId, ItemRecord> newer = new LinkedHashMap<>();
+    for (ItemRecord record : records) {
+      ItemId id = record.id();
+      ItemRecord held = newer.containsKey(id) ? newer.get(id) : decode(store.get(id.utf8()));
+      if (held == null || record.row().sequence() > held.row().sequence()) {
+        ItemRecord whole = withHeldValues(record, held == null ? Row.EMPTY : held.row());
+        newer.put(id, whole);
+        digest += hash(whole) - (held == null ? 0 : hash(held));
+      }
+    }
+    List<Write> batch = new ArrayList<>();
+    newer.forEach((id, record) -> batch.add(new Write(id.utf8(), encode(record))));
+    ByteBuffer state =
+        ByteBuffer.allocate(3 * Long.BYTES).putLong(next.oldest()).putLong(next.newest());
+    batch.add(new Write(STATE_KEY, state.putLong(digest).array()));
+    store.write(batch);
+    progress = next;
+    observer.applied(records.size());
+    if (++applies % APPLIES_PER_SYNC == 0) {
+      store.sync();
+    }
+  }
+
+  @Override
+  public IndexView openView() {
+    if (!progress.isExact()) {
+      observer.broke("a view was opened at " + progress);
+    }
+    View view = new View(store.snapshot(), progress.oldest());
+    observer.opened(shard, view, digest);
+    return view;
+  }
+
+  @Override
+  public void close() {
+    try (store) {
+      store.sync();
+    }
+  }
+
+  private ItemRecord withHeldValues(ItemRecord record, Row held) {
+    Row row = record.row();
+    for (Cell cell : record.row().cells()) {
+      if (cell.isLeftOut()) {
+        Cell source = held.cell(cell.group());
+        if (source.changedAt() != cell.changedAt()) {
+          observer.broke(record + " leaves out a value, but the replica holds " + source);
+        }
+        row = row.with(cell.withFields(source.fields()));
+      }
+    }
+    return new ItemRecord(record.id(), record.visibility(), row);
+  }
+
+  private static long hash(ItemRecord record) {
+    return Hashing.murmur3_128(record.id().hash()).hashBytes(encode(record)).asLong();
+  }
+
+  private static byte[] encode(ItemRecord record) {
+    RecordBatch batch = new RecordBatch(256);
+    batch.add(record);
+    return batch.encoded().toByteArray();
+  }
+
+  private static @Nullable ItemRecord decode(byte @Nullable [] stored) {
+    return stored == null
+        ? null
+        : RecordBatch.decode(UnsafeByteOperations.unsafeWrap(stored)).getFirst();
+  }
+
+  private final class View implements IndexView {
+    private final KeyValueStore.Snapshot snapshot;
+    private final long sequence;
+    private int references = 1;
+
+    View(KeyValueStore.Snapshot snapshot, long sequence) {
+      this.snapshot = snapshot;
+      this.sequence = sequence;
+    }
+
+    @Override
+    public long sequence() {
+      return sequence;
+    }
+
+    @Override
+    public @Nullable ItemRecord get(ItemId id) {
+      if (references <= 0) {
+        observer.broke("a view was read without a reference");
+      }
+      return decode(snapshot.get(id.utf8()));
+    }
+
+    @Override
+    public boolean tryRetain() {
+      return references > 0 && ++references > 0;
+    }
+
+    @Override
+    public void release() {
+      if (--references == 0) {
+        snapshot.close();
+      } else if (references < 0) {
+        observer.broke("a view was released too often");
+      }
+    }
+  }
+}

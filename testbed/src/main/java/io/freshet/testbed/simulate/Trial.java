@@ -1,0 +1,41 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.runtime.Defence;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Everything that decides a run.
+ *
+ * @param without the defences that are taken away, to show that the checks notice
+ */
+public record Trial(Scenario scenario, int nodes, long seed, Set<Defence> without) {
+  public Trial(Scenario scenario, int nodes, long seed) {
+    this(scenario, nodes, seed, Set.of());
+  }
+
+  public Report run() {
+    return new Simulation(this, false).run();
+  }
+
+  Set<Defence> defences() {
+    Set<Defence> kept = EnumSet.allOf(Defence.class);
+    kept.removeAll(without);
+    return kept;
+  }
+
+  public String replayCommand() {
+    return "bin/freshet simulate --nodes %d --seed %d --scenario %s"
+            .formatted(nodes, seed, label(scenario))
+        + without.stream()
+            .sorted()
+            .map(defence -> " --without " + label(defence))
+            .collect(Collectors.joining());
+  }
+
+  static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
