@@ -13,7 +13,6 @@ import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
 import io.freshet.control.wire.StoredValue;
-import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -21,7 +20,6 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests for the control group: as its leader, or by saying where the leader is. */
@@ -46,15 +44,9 @@ public final class ControlServer {
   private final Environment env;
   private final Seat seat;
   private final ClusterSettings settings;
-  private final Supplier<CompletableFuture<Fence>> heads;
   private @Nullable Controller controller;
 
-  public ControlServer(
-      Environment env,
-      Seat seat,
-      ClusterSettings settings,
-      Supplier<CompletableFuture<Fence>> heads) {
-    this.heads = heads;
+  public ControlServer(Environment env, Seat seat, ClusterSettings settings) {
     this.env = env;
     this.seat = seat;
     this.settings = settings;
@@ -74,7 +66,7 @@ public final class ControlServer {
     }
     if (controller == null && replica != null && machine != null) {
       if (machine.layout().exists()) {
-        controller = new Controller(env, replica, machine, heads);
+        controller = new Controller(env, replica, machine);
       } else {
         found(replica);
       }
@@ -125,7 +117,7 @@ public final class ControlServer {
       case HEARTBEAT -> completedFuture(leader.heartbeat(from, request.getHeartbeat()));
       case COMMAND -> leader.propose(request.getCommand());
       case OLDEST_VERSION -> completedFuture(reply.setNumber(leader.oldestVersion()).build());
-
+      case READ_CUT -> leader.read(ControlMachine::cut);
       case DELTAS_AFTER ->
           leader.read(
               state -> reply.addAllDeltas(state.deltasAfter(request.getDeltasAfter())).build());

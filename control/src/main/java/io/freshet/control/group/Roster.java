@@ -3,7 +3,6 @@ package io.freshet.control.group;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
 import io.freshet.control.wire.Delta;
-import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -155,11 +154,7 @@ final class Roster {
     nodes.stream().filter(node -> !contact(node).alive).forEach(contacts::remove);
   }
 
-  Observations observations(
-      Layout layout,
-      GroupMembers controllers,
-      Collection<String> sources,
-      Map<Epoch, List<Long>> floors) {
+  Observations observations(Layout layout, GroupMembers controllers, Collection<String> sources) {
     Map<String, Heartbeat> beats = new HashMap<>();
     contacts.forEach((node, contact) -> {
       if (contact.alive && contact.last != null) {
@@ -172,8 +167,7 @@ final class Roster {
         controllers,
         Set.copyOf(nodesWhere(node -> node.alive && now - node.aliveSince >= STEADY_TICKS)),
         Set.copyOf(nodesWhere(node -> !node.alive && now - node.heardAt >= grace)),
-        sources,
-        floors);
+        sources);
   }
 
   private List<String> nodesWhere(Predicate<Contact> test) {

@@ -157,8 +157,7 @@ class PlannerTest {
             GroupMembers.newBuilder().addAllVoters(layout.controllers().getWantedList()).build(),
             beats.keySet(),
             lost,
-            List.of(),
-            Map.of());
+            List.of());
     Delta delta = Planner.plan(layout, layout.change().build(), seen);
     boolean changed = layout.isChangedBy(delta);
     Layout before = layout;
