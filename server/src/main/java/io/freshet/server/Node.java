@@ -54,7 +54,7 @@ public final class Node {
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
     new QueryServer(env, search);
-    queries = new QueryCoordinator(env, view, control.cuts());
+    queries = new QueryCoordinator(env, view, control.cuts(), staging::settle);
   }
 
   public Consensus consensus() {

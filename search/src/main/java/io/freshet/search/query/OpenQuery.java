@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterView;
 import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.route.Attempt;
@@ -26,28 +27,29 @@ final class OpenQuery<T> {
   private final Loop loop;
   private final ClusterView cluster;
   private final CutReader cuts;
-  private final Fence waitFor;
+
   private final Duration timeout;
   private final long deadlineNanos;
   private final Function<Attempt, CompletableFuture<T>> work;
   private final CompletableFuture<T> result = new CompletableFuture<>();
 
+  private Fence waitFor = Fence.NONE;
   private int failedAttempts;
 
   /** What to report if the deadline comes now. */
-  private Supplier<UnavailableException> obstacle = () -> late("the cut could not be read");
+  private Supplier<UnavailableException> obstacle =
+      () -> late("the awaited write has not reached all its items");
 
   OpenQuery(
       Loop loop,
       ClusterView cluster,
       CutReader cuts,
-      Fence waitFor,
       Duration timeout,
       Function<Attempt, CompletableFuture<T>> work) {
     this.loop = loop;
     this.cluster = cluster;
     this.cuts = cuts;
-    this.waitFor = waitFor;
+
     this.timeout = timeout;
     this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
     this.work = work;
@@ -58,7 +60,7 @@ final class OpenQuery<T> {
   }
 
   /** Call it on the loop, which then runs everything else. */
-  void start(Runnable whenDone) {
+  void start(CompletableFuture<Fence> awaited, Runnable whenDone) {
     Loop.Timer deadline =
         loop.schedule(timeout, () -> result.completeExceptionally(obstacle.get()));
     // The caller may cancel the result from its own thread.
@@ -68,6 +70,23 @@ final class OpenQuery<T> {
           whenDone.run();
         },
         loop);
+    awaited
+        .thenAcceptAsync(this::awaitCut, loop)
+        .exceptionally(failure -> {
+          result.completeExceptionally(cause(failure));
+          return null;
+        });
+  }
+
+  private void awaitCut(Fence fence) {
+    int shards = requireNonNull(cluster.map()).shards().size();
+    int shard = fence.sequences().isEmpty() ? 0 : fence.sequences().lastKey();
+    if (shard >= shards) {
+      throw new InvalidInputException(
+          "the token names shard " + shard + ", but this cluster has only " + shards);
+    }
+    waitFor = fence;
+    obstacle = () -> late("the cut could not be read");
     useCut(cuts.now());
   }
 

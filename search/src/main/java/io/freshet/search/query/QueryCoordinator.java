@@ -44,10 +44,17 @@ public final class QueryCoordinator {
   private final Loop loop;
   private final ClusterView cluster;
   private final CutReader cuts;
+  private final Tokens tokens;
   private final ReplicaChooser replicas;
   private final AtomicInteger open = new AtomicInteger();
 
-  public QueryCoordinator(Environment environment, ClusterView cluster, Cuts cuts) {
+  /** Turns a write's token into the sequences that the cut must reach for queries to show it. */
+  public interface Tokens {
+    CompletableFuture<Fence> settle(Fence token, Duration timeout);
+  }
+
+  public QueryCoordinator(Environment environment, ClusterView cluster, Cuts cuts, Tokens tokens) {
+    this.tokens = tokens;
     this.loop = environment.loop();
     this.cluster = cluster;
     this.cuts = new CutReader(loop, cuts);
@@ -110,23 +117,17 @@ public final class QueryCoordinator {
 
   private <T> CompletableFuture<T> atCut(
       Fence waitFor, Duration timeout, Function<Attempt, CompletableFuture<T>> work) {
-    ClusterMap map = cluster.map();
-    if (map == null) {
+    if (cluster.map() == null) {
       return failedFuture(new UnavailableException("this node has not joined a cluster yet"));
     }
-    if (!waitFor.sequences().isEmpty() && waitFor.sequences().lastKey() >= map.shards().size()) {
-      return failedFuture(
-          new InvalidInputException(
-              "the token names shard %d, but this cluster has only %d"
-                  .formatted(waitFor.sequences().lastKey(), map.shards().size())));
-    }
+
     if (open.incrementAndGet() > MAX_OPEN_QUERIES) {
       open.decrementAndGet();
       return failedFuture(
           new UnavailableException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
     }
-    OpenQuery<T> query = new OpenQuery<>(loop, cluster, cuts, waitFor, timeout, work);
-    loop.execute(() -> query.start(open::decrementAndGet));
+    OpenQuery<T> query = new OpenQuery<>(loop, cluster, cuts, timeout, work);
+    loop.execute(() -> query.start(tokens.settle(waitFor, timeout), open::decrementAndGet));
     return query.result();
   }
 }

@@ -90,7 +90,12 @@ final class TestCluster implements AutoCloseable, ClusterView {
     Node(String name, Path folder) {
       process = world.node(name);
       factory = new ShardIndexes(folder.resolve(name), 256 << 20, QuantizedVectors::open);
-      queries = new QueryCoordinator(process.environment(), TestCluster.this, this);
+      queries =
+          new QueryCoordinator(
+              process.environment(),
+              TestCluster.this,
+              this,
+              (token, _) -> CompletableFuture.completedFuture(token));
       new QueryServer(process.environment(), this);
     }
 
