@@ -193,11 +193,11 @@ public final class Consensus {
   }
 
   /**
-   * The peers of which one has to confirm that this node's disk is not an old copy, before any
+   * The peers that this node waits for, to confirm that its disk is not an old copy, before any
    * replica here runs. Empty once that has happened.
    */
   public List<NodeId> awaitedWitnesses() {
-    return services.check().hasPassed() ? List.of() : services.check().witnesses();
+    return services.check().awaited();
   }
 
   /** The open replicas, by group. */
@@ -234,7 +234,7 @@ public final class Consensus {
       }
     }
     if (ticks % 100 == 0 && !services.check().hasPassed()) {
-      LOG.warn("Waiting for one of {} to confirm that this disk is current", awaitedWitnesses());
+      LOG.warn("Waiting for {} to confirm that this disk is current", awaitedWitnesses());
     }
     services.copySource().tick();
   }

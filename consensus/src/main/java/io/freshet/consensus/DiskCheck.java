@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>A peer that had already lost touch cannot tell. The disk therefore records how far each peer
  * had followed it, and a start needs the word of one that was keeping up. The count stands still
  * until then, so an old disk cannot outgrow the evidence.
+ *
+ * <p>One word is too little if that witness lost touch just as the copy was taken, which it cannot
+ * tell from a power cut. So a folder that is known to be a copy needs the word of them all.
  */
 final class DiskCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
@@ -37,6 +40,7 @@ final class DiskCheck {
 
   private final Environment env;
   private final SharedLog log;
+  private final long birthmark;
   private final TreeMap<NodeId, PeerState.Builder> peers = new TreeMap<>();
 
   /** While checking: the witnesses that have said they saw nothing later. */
@@ -50,6 +54,7 @@ final class DiskCheck {
   DiskCheck(Environment env, SharedLog log) {
     this.env = env;
     this.log = log;
+    this.birthmark = env.disk().birthmark();
     DiskState disk = log.disk();
     if (disk.getDisk() != 0 && !disk.getAddress().equals(env.self().address())) {
       throw new IllegalStateException(
@@ -57,8 +62,8 @@ final class DiskCheck {
     }
     disk.getPeersList().forEach(peer -> peers.put(new NodeId(peer.getAddress()), peer.toBuilder()));
     stamp = newRun(disk.getDisk() == 0 ? Ids.fresh(env.loop()) : disk.getDisk(), disk.getCount());
-    persist(stamp.getCount());
     decide();
+    persist(stamp.getCount());
   }
 
   private Stamp newRun(long disk, long count) {
@@ -108,6 +113,7 @@ final class DiskCheck {
     long disk = stamp.getDisk();
     DiskState.Builder state =
         DiskState.newBuilder().setAddress(env.self().address()).setDisk(disk).setCount(count);
+    state.setBirthmark(passed ? birthmark : log.disk().getBirthmark());
     Map<NodeId, Stamp> seen = new HashMap<>();
     peers.forEach((node, peer) -> {
       state.addPeers(peer);
@@ -189,17 +195,19 @@ final class DiskCheck {
   }
 
   private void decide() {
-    if (!passed) {
-      List<NodeId> witnesses = witnesses();
-      passed =
-          !env.has(Defence.DISK_CHECK)
-              || witnesses.isEmpty()
-              || witnesses.stream().anyMatch(vouched::contains);
-    }
+    passed = passed || !env.has(Defence.DISK_CHECK) || awaited().isEmpty();
   }
 
-  /** The peers that were keeping up with this disk. The word of any one passes the check. */
-  List<NodeId> witnesses() {
+  /** The witnesses whose word could still help this disk to pass. */
+  List<NodeId> awaited() {
+    List<NodeId> witnesses = witnesses();
+    List<NodeId> silent = witnesses.stream().filter(peer -> !vouched.contains(peer)).toList();
+    boolean copied = log.disk().getBirthmark() != birthmark;
+    return passed || (!copied && silent.size() < witnesses.size()) ? List.of() : silent;
+  }
+
+  /** The peers that were keeping up with this disk. */
+  private List<NodeId> witnesses() {
     long best = peers.values().stream().mapToLong(PeerState.Builder::getConfirmed).max().orElse(0);
     return peers.entrySet().stream()
         .filter(peer -> peer.getValue().getConfirmed() >= Math.max(1, best - SLACK))

@@ -62,6 +62,29 @@ class DiskCheckTest {
   }
 
   @Test
+  void norDoCopiedFilesEvenIfThatReplicaFellSilentAtTheMomentOfTheCopy() {
+    DiskImage copy = cluster.node(c).disk().copy();
+    restoreBehindTheWrites(copy);
+    cluster.node(c).disk().restoreFiles(copy);
+    for (int start = 0; start < 2; start++) {
+      cluster.start(c);
+      assertThat(electsALeader()).isFalse();
+      assertThat(cluster.consensus(c).awaitedWitnesses()).containsExactly(a);
+    }
+    cluster.start(a);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void folderThatWasMovedWhileItsNodeWasDownKeepsItsData() {
+    cluster.node(c).crash();
+    cluster.node(c).disk().restoreFiles(cluster.node(c).disk().copy());
+    cluster.start(c);
+    cluster.assertConverges();
+    assertThat(cluster.count(c, "copies")).isZero();
+  }
+
+  @Test
   void norDoesItWhenRestoredASecondTime() {
     DiskImage copy = copyAndRunOn();
     restoreBehindTheWrites(copy);

@@ -43,4 +43,7 @@ public interface Disk {
   Path folder(String name);
 
   long freeBytes();
+
+  /** Stays the same across restarts, but is another in a copy that was made file by file. */
+  long birthmark();
 }

@@ -122,6 +122,11 @@ final class MountedDisk implements Disk {
     return device.isFull() ? 0 : FREE_BYTES;
   }
 
+  @Override
+  public long birthmark() {
+    return image.birthmark;
+  }
+
   void unmount() {
     mounted = false;
   }

@@ -58,6 +58,12 @@ public final class SimulatedDisk {
     image = copy.afterPowerLoss(random);
   }
 
+  /** As {@link #restore}, but file by file, which gives the disk another birthmark. */
+  public void restoreFiles(DiskImage copy) {
+    restore(copy);
+    image.birthmark = random.nextLong();
+  }
+
   /** Crashes the node, and swaps its disk for an empty one. */
   public void wipe() {
     restore(new DiskImage());

@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A data folder on a real file system. Names that start with a dot are its own. */
@@ -147,6 +149,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public long freeBytes() {
     return root.toFile().getUsableSpace();
+  }
+
+  /** When the format file, which is written once, last changed. No copying tool can set that. */
+  @Override
+  public long birthmark() {
+    Path file = root.resolve(FolderClaim.FORMAT_FILE);
+    return Io.call("inspect", file, () -> (FileTime) Files.getAttribute(file, "unix:ctime"))
+        .to(TimeUnit.NANOSECONDS);
   }
 
   /** Closes the stores that are still open, and frees the folder for another node. */

@@ -11,9 +11,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,26 @@ class FileDiskTest {
 
   private static Write put(int key, int value) {
     return new Write(bytes(key), bytes(value));
+  }
+
+  @Test
+  void birthmarkOutlivesTheNodeButNotACopy(@TempDir Path other) throws IOException {
+    long birthmark = disk.birthmark();
+    close();
+    open();
+    assertThat(disk.birthmark()).isEqualTo(birthmark);
+    // A file system's clock moves in steps, so the copy is made until one has passed.
+    Path format = other.resolve(FolderClaim.FORMAT_FILE);
+    do {
+      Files.copy(
+          folder.resolve(FolderClaim.FORMAT_FILE),
+          format,
+          StandardCopyOption.COPY_ATTRIBUTES,
+          StandardCopyOption.REPLACE_EXISTING);
+    } while (Files.getLastModifiedTime(other).to(TimeUnit.NANOSECONDS) <= birthmark);
+    try (FileDisk copy = FileDisk.open(other, MEMORY)) {
+      assertThat(copy.birthmark()).isNotEqualTo(birthmark);
+    }
   }
 
   @Test
