@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,17 +121,9 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
 
   @Override
   public Members members() {
-    if (running == null) {
-      return new Members(List.of(), List.of());
-    }
-    List<Member> voters = running.raft().voters();
-    return new Members(
-        nodes(voters.stream()),
-        nodes(running.raft().members().stream().filter(member -> !voters.contains(member))));
-  }
-
-  private static List<NodeId> nodes(Stream<Member> members) {
-    return members.map(Member::node).distinct().sorted().toList();
+    return running == null
+        ? new Members(List.of(), List.of())
+        : Members.of(running.raft().members(), running.raft().voters());
   }
 
   @Override

@@ -179,6 +179,20 @@ class DiskCheckTest {
   }
 
   @Test
+  void groupCanLoseAnotherDiskAsSoonAsItListsAllItsVotersAgain() {
+    List<NodeId> followers = cluster.followers();
+    Replica<Journal, Journal.Position> leader = cluster.replica(cluster.leader());
+    for (NodeId wiped : followers) {
+      cluster.node(wiped).disk().wipe();
+      cluster.start(wiped);
+      cluster.world.runUntil(() -> leader.members().learners().contains(wiped));
+      cluster.world.runUntil(
+          () -> leader.members().equals(new Members(cluster.founders, List.of())));
+    }
+    cluster.assertConverges();
+  }
+
+  @Test
   void wipedFoundersNeitherVoteNorFoundASecondHistory() {
     cluster.node(c).crash();
     for (NodeId wiped : List.of(a, b)) {
