@@ -2,9 +2,11 @@ package io.freshet.server.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.control.ClusterMap;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -12,10 +14,12 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.Staging;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -87,15 +91,19 @@ final class Feed {
   }
 
   /** The whole row of each item of a page. */
-  CompletableFuture<List<Staging.Item>> rowsOf(Page page) {
-    Stream<CompletableFuture<Staging.Item>> noticed =
+  CompletableFuture<List<Staging.Item>> rowsOf(Page page, ClusterMap map) {
+    Map<Integer, List<ItemId>> byShard =
         page.notices().stream()
             .map(Notice::id)
             .distinct()
-            .map(id -> staging.read(id).thenApply(row -> new Staging.Item(id, row)));
+            .collect(Collectors.groupingBy(map::shardOf));
     return Backend.all(
-        Stream.concat(page.scanned().stream().map(CompletableFuture::completedFuture), noticed)
-            .toList());
+            byShard.entrySet().stream()
+                .map(ids -> staging.rows(ids.getKey(), ids.getValue()))
+                .toList())
+        .thenApply(noticed ->
+            Stream.concat(page.scanned().stream(), noticed.stream().flatMap(List::stream))
+                .toList());
   }
 
   private static boolean isWithin(Fence fence, Fence heads) {

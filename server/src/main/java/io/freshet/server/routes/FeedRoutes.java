@@ -60,7 +60,7 @@ final class FeedRoutes {
   private CompletableFuture<Reply> records(Call call) {
     return page(call, MAX_RECORDS)
         .thenCompose(page ->
-            feed.rowsOf(page)
+            feed.rowsOf(page, backend.map())
                 .thenApply(items -> {
                   Configuration configuration = backend.configuration();
                   RecordBuilder builder = new RecordBuilder(configuration);

@@ -1,10 +1,12 @@
 package io.freshet.server.routes;
 
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
+import io.freshet.model.json.ChangeReader;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
@@ -16,6 +18,7 @@ import io.freshet.server.security.Permission;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The writers' view: acknowledged rows and fences, read linearizably. */
 final class StagingRoutes {
@@ -27,15 +30,13 @@ final class StagingRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/staging/{id}", this::row).allow(Permission.WRITE),
+        Route.get("/v1/staging/{id}", this::row).allow(Permission.WRITE).taking("group"),
         Route.get("/v1/fence", _ -> fence()).allow(Permission.WRITE, Permission.FEED));
   }
 
   private CompletableFuture<Reply> row(Call call) {
     ItemId id = ItemId.of(call.path("id"));
-    return backend
-        .staging()
-        .read(id)
+    return read(id, call.parameter("group"))
         .thenApply(row -> {
           if (row.sequence() == 0) {
             throw new Refusal(
@@ -46,6 +47,19 @@ final class StagingRoutes {
               RecordWriter.writeStagingRow(
                   out, configuration, id, visiblePart(row, configuration, call.grant())));
         });
+  }
+
+  /** A linked group's parents have names of their own, apart from the items'. */
+  private CompletableFuture<Row> read(ItemId id, @Nullable String linkedGroup) {
+    if (linkedGroup == null) {
+      return backend.staging().read(id);
+    }
+    GroupSpec group = ChangeReader.group(backend.configuration(), linkedGroup);
+    if (group.link() == null) {
+      throw new InvalidInputException(
+          "group " + group.name() + " is not linked, so it has no parents");
+    }
+    return backend.staging().readParent(group.id(), id);
   }
 
   /** A writer sees only the groups that it may write. */
