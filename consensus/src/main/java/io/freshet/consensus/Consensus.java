@@ -14,6 +14,8 @@ import io.freshet.runtime.UnavailableException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +37,10 @@ public final class Consensus {
   private final SharedLog log;
   private final TreeMap<String, GroupReplica<?, ?>> replicas = new TreeMap<>();
   private final Set<String> removing = new HashSet<>();
+
+  /** The incarnation of each group as the disk had it at the start. */
+  private final Map<String, Long> inherited = new TreeMap<>();
+
   private final Loop.Timer ticker;
   private long ticks;
   private @Nullable CompletableFuture<Void> closing;
@@ -50,6 +56,7 @@ public final class Consensus {
     this.env = env;
     this.services = Services.start(env);
     this.log = services.log();
+    log.groups().forEach(group -> inherited.put(group.name(), group.state().getIncarnation()));
     if (log.isDamaged()) {
       refuseToLoseOnlyCopies();
       LOG.error("The log is damaged, so every replica here will join its group anew");
@@ -121,9 +128,15 @@ public final class Consensus {
             });
   }
 
-  /** Gives up every replica, and then the disk's identity, in one batch. */
+  /**
+   * Gives up the replicas that came with the disk, and then its identity, in one batch. The news
+   * may come late, and a replica that has joined since the start has lost nothing.
+   */
   private void startAfresh() {
     for (StoredGroup group : log.groups()) {
+      if (!Objects.equals(inherited.get(group.name()), group.state().getIncarnation())) {
+        continue;
+      }
       GroupReplica<?, ?> replica = replicas.get(group.name());
       if (replica != null) {
         replica.startOver();

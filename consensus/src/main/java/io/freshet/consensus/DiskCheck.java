@@ -89,9 +89,9 @@ final class DiskCheck {
     return witnessed.getOrDefault(peer, Stamp.getDefaultInstance());
   }
 
-  /** Takes a new identity. Every replica must have been given up first. */
+  /** Takes a new identity. The replicas that came with the disk must have been given up first. */
   void startAfresh() {
-    peers.clear();
+    peers.values().forEach(PeerState.Builder::clearConfirmed);
     stamp = newRun(Ids.fresh(env.loop()), 0);
     passed = true;
     persist(0);

@@ -180,6 +180,16 @@ final class RaftTransport implements Transport {
           scheduler.execute(() -> raft.sendAppendEntriesRequest(sender));
         }
       }
+      case PRE_VOTE_GRANTED -> {
+        // The library ignores the term of a refusal. The only replica that can win might then go
+        // on asking, for ever, in a term that the others have left behind.
+        scheduler.execute(() -> {
+          if (in.getTerm() > raft.state().term() + 1) {
+            raft.toFollower(in.getTerm());
+          }
+        });
+        raft.handle(RaftMessages.decode(sender, in));
+      }
       case KIND_NOT_SET -> {}
       default -> raft.handle(RaftMessages.decode(sender, in));
     }

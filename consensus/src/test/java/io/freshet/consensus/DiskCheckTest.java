@@ -193,6 +193,38 @@ class DiskCheckTest {
   }
 
   @Test
+  void lateNewsOfAnOldDiskSparesAReplicaThatHasJoinedSince() {
+    NodeId d = id(3);
+    cluster.start(d);
+    cluster.world.runFor(ofSeconds(1));
+    DiskImage beforeJoining = cluster.node(d).disk().copy();
+    cluster.reconcile(List.of(a, b, c, d));
+    cluster.assertConverges(GROUP, List.of(a, b, c, d));
+    cluster.world.runFor(ofSeconds(2));
+
+    // Only a, which is away, still remembers d's stamp when d comes back with its old disk.
+    cluster.node(a).crash();
+    cluster.reconcile(List.of(b, c));
+    cluster.assertConverges(GROUP, List.of(b, c));
+    cluster.world.runFor(ofSeconds(1));
+    cluster.node(d).disk().restore(beforeJoining);
+    cluster.start(d);
+    cluster.reconcile(List.of(b, c, d));
+    cluster.assertConverges(GROUP, List.of(b, c, d));
+    Journal joined = cluster.replica(d).machine();
+
+    // It hears from d, as the leader, before it is told to give up its replica.
+    if (!cluster.leader().equals(d)) {
+      cluster.world.await(cluster.replica(cluster.leader()).transferLeadership(d));
+    }
+    cluster.start(a);
+    cluster.reconcile(List.of(a, b, c, d));
+    cluster.assertConverges(GROUP, List.of(a, b, c, d));
+    cluster.world.runFor(ofSeconds(2));
+    assertThat(cluster.replica(d).machine()).isSameAs(joined);
+  }
+
+  @Test
   void wipedFoundersNeitherVoteNorFoundASecondHistory() {
     cluster.node(c).crash();
     for (NodeId wiped : List.of(a, b)) {

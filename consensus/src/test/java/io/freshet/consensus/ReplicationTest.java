@@ -116,6 +116,26 @@ class ReplicationTest {
   }
 
   @Test
+  void replicaWithTheLongestLogButAnOldTermIsElected() {
+    NodeId longest = cluster.leader();
+    NodeId other = cluster.followers().getFirst();
+    NodeId lost = cluster.followers().getLast();
+    world.network().isolate(longest);
+    cluster.propose(longest, GROUP, 1);
+    world.runFor(ofMillis(50));
+    // As if the other had been through elections that nobody won.
+    SharedLog log = new SharedLog(cluster.node(other).restart(), Limits.forHeap(1 << 20));
+    log.write(log.group(GROUP).edit().setTerm(log.group(GROUP).state().getTerm() + 3));
+    world.await(log.sync());
+    cluster.node(other).crash();
+    cluster.node(lost).crash();
+    world.runFor(ofSeconds(2));
+    cluster.start(other);
+    world.network().heal();
+    assertThat(cluster.leader()).isEqualTo(longest);
+  }
+
+  @Test
   void closingHandsLeadershipOverFirst() {
     NodeId leader = cluster.leader();
     world.await(cluster.consensus(leader).close());
