@@ -1,9 +1,10 @@
 # Sourced in a checkout, with $root set. ensure_built sets $lib to a folder of up-to-date jars.
 #
 # Maven runs on a copy of the sources, so it never meets another build of the checkout. Each result
-# gets a folder of its own that is never written again, so a rebuild cannot break a running node.
+# gets a folder of its own that is never written again, so neither a rebuild nor `mvnw clean` can break a
+# running node.
 
-builds=$root/target/launcher
+builds=$root/.tools/launcher
 
 sources() {
   (cd "$root" && find pom.xml ./*/pom.xml ./*/src/main "$@")
@@ -15,13 +16,13 @@ is_current() {
 
 build() {
   local work=$builds/work result jars jar
-  echo "freshet: building (the first time takes a few minutes)" >&2
+  echo "freshet: building (the first time also downloads libraries)" >&2
   result=$(mktemp -d "$builds/build.XXXXXX")
   chmod 755 "$result"
-  mkdir -p "$work" "$result/lib"
+  # Always from nothing: Maven keeps what it made from files that have since been deleted.
+  rm -rf "$work"
+  mkdir "$work" "$result/lib"
   touch "$result/started"
-  # Maven leaves the copies of deleted resources behind.
-  rm -rf "$work"/*/src "$work"/*/target/classes/META-INF
   (cd "$root" && tar -cf - mvnw .mvn pom.xml ./*/pom.xml ./*/src/main) | tar -xf - -C "$work"
   if ! (cd "$work" && ./mvnw -B -T 1C -Dquick -Dmaven.test.skip package) \
     >"$builds/build.log" 2>&1 </dev/null; then

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration HEALTH_LIMIT = Duration.ofSeconds(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
   private static final long MAX_DEFAULT_HEAP_MIB = 3072;
   static final String CONFIG = "config.yaml";
@@ -144,6 +145,13 @@ public final class LocalCluster implements AutoCloseable {
 
   public static Builder builder(Path dir) {
     return new Builder(dir);
+  }
+
+  /** The heap of each of so many nodes: together two fifths of the memory, and 3 GiB at most. */
+  public static long heapMib(int nodes) {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp((memory >> 20) * 2 / 5 / nodes, 256, MAX_DEFAULT_HEAP_MIB);
   }
 
   /** Stops the cluster that a folder holds, and keeps its data. */
@@ -257,6 +265,11 @@ public final class LocalCluster implements AutoCloseable {
           why = readiness.obstacle(url(node));
         }
       }
+      // A source that is down keeps a cluster unhealthy, and must not keep it from starting.
+      long settled = System.nanoTime() + HEALTH_LIMIT.toNanos();
+      while (!readiness.isHealthy(url(0)) && System.nanoTime() - settled < 0) {
+        sleep(Duration.ofMillis(50));
+      }
     }
   }
 
@@ -328,11 +341,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<String> javaArguments(int node) {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long heapMib = Math.clamp((memory >> 20) * 2 / 5 / size, 256, MAX_DEFAULT_HEAP_MIB);
+
     List<String> arguments = new ArrayList<>();
-    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib + "m"));
+    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size) + "m"));
     settings.jvmOptions.forEach(option -> arguments.add(option.replace("{node}", "" + node)));
     arguments.addAll(List.of("-cp", settings.classPath));
     arguments.addAll(settings.entry);
@@ -340,6 +351,7 @@ public final class LocalCluster implements AutoCloseable {
     arguments.add("--config=" + dir.resolve(CONFIG));
     arguments.add("--http=" + ports.http(node));
     arguments.add("--address=" + ports.peer(node));
+    arguments.add("--nodes=" + size);
     arguments.add(
         IntStream.range(0, seeds)
             .mapToObj(ports::peer)

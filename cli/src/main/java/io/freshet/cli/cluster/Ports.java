@@ -11,17 +11,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A local cluster's ports: HTTP from {@code first}, and node-to-node traffic from 500 above. */
-record Ports(int first) {
+public record Ports(int first) {
   static final int MAX_NODES = 500;
 
-  Ports {
+  public Ports {
     if (first < 1 || first > 65_536 - 2 * MAX_NODES) {
       throw new InvalidInputException("the port must be from 1 to 64536, not " + first);
     }
   }
 
   /** Ports that are free now, below the range that systems give to outgoing connections. */
-  static Ports free(int nodes) {
+  public static Ports free(int nodes) {
     return ThreadLocalRandom.current()
         .ints(100, 10_000, 19_000)
         .mapToObj(Ports::new)
@@ -30,17 +30,25 @@ record Ports(int first) {
         .orElseThrow(() -> new CommandException("no free ports were found from 10000 to 19999"));
   }
 
-  String http(int node) {
-    return "127.0.0.1:" + (first + node);
+  public int httpPort(int node) {
+    return first + node;
   }
 
-  String peer(int node) {
-    return "127.0.0.1:" + (first + MAX_NODES + node);
+  public int peerPort(int node) {
+    return first + MAX_NODES + node;
+  }
+
+  public String http(int node) {
+    return "127.0.0.1:" + httpPort(node);
+  }
+
+  public String peer(int node) {
+    return "127.0.0.1:" + peerPort(node);
   }
 
   /** One of the node's ports that some process listens on. */
   Optional<Integer> taken(int node) {
-    return Stream.of(first + node, first + MAX_NODES + node).filter(Ports::isTaken).findFirst();
+    return Stream.of(httpPort(node), peerPort(node)).filter(Ports::isTaken).findFirst();
   }
 
   private static boolean isTaken(int port) {

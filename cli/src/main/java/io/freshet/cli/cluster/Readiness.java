@@ -4,32 +4,43 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Asks a node whether it serves. */
 final class Readiness implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** Why the node does not serve yet, or nothing if it does. */
+  /** Why the node cannot yet both search and reach every shard's leader; nothing if it can. */
   Optional<String> obstacle(String url) {
-    HttpRequest search =
-        HttpRequest.newBuilder(URI.create(url + "/v1/search"))
-            .timeout(Duration.ofSeconds(3))
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofString("{\"limit\":1}"))
-            .build();
-    return http.sendAsync(search, BodyHandlers.ofString())
-        .thenApply(Readiness::refusal)
-        .exceptionally(_ -> Optional.of("it does not answer"))
+    return refusal(request(url + "/v1/search").POST(BodyPublishers.ofString("{\"limit\":1}")))
+        .or(() -> refusal(request(url + "/v1/fence")));
+  }
+
+  /** Whether the cluster also has all its copies, and nothing else is amiss. */
+  boolean isHealthy(String url) {
+    return http.sendAsync(request(url + "/v1/status").build(), BodyHandlers.ofString())
+        .thenApply(
+            reply -> JsonMapper.shared().readTree(reply.body()).path("healthy").asBoolean(false))
+        .exceptionally(_ -> false)
         .join();
   }
 
-  private static Optional<String> refusal(HttpResponse<String> reply) {
-    return reply.statusCode() == 200 ? Optional.empty() : Optional.of(reply.body());
+  private static HttpRequest.Builder request(String url) {
+    return HttpRequest.newBuilder(URI.create(url))
+        .timeout(Duration.ofSeconds(3))
+        .header("Content-Type", "application/json");
+  }
+
+  private Optional<String> refusal(HttpRequest.Builder request) {
+    return http.sendAsync(request.build(), BodyHandlers.ofString())
+        .thenApply(reply ->
+            reply.statusCode() == 200 ? Optional.<String>empty() : Optional.of(reply.body()))
+        .exceptionally(_ -> Optional.of("it does not answer"))
+        .join();
   }
 
   @Override

@@ -73,6 +73,11 @@ public final class Driver {
     return findings;
   }
 
+  /** Whether moderation is sent as events, whose values are looked up. */
+  public boolean sendsEvents() {
+    return moderation != null;
+  }
+
   /** The number of the next live change. */
   public long position() {
     return position.get();

@@ -46,9 +46,11 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     if (written != null && written.outcomes().size() == writes.size()) {
       return written;
     }
-    boolean passing = reply.status() == 0 || reply.status() == 429 || reply.status() >= 500;
+
     return Written.all(
-        writes.size(), passing ? Outcome.UNAVAILABLE : Outcome.INVALID, reply.toString());
+        writes.size(),
+        reply.isPassingFailure() ? Outcome.UNAVAILABLE : Outcome.INVALID,
+        reply.toString());
   }
 
   private void writeLine(JsonGenerator out, Write write) {

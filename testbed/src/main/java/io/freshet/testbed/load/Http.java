@@ -39,6 +39,11 @@ public final class Http implements AutoCloseable {
       return status == 200;
     }
 
+    /** Whether the same request may succeed later. */
+    public boolean isPassingFailure() {
+      return status == 0 || status == 429 || status >= 500;
+    }
+
     public JsonNode json() {
       return JsonMapper.shared().readTree(body);
     }

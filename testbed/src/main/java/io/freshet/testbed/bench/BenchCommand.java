@@ -1,0 +1,250 @@
+package io.freshet.testbed.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import io.freshet.cli.Subcommand;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.testbed.load.Driver;
+import io.freshet.testbed.load.FreshetTarget;
+import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Measurement;
+import io.freshet.testbed.load.ModerationSource;
+import io.freshet.testbed.load.Phase;
+import io.freshet.testbed.load.Plan;
+import io.freshet.testbed.load.Tasks;
+import io.freshet.testbed.load.Window;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code freshet bench}. */
+@Command(
+    name = "bench",
+    header = "Runs the Quillmarket workload, times it and checks every answer.",
+    description = "Example: freshet bench --items 100000 --rate 4444 --bulk --seconds 30",
+    subcommands = {CompareCommand.class, MergeCommand.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+public final class BenchCommand implements Subcommand {
+  @Spec private CommandSpec spec;
+  @Mixin private LoadOptions load;
+
+  @Option(
+      names = "--no-lookups",
+      description = "Sends moderation with its values, and not as events to look up.")
+  private boolean noLookups;
+
+  @Option(
+      names = "--scenario",
+      description = "Stages a failure: lagging-replica, hot-items or bulk-flood.")
+  private @Nullable String scenarioName;
+
+  @Option(
+      names = "--scale",
+      description = "The scenario's size, where 1 is full size (the default).")
+  private double scale = 1;
+
+  @Option(
+      names = "--no-defence",
+      description = "Takes away what beats the scenario, so that a check must fail.")
+  private boolean noDefence;
+
+  @Option(
+      names = "--verify",
+      paramLabel = "ITEMS",
+      description = "How many items' final state is checked (default: all).")
+  private int verify = Integer.MAX_VALUE;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description =
+          "How long a write may stay unsearchable before a check fails (default: ${DEFAULT-VALUE}).")
+  private int patience = 60;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "MS",
+      description =
+          "How long a node gets before a request goes to another (default: ${DEFAULT-VALUE}).")
+  private int timeout = 10_000;
+
+  @Option(
+      names = "--json",
+      description = "Prints one JSON object, and sends the tables to standard error.")
+  private boolean json;
+
+  @Option(
+      names = "--out",
+      description = "Writes the result to a file, with histograms and a timeline.")
+  private @Nullable Path outFile;
+
+  @Mixin private LocalOptions local;
+  @Mixin private RemoteOptions remote;
+
+  @Override
+  public Integer call() throws IOException {
+    Plan plan = load.plan();
+    List<Phase> phases = remote.loadOnly ? List.of() : load.phases();
+    Scenario scenario = scenarioName == null ? null : scenario(scenarioName);
+    refuseContradictions(scenario);
+    Report report;
+    try (Closer running = Closer.create()) {
+      report = run(connect(plan, scenario, running), phases, scenario);
+    }
+    report.printChecks(tables());
+    if (outFile != null) {
+      Files.writeString(outFile, report.toJson(true) + "\n");
+    }
+    if (json) {
+      spec.commandLine().getOut().println(report.toJson(false));
+    }
+    return report.passed() ? 0 : 1;
+  }
+
+  private void refuseContradictions(@Nullable Scenario scenario) {
+    refuseIf(
+        verify < 1 || timeout < 1 || !(scale > 0),
+        "--verify, --timeout and --scale must be above 0");
+    refuseIf(noDefence && scenario == null, "--no-defence needs a --scenario");
+    refuseIf(
+        noDefence && (remote.isRemote() || local.release != null),
+        "--no-defence needs nodes that this build starts");
+    refuseIf(
+        scenario != null && load.bulk,
+        "a --scenario brings its own bulk load, so leave out --bulk");
+    refuseIf(
+        !remote.isRemote() && (load.parts > 1 || remote.resume != null || remote.loadOnly),
+        "--parts, --resume and --load-only need a --url");
+    refuseIf(
+        remote.lookupAddress != null && (load.parts > 1 || !remote.configure),
+        "--lookup-address needs --configure, and a single load machine");
+  }
+
+  private static void refuseIf(boolean contradiction, String message) {
+    if (contradiction) {
+      throw new InvalidInputException(message);
+    }
+  }
+
+  private static Scenario scenario(String name) {
+    Map<String, Scenario> all = new TreeMap<>();
+    ServiceLoader.load(Scenario.class).forEach(each -> all.put(each.name(), each));
+    Scenario scenario = all.get(name);
+    if (scenario == null) {
+      throw new InvalidInputException(Names.unknown("scenario", name, all.keySet()));
+    }
+    return scenario;
+  }
+
+  private Driver connect(Plan plan, @Nullable Scenario scenario, Closer running)
+      throws IOException {
+    Scratch scratch = local.scratch();
+    running.register(scratch::close);
+    ModerationSource moderation = null;
+    if (scenario != null) {
+      running.register(scenario::close);
+      scenario.setUp(scale, Files.createDirectory(scratch.path().resolve("scenario")));
+      moderation = scenario.moderation();
+    }
+    HostAndPort listener = remote.lookupListener();
+    if (moderation == null && !noLookups && listener != null) {
+      ModerationService service = new ModerationService(plan.catalogue(), listener);
+      running.register(service::close);
+      moderation = service;
+    }
+    String yaml =
+        Configurations.quillmarket(
+            !load.noVectors, moderation, scenario == null ? "" : scenario.extraGroups());
+    Http http;
+    if (remote.isRemote()) {
+      http = remote.connect(Duration.ofMillis(timeout));
+    } else {
+      LocalCluster.Builder builder = local.builder(scratch, this::progress).yaml(yaml);
+      if (scenario != null && noDefence) {
+        builder.mainClass(UndefendedNode.class, scenario.defence().name());
+      }
+      progress("starting " + local.nodes + " nodes in " + scratch.path());
+      LocalCluster cluster = builder.start();
+      running.register(cluster::close);
+      http = new Http(cluster.urls(), Duration.ofMillis(timeout));
+    }
+    running.register(http::close);
+    http.get(0, "/v1/node").require("reach the first node");
+    if (remote.configure) {
+      http.call(0, "PUT", "/v1/config", yaml.getBytes(UTF_8)).require("apply the configuration");
+    }
+    FreshetTarget target = new FreshetTarget(http, plan.catalogue(), !load.noVectors);
+    return new Driver(plan, target, target::cpuSeconds, moderation);
+  }
+
+  private Report run(Driver driver, List<Phase> phases, @Nullable Scenario scenario) {
+    ObjectNode about = JsonMapper.shared().valueToTree(driver.plan());
+    about.put("lookups", driver.sendsEvents()).put("vectors", !load.noVectors);
+    driver.setPatience(Duration.ofSeconds(patience));
+    if (remote.resume == null) {
+      progress("loading %,d items with seed %d".formatted(load.items, load.seed));
+      double rate = driver.load();
+      Measurement.put(about, "loaded_items_per_second", rate);
+      progress("loaded %,.0f items a second".formatted(rate));
+    } else {
+      driver.resume(remote.resume, load.mix);
+    }
+    List<Measurement> measured = new ArrayList<>();
+    if (!phases.isEmpty()) {
+      driver.prepareProbes();
+      if (remote.startAt != null) {
+        Tasks.sleep(Duration.between(Instant.now(), remote.startAt));
+      }
+      phases.forEach(phase -> measured.add(measure(driver, phase, scenario)));
+      progress("checking the final state; the next change is " + driver.position());
+      driver.verify(verify);
+    }
+    return new Report(about.put("next_change", driver.position()), measured, driver.findings());
+  }
+
+  private Measurement measure(Driver driver, Phase phase, @Nullable Scenario scenario) {
+    progress("warming up for %d s, then measuring for %d s".formatted(load.warmUp, load.seconds));
+    Measurement measurement = driver.run(phase, window -> runBeside(driver, window, scenario));
+    if (scenario != null) {
+      scenario.judge(driver, measurement);
+    }
+    Report.print(measurement, tables());
+    return measurement;
+  }
+
+  private void runBeside(Driver driver, Window window, @Nullable Scenario scenario) {
+    if (scenario != null) {
+      scenario.run(driver, window);
+    } else if (load.bulk) {
+      driver.bulkLoad(window, Driver.UNTIL_TIME_IS_UP, LoadOptions.BULK_CONNECTIONS);
+    }
+  }
+
+  private PrintWriter tables() {
+    return json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+  }
+
+  private void progress(String step) {
+    spec.commandLine().getErr().println("bench: " + step);
+  }
+}

@@ -1,0 +1,106 @@
+package io.freshet.testbed.bench;
+
+import io.freshet.testbed.load.Phase;
+import io.freshet.testbed.load.Plan;
+import io.freshet.testbed.workload.Mix;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The flags that say what load is offered. */
+final class LoadOptions {
+  /** The brief's peak of 80,000 changes a second, scaled to 50 of its 900 million items. */
+  static final double SCALED_PEAK = 4444;
+
+  static final int CONNECTIONS = 12;
+  static final int BULK_CONNECTIONS = 6;
+
+  @Option(names = "--items", description = "Items in the index (default: ${DEFAULT-VALUE}).")
+  int items = 500_000;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      converter = Rate.class,
+      description = "Changes a second (default: 4444), or 'max'. Several rates are run in turn.")
+  List<Double> rates = List.of(SCALED_PEAK);
+
+  @Option(
+      names = "--mix",
+      description = "quillmarket (the default), or text for catalog edits alone.")
+  Mix mix = Mix.QUILLMARKET;
+
+  @Option(
+      names = "--queries",
+      converter = Rate.class,
+      description = "Queries a second (default: 100), or 'max'.")
+  double queries = 100;
+
+  @Option(
+      names = "--bulk",
+      description = "Loads bulk rows beside the changes, as fast as they are admitted.")
+  boolean bulk;
+
+  @Option(
+      names = "--seconds",
+      description = "How long each rate is measured (default: ${DEFAULT-VALUE}).")
+  int seconds = 60;
+
+  @Option(
+      names = "--warm-up",
+      description = "Seconds of load before that (default: ${DEFAULT-VALUE}).")
+  int warmUp = 15;
+
+  @Option(names = "--seed", description = "Chooses all data (default: a fresh one).")
+  long seed = freshSeed();
+
+  @Option(names = "--no-vectors", description = "Stores embeddings without indexing them.")
+  boolean noVectors;
+
+  @Option(
+      names = "--probes",
+      description = "Freshness probes a second for each source (default: 10).")
+  double probes = Phase.DEFAULT_PROBES;
+
+  @Option(
+      names = "--connections",
+      description = "Batches of live changes in flight (default: ${DEFAULT-VALUE}).")
+  int connections = CONNECTIONS;
+
+  @Option(names = "--parts", description = "How many load machines share the run.")
+  int parts = 1;
+
+  @Option(names = "--part", description = "Which of them this is, from 0.")
+  int part;
+
+  static long freshSeed() {
+    return ThreadLocalRandom.current().nextInt(1_000_000_000);
+  }
+
+  Plan plan() {
+    return new Plan(seed, items, part, parts, connections);
+  }
+
+  List<Phase> phases() {
+    return rates.stream()
+        .map(rate ->
+            new Phase(
+                mix,
+                rate,
+                queries,
+                rate == 0 ? 0 : probes,
+                !noVectors,
+                Duration.ofSeconds(warmUp),
+                Duration.ofSeconds(seconds)))
+        .toList();
+  }
+
+  static final class Rate implements ITypeConverter<Double> {
+    @Override
+    public Double convert(String text) {
+      return text.equals("max") ? Phase.FLAT_OUT : Double.parseDouble(text);
+    }
+  }
+}

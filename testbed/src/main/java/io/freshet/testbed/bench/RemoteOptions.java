@@ -1,0 +1,77 @@
+package io.freshet.testbed.bench;
+
+import com.google.common.net.HostAndPort;
+import io.freshet.model.InvalidInputException;
+import io.freshet.testbed.load.Http;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags for a run against a cluster that is already there. */
+final class RemoteOptions {
+  @Option(
+      names = "--url",
+      split = ",",
+      description =
+          "The nodes of a running cluster to load, in place of a new one. CPU is counted for these."
+              + " The key, if one is needed, is read from FRESHET_KEY.")
+  List<String> urls = List.of();
+
+  @Option(
+      names = "--ca",
+      description = "A PEM file of the authority that signed the nodes' certificates.")
+  @Nullable Path authority;
+
+  @Option(
+      names = "--configure",
+      description = "First replaces the cluster's configuration with Quillmarket's.")
+  boolean configure;
+
+  @Option(
+      names = "--lookup-address",
+      description =
+          "This machine's host:port, at which the nodes can look moderation up. It needs --configure.")
+  @Nullable String lookupAddress;
+
+  @Option(names = "--load-only", description = "Loads the items, and stops.")
+  boolean loadOnly;
+
+  @Option(
+      names = "--resume",
+      paramLabel = "CHANGE",
+      description =
+          "Skips the load, and goes on from the next change that an earlier run with the same seed,"
+              + " items, part and mix printed: 0 after --load-only.")
+  @Nullable Long resume;
+
+  @Option(
+      names = "--start-at",
+      description = "When the parts start together, such as 2030-01-31T12:00:00Z.")
+  @Nullable Instant startAt;
+
+  boolean isRemote() {
+    return !urls.isEmpty();
+  }
+
+  Http connect(Duration timeout) {
+    for (String url : urls) {
+      if (!url.matches("https?://[^/]+/?")) {
+        throw new InvalidInputException(
+            "--url takes addresses such as http://host:7400, not '" + url + "'");
+      }
+    }
+    List<String> bare = urls.stream().map(url -> url.replaceAll("/$", "")).toList();
+    return new Http(bare, authority, System.getenv("FRESHET_KEY"), timeout);
+  }
+
+  /** Where the stand-in for the moderation service listens; null if no node could reach it. */
+  @Nullable HostAndPort lookupListener() {
+    if (lookupAddress != null) {
+      return HostAndPort.fromString(lookupAddress);
+    }
+    return isRemote() ? null : HostAndPort.fromHost("127.0.0.1");
+  }
+}

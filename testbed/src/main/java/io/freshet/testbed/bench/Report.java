@@ -1,0 +1,99 @@
+package io.freshet.testbed.bench;
+
+import io.freshet.testbed.load.Findings;
+import io.freshet.testbed.load.Findings.Check;
+import io.freshet.testbed.load.Findings.Tally;
+import io.freshet.testbed.load.Measurement;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The result of a run.
+ *
+ * @param about what was run, such as the seed
+ */
+record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
+  static final int FORMAT = 1;
+
+  boolean passed() {
+    return findings.failed().isEmpty();
+  }
+
+  /**
+   * @param detailed whether to include what {@code bench merge} needs
+   */
+  ObjectNode toJson(boolean detailed) {
+    ObjectNode json = JsonMapper.shared().createObjectNode().put("format", FORMAT);
+    json.set("run", about);
+    ArrayNode all = json.putArray("phases");
+    phases.forEach(phase -> all.add(detailed ? phase.toDetailedJson() : phase.toJson()));
+    json.set("checks", toJson(findings));
+    json.put("passed", passed());
+    // Last, and only from a run that passed: the last phase's headline figures.
+    if (passed() && !phases.isEmpty()) {
+      phases.getLast().toJson().properties().stream()
+          .filter(figure -> figure.getValue().isNumber())
+          .forEach(figure -> json.set(figure.getKey(), figure.getValue()));
+    }
+    return json;
+  }
+
+  static ObjectNode toJson(Findings findings) {
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    findings.tallies().forEach((check, tally) -> json.putPOJO(check.label(), tally));
+    return json;
+  }
+
+  static void print(Measurement phase, PrintWriter out) {
+    out.printf("%n%-28s %9s %9s %9s %9s%n", "milliseconds", "samples", "median", "p99", "max");
+    phase.times().forEach((name, times) -> print(name.replace(".", ": "), times, out));
+    Measurement.Times worst = phase.freshness();
+    if (worst != null) {
+      print("FRESHNESS, WORST SOURCE", worst, out);
+    }
+    out.println();
+    phase
+        .counters()
+        .forEach((name, count) -> {
+          if (count > 0) {
+            out.printf("%-28s %,12d %,12.0f/s%n", words(name), count, phase.perSecond(name));
+          }
+        });
+    phase.figures().forEach((name, value) -> print(words(name), value, out));
+    print("node CPU a change, in µs", phase.cpuMicrosPerChange(), out);
+    out.flush();
+  }
+
+  void printChecks(PrintWriter out) {
+    out.println();
+    for (Map.Entry<Check, Tally> each : findings.tallies().entrySet()) {
+      Tally tally = each.getValue();
+      String verdict =
+          tally.failed() == 0
+              ? "ok"
+              : "FAILED %,d times: %s".formatted(tally.failed(), tally.example());
+      out.printf("%-28s %,12d  %s%n", words(each.getKey().label()), tally.checked(), verdict);
+    }
+    out.println(passed() ? "All checks passed." : "A check failed, so this run has no figures.");
+  }
+
+  private static void print(String name, Measurement.Times times, PrintWriter out) {
+    out.printf(
+        "%-28s %,9d %9.1f %9.1f %9.1f%n",
+        name, times.count(), times.p50(), times.p99(), times.max());
+  }
+
+  private static void print(String name, double value, PrintWriter out) {
+    if (Double.isFinite(value)) {
+      out.printf("%-28s %,15.2f%n", name, value);
+    }
+  }
+
+  private static String words(String name) {
+    return name.replace('_', ' ');
+  }
+}

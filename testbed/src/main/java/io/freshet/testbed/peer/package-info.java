@@ -1,0 +1,5 @@
+/**
+ * The peer of {@code bench compare}: OpenSearch, taking version-guarded partial updates straight
+ * into one index. Its settings are in this package's resources.
+ */
+package io.freshet.testbed.peer;
