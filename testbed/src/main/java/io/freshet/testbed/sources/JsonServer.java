@@ -1,0 +1,62 @@
+package io.freshet.testbed.sources;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A small HTTP service that answers with JSON. Each request has a thread, and may block. */
+public final class JsonServer implements AutoCloseable {
+  /**
+   * @param uri as it was sent, with its escapes
+   * @param body missing if there is none
+   */
+  public record Request(String uri, Function<String, @Nullable String> header, JsonNode body) {}
+
+  /**
+   * @param body anything that Jackson can write
+   */
+  public record Reply(int status, Object body) {}
+
+  private final Vertx vertx =
+      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
+  private final Function<Request, Reply> handler;
+  private final int port;
+
+  public JsonServer(Function<Request, Reply> handler) {
+    this.handler = handler;
+    port =
+        vertx
+            .createHttpServer()
+            .requestHandler(request ->
+                request
+                    .body()
+                    .onSuccess(body -> Thread.startVirtualThread(() -> answer(request, body))))
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+  }
+
+  public String url() {
+    return "http://127.0.0.1:" + port;
+  }
+
+  private void answer(HttpServerRequest request, Buffer body) {
+    JsonNode json = JsonMapper.shared().readTree(body.getBytes());
+    Reply reply = handler.apply(new Request(request.uri(), request::getHeader, json));
+    request
+        .response()
+        .setStatusCode(reply.status())
+        .putHeader("Content-Type", "application/json")
+        .end(Buffer.buffer(JsonMapper.shared().writeValueAsBytes(reply.body())));
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+}

@@ -1,0 +1,136 @@
+package io.freshet.testbed.sources;
+
+import io.freshet.cli.CommandException;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kafka.Kafka;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** One Kafka broker, run from the jars on this program's class path. */
+public final class KafkaBroker implements AutoCloseable {
+  private static final String SETTINGS =
+      """
+      process.roles=broker,controller
+      node.id=1
+      controller.quorum.voters=1@127.0.0.1:%3$d
+      controller.listener.names=CONTROLLER
+      listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
+      listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
+      sasl.enabled.mechanisms=PLAIN
+      listener.name.sasl_plaintext.plain.sasl.jaas.config=\
+      org.apache.kafka.common.security.plain.PlainLoginModule required user_freshet="%4$s";
+      log.dirs=data
+      log.cleaner.enable=false
+      offsets.topic.replication.factor=1
+      offsets.topic.num.partitions=1
+      transaction.state.log.replication.factor=1
+      transaction.state.log.min.isr=1
+      transaction.state.log.num.partitions=1
+      group.initial.rebalance.delay.ms=0
+      broker.heartbeat.interval.ms=500
+      broker.session.timeout.ms=4000
+      """;
+
+  private final ServerProcess process = new ServerProcess("kafka");
+  private final int port = ServerProcess.freePort();
+  private final int saslPort = ServerProcess.freePort();
+  private final String password = UUID.randomUUID().toString();
+
+  /** Starts the broker. */
+  public KafkaBroker() throws IOException {
+    Files.writeString(
+        process.folder.resolve("server.properties"),
+        SETTINGS.formatted(port, saslPort, ServerProcess.freePort(), password));
+    restart();
+  }
+
+  /** The broker's process. It formats its folder first, which saves starting a second JVM. */
+  public static void main(String[] arguments) {
+    if (!Files.exists(Path.of("data"))) {
+      StorageTool.execute(
+          new String[] {"format", "-c", "server.properties", "-t", Uuid.randomUuid().toString()},
+          System.out);
+    }
+    Kafka.main(new String[] {"server.properties"});
+  }
+
+  public String address() {
+    return "127.0.0.1:" + port;
+  }
+
+  /** Where the user {@code freshet} logs in with SASL's PLAIN and {@link #password}. */
+  public String saslAddress() {
+    return "127.0.0.1:" + saslPort;
+  }
+
+  public String password() {
+    return password;
+  }
+
+  public Admin admin() {
+    return Admin.create(Map.of("bootstrap.servers", address()));
+  }
+
+  public KafkaProducer<String, String> producer() {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", address(), "linger.ms", 1, "batch.size", 256 << 10),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
+  public void createTopic(String name, int partitions) {
+    try (Admin admin = admin()) {
+      admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new CommandException("Kafka did not create the topic " + name + ": " + e.getMessage());
+    }
+  }
+
+  public void kill() {
+    process.kill();
+  }
+
+  /** Starts the broker on the data it has, after a kill. */
+  public void restart() throws IOException {
+    String classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator));
+    process.start(
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx512m",
+            "-cp",
+            classPath,
+            KafkaBroker.class.getName()),
+        this::listens);
+  }
+
+  private boolean listens() {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    process.close();
+  }
+}

@@ -1,0 +1,157 @@
+package io.freshet.testbed.sources;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
+import io.freshet.model.Row;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
+import io.freshet.staging.WriteRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One shard of staging in memory, with the real write rules, to try a source on its own. */
+public class MemoryStaging implements Staging {
+  private final Supplier<Configuration> configuration;
+  private final NavigableMap<ItemId, Row> rows = new TreeMap<>();
+  private final Set<ItemId> owing = new TreeSet<>();
+  private long sequence;
+
+  public MemoryStaging(Supplier<Configuration> configuration) {
+    this.configuration = configuration;
+  }
+
+  public synchronized Row row(ItemId id) {
+    return rows.getOrDefault(id, Row.EMPTY);
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<WriteResult>> write(
+      Configuration checkedAgainst, Origin origin, List<? extends Change> changes) {
+    return completedFuture(changes.stream().map(change -> apply(origin, change)).toList());
+  }
+
+  private WriteResult apply(Origin origin, Change change) {
+    WriteRules.Decision decision =
+        new WriteRules(
+                configuration.get(),
+                row(change.id()),
+                _ -> Fields.EMPTY,
+                origin.bulk(),
+                sequence + 1)
+            .decide(change);
+    Row row = decision.row();
+    if (row != null) {
+      sequence++;
+      rows.put(change.id(), row);
+      if (row.owedCells().isEmpty()) {
+        owing.remove(change.id());
+      } else {
+        owing.add(change.id());
+      }
+    }
+    return new WriteResult(
+        decision.outcome(), decision.version(), 0, sequence, decision.current(), decision.reason());
+  }
+
+  @Override
+  public CompletableFuture<Row> read(ItemId id) {
+    return completedFuture(row(id));
+  }
+
+  @Override
+  public CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids) {
+    return completedFuture(ids.stream().map(id -> new Item(id, row(id))).toList());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Fence> fence() {
+    return completedFuture(Fence.of(0, sequence));
+  }
+
+  @Override
+  public CompletableFuture<Fence> settle(Fence fence, Duration patience) {
+    return completedFuture(fence);
+  }
+
+  @Override
+  public CompletableFuture<Row> readParent(int group, ItemId name) {
+    return read(name);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Page> scan(
+      int shard, long changedAfter, @Nullable ItemId from, int limit) {
+    List<Item> items =
+        (from == null ? rows : rows.tailMap(from))
+            .entrySet().stream()
+                .filter(row -> row.getValue().sequence() > changedAfter)
+                .limit(limit + 1L)
+                .map(row -> new Item(row.getKey(), row.getValue()))
+                .toList();
+    return completedFuture(
+        items.size() > limit
+            ? new Page(items.subList(0, limit), sequence, items.getLast().id())
+            : new Page(items, sequence, null));
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<Debt>> debts(
+      int shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
+    GroupSpec.Derivation derivation = requireNonNull(configuration.get().group(group)).derive();
+    List<Debt> debts = new ArrayList<>();
+    for (ItemId id : owing) {
+      Cell cell = row(id).cell(group);
+      boolean inLane = (derivation != null && cell.bulk()) == bulk;
+      if (cell.owed() != null
+          && inLane
+          && (after == null || id.compareTo(after) > 0)
+          && debts.size() < limit) {
+        Fields inputs = derivation == null ? null : row(id).cell(derivation.inputGroup()).fields();
+        debts.add(new Debt(id, cell.owed(), inputs));
+      }
+    }
+    return completedFuture(debts);
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit) {
+    return completedFuture(Optional.empty());
+  }
+
+  @Override
+  public synchronized CompletableFuture<ShardStatus> status(int shard) {
+    long version = configuration.get().version();
+    return completedFuture(
+        new ShardStatus(
+            0,
+            new NodeId("memory"),
+            sequence,
+            sequence,
+            rows.size(),
+            version,
+            Map.of(),
+            Map.of(),
+            Map.of()));
+  }
+}

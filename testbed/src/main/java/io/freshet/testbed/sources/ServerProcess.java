@@ -1,0 +1,113 @@
+package io.freshet.testbed.sources;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.freshet.cli.CommandException;
+import io.freshet.testbed.load.Tasks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A child process that serves from a temporary folder, and ends with this program at the latest.
+ */
+final class ServerProcess implements AutoCloseable {
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+
+  final Path folder;
+  private final String name;
+  private final Thread closeAtExit = new Thread(this::remove);
+  private volatile @Nullable Process process;
+
+  ServerProcess(String name) throws IOException {
+    this.name = name;
+    folder = Files.createTempDirectory("freshet-" + name);
+    Runtime.getRuntime().addShutdownHook(closeAtExit);
+  }
+
+  static int freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  Path log() {
+    return folder.resolve("server.log");
+  }
+
+  /** Runs a command to its end. */
+  void run(ProcessBuilder command) throws IOException {
+    if (launch(command).onExit().join().exitValue() != 0) {
+      throw failure("could not be set up");
+    }
+  }
+
+  /** Starts the server, and returns once it is ready. */
+  void start(ProcessBuilder command, BooleanSupplier ready) throws IOException {
+    Process started = launch(command);
+    long deadline = System.nanoTime() + START_LIMIT.toNanos();
+    while (!ready.getAsBoolean()) {
+      if (!started.isAlive() || System.nanoTime() - deadline > 0) {
+        throw failure("did not start");
+      }
+      Tasks.sleep(Duration.ofMillis(50));
+    }
+  }
+
+  /** Ends the server and its children as {@code kill -9} does. */
+  void kill() {
+    Process running = process;
+    if (running != null) {
+      List<ProcessHandle> family =
+          Stream.concat(Stream.of(running.toHandle()), running.descendants()).toList();
+      family.forEach(ProcessHandle::destroyForcibly);
+      running.onExit().join();
+    }
+  }
+
+  private Process launch(ProcessBuilder command) throws IOException {
+    Process started =
+        command
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+            .start();
+    process = started;
+    return started;
+  }
+
+  private CommandException failure(String what) throws IOException {
+    List<String> lines = Files.readAllLines(log());
+    List<String> last = lines.subList(Math.max(0, lines.size() - 15), lines.size());
+    return new CommandException(name + " " + what + ":\n" + String.join("\n", last));
+  }
+
+  private synchronized void remove() {
+    kill();
+    try {
+      if (Files.exists(folder)) {
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    remove();
+    try {
+      Runtime.getRuntime().removeShutdownHook(closeAtExit);
+    } catch (IllegalStateException exiting) {
+      // The hook is running, and has nothing left to do.
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sources.sql.Database;
+import io.freshet.staging.Origin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real server, with a database of its own for each test and a connector that is not started. */
+abstract class PostgresFixture {
+  /** Stored out of line, so that the log leaves it out of an update that does not touch it. */
+  static final String LONG_TEXT = "x".repeat(10_000);
+
+  private static final AtomicInteger DATABASES = new AtomicInteger();
+  static PostgresServer server;
+
+  @TempDir Path folder;
+  final String database = "test" + DATABASES.incrementAndGet();
+  Rig rig;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = PostgresServer.start("fsync=off");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void createDatabase() {
+    server.execute("postgres", "create database " + database);
+    sql(
+        """
+        create table videos (id text primary key, name text, body text, views bigint);
+        alter table videos alter body set storage external;
+        create table other (n int)
+        """);
+    rig = new Rig(yaml(), folder);
+  }
+
+  @AfterEach
+  void stopConnector() {
+    rig.close();
+  }
+
+  String yaml() {
+    return """
+    owner: catalog
+    groups:
+      catalog:
+        fields: {title: text, body: text}
+    sources:
+      db:
+        type: postgres
+        url: "%s"
+        tables:
+          - {table: videos, group: catalog, columns: {title: name}}
+    """
+        .formatted(server.url(database));
+  }
+
+  void startStreaming() {
+    rig.start().expectState("db", "running", "");
+  }
+
+  /** Starts the connector, and keeps the snapshot's first rows from landing. */
+  void startWithSnapshotHeld() {
+    rig.throttledBatches.set(0);
+    rig.throttle = Origin::bulk;
+    rig.start();
+    Rig.eventually(() -> assertThat(rig.throttledBatches).hasPositiveValue());
+  }
+
+  void releaseSnapshot() {
+    rig.throttle = _ -> false;
+    rig.expectState("db", "running", "");
+  }
+
+  void expectTitle(String id, String title) {
+    rig.expect(id, "catalog", "{'title':'" + title + "'}");
+  }
+
+  void expectLongRow(String id, String title) {
+    rig.expect(id, "catalog", "{'title':'%s','body':'%s'}".formatted(title, LONG_TEXT));
+  }
+
+  /** Returns once the stream has delivered everything committed so far. */
+  void catchUp() {
+    String id = "marker" + System.nanoTime();
+    sql("insert into videos values ('" + id + "', 'marker')");
+    expectTitle(id, "marker");
+  }
+
+  void sql(String statements) {
+    server.execute(database, statements);
+  }
+
+  List<String> query(String sql) throws SQLException {
+    try (Connection connection = server.connect(database)) {
+      return Database.column(connection, sql);
+    }
+  }
+
+  /** Runs statements in a transaction that stays open. */
+  Connection begin(String statements) throws SQLException {
+    Connection connection = server.connect(database);
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(statements);
+    return connection;
+  }
+
+  void loseSlot() {
+    rig.stop();
+    sql(
+        """
+        select pg_terminate_backend(active_pid, 10000) from pg_replication_slots
+          where database = current_database();
+        select pg_drop_replication_slot(slot_name) from pg_replication_slots
+          where database = current_database()
+        """);
+  }
+}

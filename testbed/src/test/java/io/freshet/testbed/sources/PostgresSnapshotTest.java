@@ -1,0 +1,224 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.sources.Finding;
+import io.freshet.sources.Sources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PostgresSnapshotTest extends PostgresFixture {
+  private static final String THOUSAND_ROWS =
+      "insert into videos select lpad(n::text, 4, '0'), 'old' from generate_series(1, 1000) n";
+
+  @Test
+  void liveEditsDoNotWaitForTheSnapshotAndAreNotOverwrittenByIt() {
+    sql(THOUSAND_ROWS);
+    startWithSnapshotHeld();
+    sql(
+        "update videos set name = 'live' where id in ('0001', '0999'); delete from videos where id = '0002'");
+    expectTitle("0001", "live");
+    assertThat(rig.shown("0003", "catalog")).isEqualTo("absent");
+    releaseSnapshot();
+    expectTitle("0001", "live");
+    expectTitle("0999", "live");
+    expectTitle("1000", "old");
+    rig.expect("0002", "catalog", "deleted");
+  }
+
+  @Test
+  void transactionThatStraddlesTheSnapshotWins() throws SQLException {
+    sql(THOUSAND_ROWS);
+    startWithSnapshotHeld();
+    try (Connection straddler = begin("update videos set name = 'straddled' where id = '0900'")) {
+      releaseSnapshot();
+      expectTitle("0900", "old");
+      straddler.commit();
+    }
+    expectTitle("0900", "straddled");
+  }
+
+  @Test
+  void transactionThatIsOpenWhenTheSlotIsMadeIsNotMissed() throws SQLException {
+    sql("insert into videos values ('a', 'old'); create publication freshet_db for table videos");
+    try (Connection straddler = begin("update videos set name = 'straddled'")) {
+      rig.start().expectState("db", "starting", "open transactions");
+      straddler.commit();
+    }
+    expectTitle("a", "straddled");
+  }
+
+  @Test
+  void rowReadAheadOfTheStreamIsNeverShownEarly() throws InterruptedException {
+    sql(THOUSAND_ROWS);
+    startWithSnapshotHeld();
+    rig.throttle = _ -> true;
+    sql("update videos set name = 'first' where id = '0900'");
+    sql("update videos set name = 'second' where id = '0900'");
+    rig.throttle = origin -> !origin.bulk();
+    expectTitle("0001", "old");
+    Thread.sleep(500);
+    assertThat(rig.shown("0900", "catalog")).isEqualTo("absent");
+    releaseSnapshot();
+    expectTitle("0900", "second");
+  }
+
+  @Test
+  void toastUpdateBeforeItsSnapshotRowIsCompletedFromTheTable() {
+    sql("insert into videos values ('a', 'old', '" + LONG_TEXT + "')");
+    startWithSnapshotHeld();
+    sql("update videos set name = 'live'");
+    expectLongRow("a", "live");
+    releaseSnapshot();
+    expectLongRow("a", "live");
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void snapshotResumesAfterACrashWithoutANewSlot() {
+    sql(THOUSAND_ROWS);
+    startWithSnapshotHeld();
+    rig.stop();
+    sql("update videos set name = 'while down' where id = '0500'");
+    rig.throttle = _ -> false;
+    startStreaming();
+    expectTitle("0500", "while down");
+    expectTitle("1000", "old");
+    assertThat(rig.cell("1000", "catalog").version().part(0)).as("the epoch").isEqualTo(1);
+  }
+
+  @Test
+  void lostSlotIsFollowedByASnapshotAndASweep() {
+    sql(THOUSAND_ROWS);
+    startStreaming();
+    loseSlot();
+    sql(
+        "delete from videos where id = '0007'; update videos set name = 'missed' where id = '0008'");
+    startStreaming();
+    rig.expect("0007", "catalog", "deleted");
+    expectTitle("0008", "missed");
+    expectTitle("0009", "old");
+  }
+
+  @Test
+  void toastValueFromBeforeALostSlotIsNotKept() {
+    sql("insert into videos values ('a', 'old', repeat('o', 9000))");
+    startStreaming();
+    loseSlot();
+    sql("update videos set body = '" + LONG_TEXT + "'");
+    startWithSnapshotHeld();
+    sql("update videos set name = 'live'");
+    expectLongRow("a", "live");
+  }
+
+  @Test
+  void sweepOfMostItemsWaitsForApproval() {
+    sql(THOUSAND_ROWS);
+    startStreaming();
+    loseSlot();
+    sql("delete from videos where id > '0100'");
+    rig.start().expectState("db", "paused", "900 of the 1000 items");
+    catchUp();
+    expectTitle("0500", "old");
+    rig.sources.resume("db").join();
+    rig.expect("0500", "catalog", "deleted");
+    expectTitle("0100", "old");
+  }
+
+  @Test
+  void truncatePausesUntilTheTableIsLoadedAndTheSourceResumed() {
+    sql("insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')");
+    startStreaming();
+    assertThatThrownBy(() -> rig.sources.resume("db").join()).hasMessageContaining("not paused");
+    sql("truncate videos");
+    sql("insert into videos values ('a', 'new'), ('b', 'new')");
+    rig.expectState("db", "paused", "public.videos was truncated");
+    rig.stop();
+    rig.start().expectState("db", "paused", "resume the source");
+    expectTitle("a", "old");
+    expectTitle("c", "old");
+    rig.sources.resume("db").join();
+    expectTitle("a", "new");
+    rig.expect("c", "catalog", "deleted");
+  }
+
+  @Test
+  void tableSwappedByRenamingIsNoticed() {
+    sql("insert into videos values ('a', 'old')");
+    startStreaming();
+    sql(
+        """
+        create table rebuilt (like videos including all);
+        insert into rebuilt values ('a', 'rebuilt');
+        alter table videos rename to retired;
+        alter table rebuilt rename to videos
+        """);
+    expectTitle("a", "rebuilt");
+    catchUp();
+  }
+
+  @Test
+  void partitionedTableIsReadAsOne() {
+    sql(
+        """
+        drop table videos;
+        create table videos (id text primary key, name text, body text) partition by hash (id);
+        create table even partition of videos for values with (modulus 2, remainder 0);
+        create table odd partition of videos for values with (modulus 2, remainder 1);
+        insert into videos select n, 'old' from generate_series(1, 9) n
+        """);
+    startStreaming();
+    sql("update videos set name = 'new' where id > '3'; delete from videos where id = '9'");
+    expectTitle("1", "old");
+    expectTitle("8", "new");
+    rig.expect("9", "catalog", "deleted");
+  }
+
+  @Test
+  void removedSourceLeavesNoSlot() {
+    startStreaming();
+    rig.node.apply(yaml().substring(0, yaml().indexOf("sources:")));
+    Rig.eventually(() ->
+        assertThat(query("select 1 from pg_replication_slots where database = current_database()"))
+            .isEmpty());
+  }
+
+  @Test
+  void checkNamesEachProblemAndItsFix() throws IOException {
+    assertThat(Sources.check(Configuration.parse(yaml()))).isEmpty();
+    try (PostgresServer plain =
+        PostgresServer.start("wal_level=replica", "max_replication_slots=0")) {
+      plain.execute(
+          "postgres",
+          "create role reader login password '%s'; create table videos (id text, name text, bdy text)"
+              .formatted(plain.password()));
+      String yaml = yaml().replace(server.url(database), plain.url("reader", "postgres"));
+      List<Finding> findings = Sources.check(Configuration.parse(yaml));
+      assertThat(findings.toString())
+          .contains("ALTER SYSTEM SET wal_level = logical")
+          .contains("raise max_replication_slots")
+          .contains("ALTER ROLE reader REPLICATION")
+          .contains("GRANT SELECT ON public.videos TO reader")
+          .contains("did you mean 'bdy'")
+          .contains("REPLICA IDENTITY FULL")
+          .contains("CREATE PUBLICATION freshet_db FOR TABLE public.videos");
+    }
+  }
+
+  @Test
+  void passwordComesFromAFileAndIsNeverReported() throws IOException {
+    Path secret = Files.writeString(folder.resolve("secret"), "wrong-secret\n");
+    rig.node.apply(yaml().replace(server.password(), "${file:" + secret + "}"));
+    rig.start().expectState("db", "retrying", "password authentication failed");
+    assertThat(rig.status("db").detail()).doesNotContain("wrong-secret");
+    Files.writeString(secret, server.password());
+    catchUp();
+  }
+}

@@ -1,0 +1,247 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Version;
+import io.freshet.sources.DeadLetter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class PostgresStreamTest extends PostgresFixture {
+  @Test
+  void versionsOfInterleavedTransactionsFollowCommitOrder() throws SQLException {
+    startStreaming();
+    try (Connection slow = begin("insert into videos values ('slow', 'written first')")) {
+      sql("insert into videos values ('quick', 'committed first')");
+      expectTitle("quick", "committed first");
+      assertThat(rig.shown("slow", "catalog")).isEqualTo("absent");
+      slow.createStatement().execute("update videos set name = 'last' where id = 'quick'");
+      slow.commit();
+    }
+    expectTitle("slow", "written first");
+    expectTitle("quick", "last");
+    Version firstCommit = ((Change.Put) rig.appliedTo("quick").getFirst()).version();
+    assertThat(rig.cell("slow", "catalog").version()).isGreaterThan(firstCommit);
+  }
+
+  @Test
+  void lastOfSeveralChangesInOneTransactionWinsAndRollbacksNeverShow() {
+    startStreaming();
+    sql(
+        """
+        begin;
+        insert into videos values ('a', 'one');
+        update videos set name = 'two';
+        update videos set name = 'three';
+        savepoint s;
+        update videos set name = 'undone';
+        rollback to s;
+        commit;
+        begin; insert into videos values ('never', 'x'); rollback
+        """);
+    catchUp();
+    expectTitle("a", "three");
+    assertThat(rig.shown("never", "catalog")).isEqualTo("absent");
+  }
+
+  @Test
+  void deleteAndInsertInOneTransactionIsAnUpdate() {
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    startStreaming();
+    sql("begin; delete from videos; insert into videos values ('a', 'new'); commit");
+    expectTitle("a", "new");
+    rig.expect("b", "catalog", "deleted");
+  }
+
+  @Test
+  void insertAfterACommittedDeleteIsReportedAndDoesNotRevive() {
+    sql("insert into videos values ('a', 'old')");
+    startStreaming();
+    sql("delete from videos");
+    sql("insert into videos values ('a', 'again')");
+    catchUp();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
+    Rig.eventually(() ->
+        assertThat(rig.letters("db"))
+            .singleElement()
+            .extracting(DeadLetter::reason)
+            .asString()
+            .contains("a delete is final"));
+  }
+
+  @Test
+  void veryLargeTransactionArrivesInBoundedBatchesEvenIfItReloadsTheTable() {
+    sql("insert into videos select n, 'old' from generate_series(1, 50000) n");
+    startStreaming();
+    sql(
+        """
+        begin;
+        delete from videos;
+        insert into videos select n, 'new' from generate_series(1, 150000) n where n % 1000 > 0;
+        commit
+        """);
+    catchUp();
+    for (int n = 1; n <= 150_000; n++) {
+      String expected = n % 1000 > 0 ? "{'title':'new'}" : n <= 50_000 ? "deleted" : "absent";
+      if (!rig.shown("" + n, "catalog").equals(expected)) {
+        rig.expect("" + n, "catalog", expected);
+      }
+    }
+    assertThat(rig.largestBatch).hasValueLessThanOrEqualTo(4000);
+  }
+
+  @Test
+  void unchangedToastValueIsKeptAndNullClearsIt() {
+    sql("insert into videos values ('a', 'one', '" + LONG_TEXT + "')");
+    startStreaming();
+    sql("update videos set name = 'two'");
+    expectLongRow("a", "two");
+    assertThat(rig.appliedTo("a").getLast()).isInstanceOf(Change.Amend.class);
+    sql("update videos set body = null");
+    expectTitle("a", "two");
+  }
+
+  @Test
+  void toastValueWrittenEarlierInTheSameBatchIsTheOneKept() {
+    sql("insert into videos values ('a', 'one', repeat('o', 9000))");
+    startStreaming();
+    sql(
+        "begin; update videos set body = '"
+            + LONG_TEXT
+            + "'; update videos set name = 'two'; commit");
+    expectLongRow("a", "two");
+  }
+
+  @Test
+  void changedPrimaryKeyMovesTheItemWithItsToastValue() {
+    sql("insert into videos values ('a', 'one', '" + LONG_TEXT + "')");
+    startStreaming();
+    sql("update videos set id = 'b'");
+    rig.expect("a", "catalog", "deleted");
+    expectLongRow("b", "one");
+  }
+
+  @Test
+  void rowIsNotReadAgainBeforeItsCommitShows() throws Exception {
+    sql("insert into videos values ('a', 'one', '" + LONG_TEXT + "')");
+    startStreaming();
+    // With a standby that never answers, a commit is in the log but shows to no query.
+    sql("alter system set synchronous_standby_names = 'missing'");
+    try {
+      query("select pg_reload_conf()");
+      Rig.eventually(() -> assertThat(query("show synchronous_standby_names")).contains("missing"));
+      Thread.sleep(500);
+      Thread.startVirtualThread(() -> sql("update videos set id = 'b'"));
+      rig.expectState("db", "retrying", "does not show yet");
+      assertThat(rig.shown("b", "catalog")).isEqualTo("pending");
+    } finally {
+      sql("alter system reset synchronous_standby_names");
+      query("select pg_reload_conf()");
+    }
+    expectLongRow("b", "one");
+  }
+
+  @Test
+  void absentColumnIsAnErrorAndNotANull() {
+    sql("insert into videos values ('a', 'one', 'text')");
+    startStreaming();
+    sql("begin; alter table videos drop body; update videos set name = 'two'; commit");
+    rig.expectState("db", "retrying", "column 'body'");
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'one','body':'text'}");
+    sql("alter table videos add body text default 'back'");
+    rig.expect("a", "catalog", "{'title':'two','body':'back'}");
+  }
+
+  @Test
+  void slotAdvancesWhileTheMappedTablesAreIdle() throws SQLException {
+    startStreaming();
+    sql("insert into other select generate_series(1, 10000)");
+    String written = query("select pg_current_wal_lsn()").getFirst();
+    Rig.eventually(() -> assertThat(confirmedPast(written)).isTrue());
+  }
+
+  @Test
+  void changeThatStagingHasNotAcknowledgedSurvivesACrash() throws Exception {
+    startStreaming();
+    rig.throttle = _ -> true;
+    sql("insert into videos values ('a', 'unacknowledged')");
+    String written = query("select pg_current_wal_lsn()").getFirst();
+    Rig.eventually(() -> assertThat(rig.throttledBatches).hasValueGreaterThan(20));
+    rig.stop();
+    assertThat(confirmedPast(written)).isFalse();
+    rig.throttle = _ -> false;
+    startStreaming();
+    expectTitle("a", "unacknowledged");
+    assertThat(rig.cell("a", "catalog").version().part(0)).as("the epoch").isEqualTo(1);
+  }
+
+  @Test
+  void twoCopiesAtOnceDoNoHarm() {
+    sql("insert into videos select n, '0', '" + LONG_TEXT + "' from generate_series(1, 20) n");
+    startStreaming();
+    rig.start();
+    for (int round = 1; round <= 50; round++) {
+      sql("update videos set name = '" + round + "'");
+    }
+    rig.stop();
+    for (int n = 1; n <= 20; n++) {
+      expectLongRow("" + n, "50");
+    }
+  }
+
+  @Test
+  void unusableRowIsWithheldAndKeptUntilItIsCorrected() {
+    sql("insert into videos values ('a', 'good')");
+    startStreaming();
+    sql("update videos set body = repeat('y', 1100000)");
+    catchUp();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    Rig.eventually(() -> assertThat(rig.status("db").deadLetters()).isEqualTo(1));
+    assertThat(rig.letters("db").getFirst().reason()).contains("body: text may have at most");
+    assertThat(rig.sources.replay("db", null).join().remaining()).isEqualTo(1);
+    sql("update videos set body = null");
+    expectTitle("a", "good");
+    assertThat(rig.sources.replay("db", null).join().replayed()).isEqualTo(1);
+  }
+
+  @Test
+  void snapshotAndStreamReadEveryTypeAlike() {
+    String row =
+        """
+        'it''s "é"', array['a b', 'q"\\', null, 'NULL', ''], 12.00, 1.5e-3, true,
+        '2026-03-01 10:30:00.5+01', '{0.5,-1}', '{"n": 1.10}', '["x"]'
+        """;
+    sql(
+        """
+        create table "Odd Name" ("Key" uuid primary key, t text, k text[], l numeric, d float8,
+          b boolean, at timestamptz, v real[], j jsonb, jk json);
+        insert into "Odd Name" values ('00000000-0000-0000-0000-000000000001', %s)
+        """
+            .formatted(row));
+    rig.node.apply(
+        yaml()
+                .replace(
+                    "sources:",
+                    "  all:\n    fields: {t: text, k: keyword, l: long, d: double, b: boolean,"
+                        + " at: timestamp, v: vector, j: json, jk: keyword}\nsources:")
+            + "      - {table: '\"Odd Name\"', group: all, id: Key}\n");
+    startStreaming();
+    sql("insert into \"Odd Name\" values ('00000000-0000-0000-0000-000000000002', " + row + ")");
+    String expected =
+        "{'t':'it's \\'é\\'','k':['a b','q\\'\\\\','NULL',''],'l':12,'d':0.0015,'b':true,"
+            + "'at':'2026-03-01T09:30:00.500Z','v':[0.5,-1.0],'j':{'n':1.10},'jk':['x']}";
+    rig.expect("00000000-0000-0000-0000-000000000001", "all", expected);
+    rig.expect("00000000-0000-0000-0000-000000000002", "all", expected);
+    sql("delete from \"Odd Name\"");
+    rig.expect("00000000-0000-0000-0000-000000000001", "all", "{}");
+  }
+
+  private boolean confirmedPast(String position) throws SQLException {
+    return query(
+            "select confirmed_flush_lsn >= '%s' from pg_replication_slots where database = current_database()"
+                .formatted(position))
+        .contains("t");
+  }
+}

@@ -1,0 +1,151 @@
+package io.freshet.testbed.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.RecordWriter;
+import io.freshet.runtime.Defence;
+import io.freshet.sources.DeadLetter;
+import io.freshet.sources.SourceStatus;
+import io.freshet.sources.Sources;
+import io.freshet.staging.Origin;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.awaitility.core.ThrowingRunnable;
+
+/** Real sources on a staging that a test can throttle, and that records what it applies. */
+final class Rig implements AutoCloseable {
+  final LoneSources node;
+  final MemoryStaging staging;
+  final List<Change> applied = Collections.synchronizedList(new ArrayList<>());
+  final AtomicInteger throttledBatches = new AtomicInteger();
+  final AtomicInteger largestBatch = new AtomicInteger();
+  volatile Predicate<Origin> throttle = _ -> false;
+  Sources sources;
+
+  Rig(String yaml, Path folder) {
+    this(yaml, folder, EnumSet.allOf(Defence.class));
+  }
+
+  Rig(String yaml, Path folder, Set<Defence> defences) {
+    node = new LoneSources(yaml, folder, defences);
+    staging =
+        new MemoryStaging(node::configuration) {
+          @Override
+          public synchronized CompletableFuture<List<WriteResult>> write(
+              Configuration configuration, Origin origin, List<? extends Change> changes) {
+            if (throttle.test(origin)) {
+              throttledBatches.incrementAndGet();
+              return completedFuture(
+                  Collections.nCopies(
+                      changes.size(), WriteResult.refused(Outcome.THROTTLED, "busy")));
+            }
+            largestBatch.accumulateAndGet(changes.size(), Math::max);
+            List<WriteResult> results = super.write(configuration, origin, changes).join();
+            IntStream.range(0, changes.size())
+                .filter(i -> results.get(i).outcome() == Outcome.APPLIED)
+                .forEach(i -> applied.add(changes.get(i)));
+            return completedFuture(results);
+          }
+        };
+  }
+
+  static void eventually(ThrowingRunnable assertion) {
+    await()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(20))
+        .atMost(Duration.ofSeconds(90))
+        .untilAsserted(assertion);
+  }
+
+  Rig start() {
+    sources = node.start(staging);
+    eventually(() -> assertThat(sources.status().join()).isNotEmpty());
+    return this;
+  }
+
+  void stop() {
+    sources.close();
+  }
+
+  int group(String name) {
+    return node.configuration().group(name).id();
+  }
+
+  Cell cell(String id, String group) {
+    return staging.row(ItemId.of(id)).cell(group(group));
+  }
+
+  /** What a query would show of a group: its fields as JSON with single quotes, or why none. */
+  String shown(String id, String group) {
+    Row row = staging.row(ItemId.of(id));
+    Cell cell = row.cell(group(group));
+    if (row.isDeleted() || cell.owed() != null || cell.version() == null) {
+      return row.isDeleted() ? "deleted" : cell.owed() != null ? "pending" : "absent";
+    }
+    GroupSpec spec = node.configuration().group(group);
+    return new String(Json.render(out -> RecordWriter.writeFields(out, spec, cell.fields())), UTF_8)
+        .replace('"', '\'');
+  }
+
+  void expect(String id, String group, String shown) {
+    eventually(() ->
+        assertThat(shown(id, group)).as("%s; %s", id, sources.status().join()).isEqualTo(shown));
+  }
+
+  List<Change> appliedTo(String id) {
+    return List.copyOf(applied).stream()
+        .filter(change -> change.id().toString().equals(id))
+        .toList();
+  }
+
+  WriteResult write(Change change) {
+    return sources
+        .write(node.configuration(), Origin.live("test"), List.of(change))
+        .join()
+        .getFirst();
+  }
+
+  SourceStatus status(String name) {
+    return sources.status().join().stream()
+        .filter(each -> each.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void expectState(String name, String state, String detail) {
+    eventually(() -> {
+      SourceStatus status = status(name);
+      assertThat(status.state() + ": " + status.detail()).startsWith(state).contains(detail);
+    });
+  }
+
+  List<DeadLetter> letters(String source) {
+    return sources.deadLetters(source, "", 1000).join();
+  }
+
+  @Override
+  public void close() {
+    node.close();
+  }
+}
