@@ -43,7 +43,7 @@ final class Sweep {
       for (int i = 0; i < tables.size(); i++) {
         for (Staging.Item item : items) {
           Cell cell = item.row().cell(tables.get(i).group().id());
-          held[i] += latest(cell) != null ? 1 : 0;
+          held[i] += cell.latest() != null ? 1 : 0;
           gone[i] += isLeftBehind(cell) ? 1 : 0;
         }
       }
@@ -76,17 +76,13 @@ final class Sweep {
   }
 
   private boolean isLeftBehind(Cell cell) {
-    Version latest = latest(cell);
+    Version latest = cell.latest();
     return latest != null
         && latest.size() >= PARTS_OF_A_LOG_VERSION
         && latest.part(0) < session.epoch.number()
         && (cell.owed() != null
             || cell.group() == context.configuration().owner()
             || !Fields.EMPTY.equals(cell.fields()));
-  }
-
-  private static @Nullable Version latest(Cell cell) {
-    return cell.owed() != null ? cell.owed() : cell.version();
   }
 
   private void scan(PageVisitor visitor) throws InterruptedException {

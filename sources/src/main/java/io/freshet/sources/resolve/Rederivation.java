@@ -98,7 +98,7 @@ final class Rederivation {
 
   private boolean isOutOfDate(Row row) {
     Cell cell = row.cell(group.id());
-    Version latest = cell.owed() != null ? cell.owed() : cell.version();
+    Version latest = cell.latest();
     return row.cell(derivation.inputGroup()).version() != null
         && (latest == null || latest.lastPart() < derivation.model());
   }

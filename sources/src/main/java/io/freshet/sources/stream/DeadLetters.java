@@ -159,11 +159,10 @@ public final class DeadLetters {
       return completedFuture(Optional.ofNullable(rejection.version()));
     }
     return context
-        .staging()
-        .read(rejection.id())
+        .read(rejection.id(), rejection.group())
         .thenApply(row -> {
           Cell cell = row.cell(rejection.group());
-          Version latest = cell.owed() != null ? cell.owed() : cell.version();
+          Version latest = cell.latest();
           Version base = latest != null ? latest : Version.of(0);
           return Optional.of(base.withPart(PLACEHOLDER_PART, base.part(PLACEHOLDER_PART) + 1));
         });
@@ -235,7 +234,7 @@ public final class DeadLetters {
     if (letter.withheld() == null || placeholderOf(letter) != null) {
       return false;
     }
-    Row row = Task.await(context.staging().read(itemOf(letter)));
+    Row row = Task.await(context.read(itemOf(letter), letter.group()));
     Version held = row.isDeleted() ? row.deletedAt() : row.cell(letter.group()).version();
     return held != null && held.isAfter(Version.of(letter.withheld()));
   }
@@ -260,7 +259,7 @@ public final class DeadLetters {
       return;
     }
     ItemId id = itemOf(letter);
-    Cell cell = Task.await(context.staging().read(id)).cell(letter.group());
+    Cell cell = Task.await(context.read(id, letter.group())).cell(letter.group());
     boolean neverWritten = cell.version() == null;
     Version base = Objects.requireNonNullElse(cell.version(), Version.of(0));
     if (placeholder.equals(cell.owed())

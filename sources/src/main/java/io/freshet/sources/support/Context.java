@@ -5,9 +5,11 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.time.Duration;
@@ -41,6 +43,12 @@ public record Context(
     return group == configuration.owner()
         ? new Change.Delete(id, group, version)
         : new Change.Put(id, group, version, Fields.EMPTY);
+  }
+
+  /** The row that a write to this id and group goes to: an item's, or a parent's. */
+  public CompletableFuture<Row> read(ItemId id, int group) {
+    GroupSpec spec = configuration.group(group);
+    return spec != null && spec.link() != null ? staging.readParent(group, id) : staging.read(id);
   }
 
   /** Sends the changes until staging has decided each one, however long that takes. */

@@ -23,8 +23,16 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** One Kafka broker, run from the jars on this program's class path. */
 public final class KafkaBroker implements AutoCloseable {
-  private static final String SETTINGS =
-      """
+  private final ServerProcess process = new ServerProcess("kafka");
+  private final int port = ServerProcess.freePort();
+  private final int saslPort = ServerProcess.freePort();
+  private final String password = UUID.randomUUID().toString();
+
+  /** Starts the broker. */
+  public KafkaBroker() throws IOException {
+    Files.writeString(
+        process.folder.resolve("server.properties"),
+        """
       process.roles=broker,controller
       node.id=1
       controller.quorum.voters=1@127.0.0.1:%3$d
@@ -44,18 +52,7 @@ public final class KafkaBroker implements AutoCloseable {
       group.initial.rebalance.delay.ms=0
       broker.heartbeat.interval.ms=500
       broker.session.timeout.ms=4000
-      """;
-
-  private final ServerProcess process = new ServerProcess("kafka");
-  private final int port = ServerProcess.freePort();
-  private final int saslPort = ServerProcess.freePort();
-  private final String password = UUID.randomUUID().toString();
-
-  /** Starts the broker. */
-  public KafkaBroker() throws IOException {
-    Files.writeString(
-        process.folder.resolve("server.properties"),
-        SETTINGS.formatted(port, saslPort, ServerProcess.freePort(), password));
+      """.formatted(port, saslPort, ServerProcess.freePort(), password));
     restart();
   }
 

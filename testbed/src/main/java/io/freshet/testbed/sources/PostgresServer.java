@@ -1,9 +1,12 @@
 package io.freshet.testbed.sources;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.security.auth.module.UnixSystem;
 import io.freshet.cli.CommandException;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -173,11 +176,21 @@ public final class PostgresServer implements AutoCloseable {
                 .sorted(Comparator.reverseOrder())
                 .map(version -> version.toPath().resolve("bin")))
         .filter(folder -> Files.isExecutable(folder.resolve("initdb")))
+        .map(PostgresServer::besideInitdb)
         .findFirst()
         .orElseThrow(() ->
             new CommandException(
                 "PostgreSQL's server is not installed: there is no initdb on the PATH. Try"
                     + " 'apt-get install postgresql'"));
+  }
+
+  /** Only some of the programs may be linked from a folder on the PATH. */
+  private static Path besideInitdb(Path folder) {
+    try {
+      return requireNonNull(folder.resolve("initdb").toRealPath().getParent());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
