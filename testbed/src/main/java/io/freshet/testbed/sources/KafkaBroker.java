@@ -33,26 +33,27 @@ public final class KafkaBroker implements AutoCloseable {
     Files.writeString(
         process.folder.resolve("server.properties"),
         """
-      process.roles=broker,controller
-      node.id=1
-      controller.quorum.voters=1@127.0.0.1:%3$d
-      controller.listener.names=CONTROLLER
-      listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
-      listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
-      sasl.enabled.mechanisms=PLAIN
-      listener.name.sasl_plaintext.plain.sasl.jaas.config=\
-      org.apache.kafka.common.security.plain.PlainLoginModule required user_freshet="%4$s";
-      log.dirs=data
-      log.cleaner.enable=false
-      offsets.topic.replication.factor=1
-      offsets.topic.num.partitions=1
-      transaction.state.log.replication.factor=1
-      transaction.state.log.min.isr=1
-      transaction.state.log.num.partitions=1
-      group.initial.rebalance.delay.ms=0
-      broker.heartbeat.interval.ms=500
-      broker.session.timeout.ms=4000
-      """.formatted(port, saslPort, ServerProcess.freePort(), password));
+        process.roles=broker,controller
+        node.id=1
+        controller.quorum.voters=1@127.0.0.1:%3$d
+        controller.listener.names=CONTROLLER
+        listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.sasl_plaintext.plain.sasl.jaas.config=\
+        org.apache.kafka.common.security.plain.PlainLoginModule required user_freshet="%4$s";
+        log.dirs=data
+        log.cleaner.enable=false
+        offsets.topic.replication.factor=1
+        offsets.topic.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
+        group.initial.rebalance.delay.ms=0
+        broker.heartbeat.interval.ms=500
+        broker.session.timeout.ms=4000
+        """
+            .formatted(port, saslPort, ServerProcess.freePort(), password));
     restart();
   }
 
