@@ -69,6 +69,20 @@ class HealingTest {
   }
 
   @Test
+  void fiveCopiesBecomeFourWhenANodeIsLostAndThereIsNoOther() {
+    TestCluster cluster = TestCluster.unstarted(1, 5, ClusterSettings.of(5).withCopies(5, 5));
+    IntStream.range(0, 5).forEach(cluster::add);
+    cluster.settle();
+    cluster.world.node("n0").crash();
+    cluster.world.runFor(TestCluster.GRACE);
+    cluster.settle();
+
+    assertThat(holders(cluster.map())).doesNotContain("n0");
+    assertThat(cluster.any().admin().status().controllers()).hasSize(4);
+    cluster.assertReplicasMatchPlacement();
+  }
+
+  @Test
   void copiesRiseAsNodesJoinAndTheFirstNodeCanThenGo() {
     TestCluster cluster = TestCluster.of(1, 1);
     cluster.writeToEachShard();

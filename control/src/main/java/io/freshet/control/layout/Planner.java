@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
@@ -54,7 +55,11 @@ public final class Planner {
       Observations seen,
       long version) {
     List<String> present = copies.getWantedList();
-    List<String> wanted = spread.repair(present, size, seen.lost()::contains, favoured);
+    // Without a stand-in, a lost node keeps its place in a small set, where its return is cheap and
+    // dropping it would gain nothing. A larger set lets it go.
+    int reachable = Math.max(ClusterSettings.DEFAULT_COPIES, spread.nodesBesides(seen.lost()));
+    List<String> wanted =
+        spread.repair(present, Math.min(size, reachable), seen.lost()::contains, favoured);
     if (wanted.equals(present) && Layout.isSettled(copies)) {
       wanted = spread.rebalance(present, seen.steady(), favoured);
     }

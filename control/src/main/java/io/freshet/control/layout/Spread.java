@@ -39,6 +39,7 @@ final class Spread {
   private final NavigableSet<String> candidates =
       new TreeSet<>(Comparator.comparingInt(this::load).thenComparing(Comparator.naturalOrder()));
   private final int zones;
+  private final List<String> absent;
 
   /**
    * @param duties the nodes of every set of copies of this kind
@@ -50,6 +51,11 @@ final class Spread {
     duties.flatMap(List::stream).forEach(node -> loads.merge(node, 1, Integer::sum));
     List<Member> members = layout.candidates(role);
     members.forEach(member -> candidates.add(member.getAddress()));
+    absent =
+        layout.members().values().stream()
+            .filter(member -> !member.getAlive() && Layout.accepts(member, role))
+            .map(Member::getAddress)
+            .toList();
     zones = (int) members.stream().map(Member::getZone).distinct().count();
   }
 
@@ -61,7 +67,8 @@ final class Spread {
       List<String> present, int size, Predicate<String> gone, List<String> favoured) {
     List<String> nodes = new ArrayList<>(present);
     while (nodes.size() > size) {
-      String worst = worst(nodes, favoured).node();
+      String worst =
+          nodes.stream().filter(gone).findFirst().orElseGet(() -> worst(nodes, favoured).node());
       nodes.remove(worst);
       addLoad(worst, -1);
     }
@@ -82,6 +89,11 @@ final class Spread {
       addLoad(added.node(), 1);
     }
     return nodes;
+  }
+
+  /** How many nodes may have the duty, alive or not, leaving out the lost ones. */
+  int nodesBesides(Set<String> lost) {
+    return candidates.size() + (int) absent.stream().filter(node -> !lost.contains(node)).count();
   }
 
   /** Moves at most one copy to a better place, and only among steady nodes. */
