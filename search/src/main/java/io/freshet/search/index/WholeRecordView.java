@@ -2,6 +2,7 @@ package io.freshet.search.index;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.base.Suppliers;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -21,7 +23,6 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.MultiBits;
 import org.apache.lucene.index.MultiDocValues;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -45,7 +46,8 @@ final class WholeRecordView implements SearchView {
   private final long sequence;
   private final DirectoryReader all;
   private final IndexReader visible;
-  private final @Nullable Bits visibleDocs;
+  private final Supplier<int[]> docsByOrdinal =
+      Suppliers.memoize(() -> unchecked(this::mapOrdinals));
   private final VectorIndex.View vectors;
   private final Executor background;
 
@@ -60,7 +62,7 @@ final class WholeRecordView implements SearchView {
       leaves[leaf.ord] = new VisibleLeaf(leaf.reader());
     }
     visible = new MultiReader(leaves);
-    visibleDocs = MultiBits.getLiveDocs(visible);
+
     all.incRef();
   }
 
@@ -159,8 +161,23 @@ final class WholeRecordView implements SearchView {
 
   @Override
   public int doc(int ordinal) {
-    int doc = unchecked(() -> RecordDocument.findDoc(all, RecordDocument.ordinalTerm(ordinal)));
-    return doc >= 0 && (visibleDocs == null || visibleDocs.get(doc)) ? doc : -1;
+    int[] docs = docsByOrdinal.get();
+    return ordinal < docs.length ? docs[ordinal] - 1 : -1;
+  }
+
+  /** Each visible item's doc plus one. */
+  private int[] mapOrdinals() throws IOException {
+    int[] docs = new int[all.numDocs()];
+    for (LeafReaderContext leaf : visible.leaves()) {
+      NumericDocValues ordinals = DocValues.getNumeric(leaf.reader(), IndexFields.ORDINAL);
+      Bits live = leaf.reader().getLiveDocs();
+      for (int doc = 0; doc < leaf.reader().maxDoc(); doc++) {
+        if (live.get(doc) && ordinals.advanceExact(doc)) {
+          docs[(int) ordinals.longValue()] = leaf.docBase + doc + 1;
+        }
+      }
+    }
+    return docs;
   }
 
   @Override
@@ -170,7 +187,10 @@ final class WholeRecordView implements SearchView {
 
   @Override
   public ItemRecord record(int ordinal) {
-    return unchecked(() -> RecordDocument.read(all, doc(ordinal))).record();
+    return unchecked(() ->
+            RecordDocument.read(
+                all, RecordDocument.findDoc(all, RecordDocument.ordinalTerm(ordinal))))
+        .record();
   }
 
   @Override
