@@ -218,6 +218,17 @@ public final class Consensus {
     return Collections.unmodifiableSortedMap(replicas);
   }
 
+  /**
+   * Takes an operator's word that this disk is current, in place of that of witnesses that are gone
+   * for good. If the disk is in fact an old copy, acknowledged writes may be lost.
+   */
+  public void vouchForDisk() {
+    if (!services.check().hasPassed()) {
+      LOG.warn("Taking this disk as current without the word of {}", awaitedWitnesses());
+      services.check().waive();
+    }
+  }
+
   /** Hints that a peer's process has ended, so that the groups it led elect at once. */
   public void peerGone(NodeId peer) {
     replicas().forEach(replica -> replica.peerGone(peer));
@@ -247,7 +258,9 @@ public final class Consensus {
       }
     }
     if (ticks % 100 == 0 && !services.check().hasPassed()) {
-      LOG.warn("Waiting for {} to confirm that this disk is current", awaitedWitnesses());
+      LOG.warn(
+          "Waiting for {} to confirm that this disk is current. If they are gone for good and it is, start a node with an empty folder at each of those addresses",
+          awaitedWitnesses());
     }
     services.copySource().tick();
   }

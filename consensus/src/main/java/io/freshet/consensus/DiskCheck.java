@@ -80,6 +80,11 @@ final class DiskCheck {
     return passed;
   }
 
+  /** Passes without a witness. A peer that knows better can still condemn the disk. */
+  void waive() {
+    passed = true;
+  }
+
   Stamp stamp() {
     return stamp;
   }

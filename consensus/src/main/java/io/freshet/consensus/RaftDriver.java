@@ -239,8 +239,11 @@ final class RaftDriver {
     return state.committedGroupMembers().getLogIndex();
   }
 
-  boolean isChangingMembers() {
-    return state.effectiveGroupMembers().getLogIndex() != membersIndex();
+  /** The library would change members during a handover, and then trip over the missing one. */
+  boolean canChangeMembers() {
+    return isServing()
+        && state.effectiveGroupMembers().getLogIndex() == membersIndex()
+        && state.leadershipTransferState() == null;
   }
 
   /** The committed members, learners included. */

@@ -45,7 +45,7 @@ final class Reconciler {
 
   /** With no desired nodes, the present ones are kept. */
   void round(List<NodeId> desired) {
-    if (busy || !raft.isServing() || raft.isChangingMembers()) {
+    if (busy || !raft.canChangeMembers()) {
       return;
     }
     List<Member> members = raft.members();
@@ -78,7 +78,7 @@ final class Reconciler {
   }
 
   private boolean isCurrent(long membersIndex) {
-    return raft.isServing() && !raft.isChangingMembers() && raft.membersIndex() == membersIndex;
+    return raft.canChangeMembers() && raft.membersIndex() == membersIndex;
   }
 
   private CompletableFuture<Long> step(List<NodeId> target, Map<NodeId, Standing> answers) {

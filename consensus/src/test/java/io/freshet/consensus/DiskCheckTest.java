@@ -169,6 +169,20 @@ class DiskCheckTest {
   }
 
   @Test
+  void operatorsWordEndsTheWaitToo() {
+    cluster.node(b).crash();
+    cluster.world.runFor(ofSeconds(2));
+    cluster.write(5);
+    cluster.node(a).crash();
+    cluster.start(b);
+    cluster.start(c);
+    assertThat(electsALeader()).isFalse();
+    cluster.consensus(c).vouchForDisk();
+    cluster.write(1);
+    assertThat(cluster.violations).isEmpty();
+  }
+
+  @Test
   void wipedNodeRejoinsByItself() {
     cluster.write(20);
     NodeId leader = cluster.leader();

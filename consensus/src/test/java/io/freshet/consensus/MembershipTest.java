@@ -85,6 +85,18 @@ class MembershipTest {
   }
 
   @Test
+  void voterIsNotRemovedWhileLeadershipIsBeingHandedToIt() {
+    NodeId leader = cluster.leader();
+    NodeId target = cluster.followers().getFirst();
+    List<NodeId> rest = cluster.founders.stream().filter(id -> !id.equals(target)).toList();
+    cluster.node(target).crash();
+    cluster.replica(leader).transferLeadership(target);
+    cluster.reconcile(rest);
+    cluster.assertConverges(GROUP, rest);
+    world.runFor(ofSeconds(1));
+  }
+
+  @Test
   void deadVoterIsReplaced() {
     cluster.node(id(0)).crash();
     cluster.start(id(3));
