@@ -124,7 +124,7 @@ public final class ImportCommand extends RemoteCommand {
   /** The same command on the same files is the same job, which is how a rerun finds its place. */
   private String jobName(Input input, Target target) throws IOException {
     String hash = Hashing.sha256().hashString(input.fingerprint() + target, UTF_8).toString();
-    return Ascii.truncate(group, 40, "") + "-" + hash.substring(0, NAME_HASH_CHARS);
+    return "import-" + hash.substring(0, NAME_HASH_CHARS);
   }
 
   private void describe(JsonNode job) {

@@ -1,5 +1,6 @@
 package io.freshet.cli.files;
 
+import java.util.ArrayList;
 import com.google.common.io.Files;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,11 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A file's rows, with the cells as the file has them. */
 interface Table extends Closeable {
-  /** The columns' names. JSON Lines adds to them as new keys appear. */
+  int SAMPLE_ROWS = 1000;
+
+/** The columns' names. JSON Lines adds to them as new keys appear. */
   List<String> header();
 
   /** The next row that is not empty; null after the last. */
   @Nullable Row next() throws IOException;
+
+  /** The next rows, as many as show how the file is written. */
+  default List<Row> firstRows() throws IOException {
+    List<Row> rows = new ArrayList<>();
+    for (Row row; rows.size() < SAMPLE_ROWS && (row = next()) != null; ) { rows.add(row); }
+    return rows;
+  }
 
   /** How much of the file has been read, from 0 to 1. */
   double progress();

@@ -1,5 +1,7 @@
 package io.freshet.cli.files;
 
+import java.util.Optional;
+import java.util.regex.Pattern;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.io.Closeable;
@@ -14,10 +16,10 @@ import tools.jackson.databind.JsonNode;
 
 /** A file's rows, with a cell of the right type for each wanted column. */
 public final class TypedRows implements Closeable {
-  /** The first rows are read twice: once for how the file spells its numbers and dates. */
-  static final int SAMPLE_ROWS = 1000;
+  
 
   private static final int ABSENT = -1;
+ private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
 
   private final Table table;
   private final List<Column> columns;
@@ -72,8 +74,8 @@ public final class TypedRows implements Closeable {
   /** The next row, with its cells in the order of the wanted columns; null after the last. */
   public @Nullable Row next() throws IOException {
     Row raw = sample.isEmpty() ? table.next() : sample.poll();
-    return raw == null ? null : convert(raw);
-  }
+    if (raw == null) { return null; }
+    return isSumAtEnd(raw) ? Row.bad(raw.line(), "the last row looks like a spreadsheet's totals; if it is an item, move it up") : convert(raw); }
 
   public double progress() {
     return table.progress();
@@ -84,10 +86,8 @@ public final class TypedRows implements Closeable {
     table.close();
   }
 
-  private void studySample() throws IOException {
-    for (Row row; sample.size() < SAMPLE_ROWS && (row = table.next()) != null; ) {
-      sample.add(row);
-    }
+  /** The first rows are converted twice: once for how the file spells its numbers and dates. */
+ private void studySample() throws IOException { sample.addAll(table.firstRows());
     findColumns();
     if (table.header().isEmpty()) {
       return;
@@ -103,6 +103,13 @@ public final class TypedRows implements Closeable {
       }
     }
     sample.forEach(this::convert);
+  }
+
+  private boolean isSumAtEnd(Row raw) throws IOException {
+    JsonNode id = raw.cell(places[0]);
+    if (table.isTyped() || id == null || !SUM.matcher(id.asString()).matches()) { return false; }
+    if (sample.isEmpty()) { Optional.ofNullable(table.next()).ifPresent(sample::add); }
+    return sample.isEmpty();
   }
 
   private Row convert(Row raw) {

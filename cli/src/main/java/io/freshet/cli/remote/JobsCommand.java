@@ -32,7 +32,7 @@ public final class JobsCommand extends CommandGroup {
   @Command(
       name = "cancel",
       header = "Stops a job. The rows that it has written stay.",
-      description = "Example: freshet jobs cancel quality-3f9a1c07d2e4")
+      description = "Example: freshet jobs cancel import-3f9a1c07d2e4")
   static final class Cancel extends RemoteCommand {
     @Parameters(paramLabel = "NAME")
     private String name = "";

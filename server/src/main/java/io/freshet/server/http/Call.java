@@ -25,7 +25,8 @@ public final class Call {
   public static final int MAX_JSON_BYTES = 1 << 20;
 
   static final Duration MAX_BODY_TIME = Duration.ofSeconds(60);
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final int MAX_NAME_CHARS = 64;
+ private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
   private final RoutingContext routing;
   private final Context context;
@@ -48,6 +49,14 @@ public final class Call {
               + kind
               + " must be 1 to 64 letters, digits, '_', '.' or '-'"
               + (name == null ? "" : ", not " + Names.quote(name)));
+    }
+    return name;
+  }
+
+  /** Checks what can be checked of a group's name, which the configuration may not have yet. */
+  public static String groupName(@Nullable String name) {
+    if (name == null || name.isEmpty() || name.length() > MAX_NAME_CHARS) {
+      throw new InvalidInputException("a group's name has 1 to " + MAX_NAME_CHARS + " characters");
     }
     return name;
   }

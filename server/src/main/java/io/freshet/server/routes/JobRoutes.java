@@ -186,7 +186,7 @@ final class JobRoutes {
     }
     return new Job(
         name,
-        Call.name("group", report.group()),
+        Call.groupName(report.group()),
         Ascii.truncate(Objects.requireNonNullElse(report.input(), ""), MAX_TEXT_CHARS, "..."),
         Boolean.TRUE.equals(report.done()) ? Job.DONE : Job.RUNNING,
         Math.max(0, Objects.requireNonNullElse(report.rows(), 0L)),

@@ -80,7 +80,7 @@ final class KeyRoutes {
       throw new InvalidInputException(
           "the role write, and only that role, needs 1 to " + MAX_GROUPS + " \"groups\"");
     }
-    groups.forEach(group -> Call.name("group", group));
+    groups.forEach(Call::groupName);
     return new Grant(Call.name("key", key.name()), permissions, Set.copyOf(groups));
   }
 

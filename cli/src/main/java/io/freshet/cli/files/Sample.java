@@ -1,0 +1,84 @@
+package io.freshet.cli.files;
+
+import java.util.regex.Pattern;
+import static java.util.Objects.requireNonNull;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.Names;
+import io.freshet.model.json.ValueReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+/** Proposes a type for each column of a file, from its first rows. */
+public final class Sample {
+  private static final int MAX_KEYWORD_CHARS = 64;
+  private static final int MIN_VECTOR_LENGTH = 8;
+
+  /** Codes that look like numbers, but are not counted with. */
+  private static final Pattern CODE_NAME = Pattern.compile(".*((?i:[ _-]id)|[a-z]Id)");
+
+  private Sample() {}
+
+  /** By header, in the file's order, without the id column. */
+  public static Map<String, FieldType> types(Path file, FileOptions options) throws IOException {
+    Column id = Column.id(options);
+    try (Table table = Table.open(file, options, id, _ -> true)) {
+      List<Row> rows = table.firstRows();
+      if (table.header().stream().noneMatch(id::isCalled)) {
+        throw new InvalidInputException(Names.unknown("column", id.header(), table.header()) + " (see --column id=NAME)");
+      }
+      Map<String, FieldType> types = new LinkedHashMap<>();
+      for (int column = 0; column < table.header().size(); column++) {
+        String header = table.header().get(column);
+        int index = column;
+        if (!header.isBlank() && !id.isCalled(header)) {
+          List<JsonNode> cells = rows.stream().flatMap(row -> Stream.ofNullable(row.cell(index))).toList();
+          types.put(header, guess(header, cells, new Cells(table, options)));
+        }
+      }
+      return types;
+    }
+  }
+
+  private static FieldType guess(String header, List<JsonNode> cells, Cells reader) {
+    if (cells.isEmpty() || CODE_NAME.matcher(header).matches() || cells.stream().anyMatch(cell -> cell.isString() && cell.stringValue().matches("0\\d+"))) {
+      return FieldType.KEYWORD;
+    }
+    for (FieldType type : List.of(FieldType.LONG, FieldType.DOUBLE, FieldType.BOOLEAN, FieldType.TIMESTAMP, FieldType.VECTOR)) {
+      if (cells.stream().allMatch(cell -> fits(cell, type, reader))) {
+        return type;
+      }
+    }
+    if (cells.stream().anyMatch(JsonNode::isObject) || !cells.stream().allMatch(cell -> fits(cell, FieldType.KEYWORD, reader) || cell.isString())) {
+      return FieldType.JSON;
+    }
+    List<JsonNode> values = cells.stream().map(cell -> requireNonNull(reader.convert(cell, FieldType.KEYWORD))).toList();
+    boolean prose = values.stream().anyMatch(value -> value.isString() && (value.stringValue().contains(" ") || value.stringValue().length() > MAX_KEYWORD_CHARS));
+    return prose && values.stream().noneMatch(JsonNode::isArray) ? FieldType.TEXT : FieldType.KEYWORD;
+  }
+
+  private static boolean fits(JsonNode cell, FieldType type, Cells reader) {
+    try {
+      JsonNode value = reader.convert(cell, type);
+      if (value == null) {
+        return true;
+      }
+      ValueReader.read(value, new FieldSpec(0, "", type, true, 1, false, 0));
+      return switch (type) {
+        // 4.0 is a whole number, but its column is not one of counts.
+        case LONG -> value.decimalValue().scale() <= 0;
+        case VECTOR -> value.size() >= MIN_VECTOR_LENGTH;
+        default -> true;
+      };
+    } catch (AmbiguityException e) {
+      return true;
+    } catch (InvalidInputException e) {
+      return false;
+    }
+  }
+}

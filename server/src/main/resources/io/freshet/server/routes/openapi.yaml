@@ -1,0 +1,755 @@
+openapi: 3.1.0
+info:
+  title: Freshet
+  version: "1"
+  description: >-
+    Keeps one search index current with many sources. `x-roles` lists the roles of which a key
+    needs one; admin has them all. A loopback cluster without credentials asks for no key.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - key: []
+
+paths:
+  /v1/changes:
+    post:
+      operationId: writeChanges
+      summary: Applies changes, and answers each line in order.
+      x-roles: [write]
+      parameters:
+        - {name: source, in: query, schema: {type: string}, description: The name under which live changes get their fair share.}
+        - {name: bulk, in: query, schema: {type: string}, description: Sends the lines as bulk rows of this job.}
+        - {name: as_of, in: query, schema: {type: string}, description: The fence of bulk rows without a version.}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {schema: {$ref: "#/components/schemas/Change"}}
+      responses:
+        "200": {$ref: "#/components/responses/Answers"}
+        default: {$ref: "#/components/responses/Answers"}
+
+  /v1/search:
+    post:
+      operationId: search
+      summary: Searches at the cut.
+      x-roles: [search]
+      requestBody:
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Query"}}
+      responses:
+        "200":
+          description: The hits.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SearchReply"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/items/{id}:
+    get:
+      operationId: getItem
+      summary: The served record; 404 if the item is absent, deleted or hidden.
+      x-roles: [search]
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+        - {$ref: "#/components/parameters/wait_for"}
+      responses:
+        "200":
+          description: The record.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Record"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cut:
+    get:
+      operationId: getCut
+      summary: The sequences that queries see, once they cover a token.
+      x-roles: [search, write, feed, monitor, admin]
+      parameters:
+        - {$ref: "#/components/parameters/wait_for"}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 60000, default: 5000}}
+      responses:
+        "200":
+          description: The cut.
+          content:
+            application/json:
+              schema: {type: object, required: [cut], properties: {cut: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/staging/{id}:
+    get:
+      operationId: getStagingRow
+      summary: The acknowledged row, read linearizably. A key sees only the groups that it may write.
+      x-roles: [write]
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+        - {name: group, in: query, schema: {type: string}, description: A linked group; the id then names a parent.}
+      responses:
+        "200":
+          description: The row, or its tombstone.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/StagingRow"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/fence:
+    get:
+      operationId: getFence
+      summary: A fence past every write acknowledged so far.
+      x-roles: [write, feed]
+      responses:
+        "200":
+          description: The fence.
+          content:
+            application/json:
+              schema: {type: object, required: [fence], properties: {fence: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feed/notices:
+    get:
+      operationId: readNotices
+      summary: Which groups of which items changed after a cursor.
+      x-roles: [feed]
+      parameters:
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/wait_ms"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, cursor]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/Notice"}}
+                  cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feed/records:
+    get:
+      operationId: readRecords
+      summary: The complete records of the items that changed after a cursor.
+      x-roles: [feed]
+      parameters:
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/wait_ms"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, cursor]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: The bulk jobs, the newest first.
+      x-roles: [write, monitor]
+      responses:
+        "200":
+          description: The jobs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties: {jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}:
+    get:
+      operationId: getJob
+      summary: One bulk job.
+      x-roles: [write, monitor]
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: reportJob
+      summary: An importer's report. The answer's state tells it whether the job was cancelled.
+      x-roles: [write]
+      parameters: [{$ref: "#/components/parameters/name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [group]
+              properties:
+                group: {type: string}
+                input: {type: string}
+                start: {type: boolean, description: Set on a run's first report. It takes a cancelled job up again.}
+                done: {type: boolean}
+                rows: {type: integer}
+                progress: {type: number}
+                outcomes: {type: object, additionalProperties: {type: integer}}
+                token: {type: [string, "null"]}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}/cancel:
+    post:
+      operationId: cancelJob
+      summary: Stops a job at its next report. What it has written stays.
+      x-roles: [write]
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config:
+    get:
+      operationId: getSchema
+      summary: The groups and their fields, without the settings of sources.
+      x-roles: [search, write, feed, monitor, admin]
+      responses:
+        "200":
+          description: The schema.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Schema"}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: applyConfiguration
+      summary: Applies a configuration, and answers once it is in force.
+      x-roles: [admin]
+      requestBody: {$ref: "#/components/requestBodies/Configuration"}
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config/plan:
+    post:
+      operationId: planConfiguration
+      summary: What applying a configuration would do.
+      x-roles: [admin]
+      requestBody: {$ref: "#/components/requestBodies/Configuration"}
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sources:
+    get:
+      operationId: listSources
+      summary: How each connector, lookup and derivation is doing.
+      x-roles: [monitor]
+      responses:
+        "200":
+          description: The sources.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties: {sources: {type: array, items: {$ref: "#/components/schemas/Source"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sources/{source}/resume:
+    post:
+      operationId: resumeSource
+      summary: Lets a paused source go on.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/source"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sources/{source}/dead-letters:
+    get:
+      operationId: listDeadLetters
+      summary: The events that could not be used.
+      x-roles: [admin]
+      parameters:
+        - {$ref: "#/components/parameters/source"}
+        - {name: after, in: query, schema: {type: string}, description: The position of the last letter seen.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The letters.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dead_letters]
+                properties: {dead_letters: {type: array, items: {$ref: "#/components/schemas/DeadLetter"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: discardDeadLetters
+      summary: Throws letters away, and says how many were `discarded`.
+      x-roles: [admin]
+      parameters:
+        - {$ref: "#/components/parameters/source"}
+        - {$ref: "#/components/parameters/position"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sources/{source}/dead-letters/replay:
+    post:
+      operationId: replayDeadLetters
+      summary: Tries letters again, and says how many were `replayed` and are `remaining`.
+      x-roles: [admin]
+      parameters:
+        - {$ref: "#/components/parameters/source"}
+        - {$ref: "#/components/parameters/position"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{node}/drain:
+    put:
+      operationId: drainNode
+      summary: Starts to move every replica off a node.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/node"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: undrainNode
+      summary: Lets a node take replicas again.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/node"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/copies:
+    put:
+      operationId: setCopies
+      summary: Sets the number of staging replicas, or of search replicas, of each shard.
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              maxProperties: 1
+              properties: {staging: {type: integer}, search: {type: integer}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: The names and roles of the API keys.
+      x-roles: [admin]
+      responses:
+        "200":
+          description: The keys.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties: {keys: {type: array, items: {$ref: "#/components/schemas/Key"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createKey
+      summary: Makes a key. Its secret is shown only in this answer.
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Key"}}
+      responses:
+        "200":
+          description: The secret.
+          content:
+            application/json:
+              schema: {type: object, required: [key], properties: {key: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys/{name}:
+    delete:
+      operationId: revokeKey
+      summary: Revokes a key.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The cluster's health and freshness. It is 200 also when the cluster is not healthy.
+      x-roles: [monitor]
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/node:
+    get:
+      operationId: getUsage
+      summary: What this node's process uses.
+      x-roles: [monitor]
+      responses:
+        "200":
+          description: The usage.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Usage"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This node's metrics, for Prometheus.
+      x-roles: [monitor]
+      responses:
+        "200": {description: The text format., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: 200 while the node's loop takes turns.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      summary: 200 once the node has joined and can read the cut.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This file.
+      security: []
+      responses:
+        "200": {description: OpenAPI 3.1., content: {application/yaml: {}}}
+
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer}
+
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}, description: Percent-encoded.}
+    name: {name: name, in: path, required: true, schema: {type: string}}
+    node: {name: node, in: path, required: true, schema: {type: string}, description: "Its address, as host:port."}
+    source: {name: source, in: path, required: true, schema: {type: string}}
+    position: {name: position, in: query, schema: {type: string}, description: One letter. Without it all are meant.}
+    wait_for: {name: wait_for, in: query, schema: {type: string}, description: A write's token.}
+    cursor: {name: cursor, in: query, schema: {type: string}, description: "From the last page, or a fence. Without it, every item comes."}
+    wait_ms: {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 30000, default: 0}, description: How long to wait for a first entry.}
+
+  requestBodies:
+    Configuration:
+      required: true
+      content:
+        application/yaml: {schema: {type: string}}
+
+  responses:
+    Error:
+      description: The request failed as a whole.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+    Answers:
+      description: >-
+        One line for each change, with status 200 only if none failed. A request that fails as a
+        whole gets an error instead.
+      headers:
+        Freshet-Token: {schema: {type: string}, description: Covers every line.}
+        Freshet-Failed: {schema: {type: integer}, description: How many lines failed.}
+      content:
+        application/x-ndjson: {schema: {$ref: "#/components/schemas/Answer"}}
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+    Done:
+      description: What was done.
+      content:
+        application/json: {schema: {type: object}}
+    Job:
+      description: The job.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Job"}}
+    Plan:
+      description: The steps from the present configuration to this one.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version, applied, steps]
+            properties:
+              version: {type: integer}
+              applied: {type: boolean}
+              steps:
+                type: array
+                items:
+                  type: object
+                  required: [description, needs_rebuild]
+                  properties: {description: {type: string}, needs_rebuild: {type: boolean}}
+
+  schemas:
+    Version:
+      oneOf:
+        - {type: integer, minimum: 0}
+        - {type: array, minItems: 1, items: {type: integer, minimum: 0}}
+    Names: {type: array, items: {type: string}}
+    Change:
+      description: One line. It has one of version, announce, expect, add and patch, or is an as-of row.
+      type: object
+      required: [id]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        group: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        fields: {type: object}
+        announce: {$ref: "#/components/schemas/Version"}
+        expect: {oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]}
+        add: {type: object}
+        patch: {type: object}
+        delete: {const: true}
+        writer: {type: string}
+        seq: {type: integer, minimum: 0}
+    Answer:
+      type: object
+      required: [outcome]
+      additionalProperties: false
+      properties:
+        outcome: {enum: [applied, duplicate, superseded, conflict, deleted, invalid, throttled, unavailable]}
+        version: {$ref: "#/components/schemas/Version"}
+        token: {type: string}
+        fields: {type: object, description: The stored value on a conflict.}
+        line: {type: integer, description: The number of a line that failed.}
+        reason: {type: string}
+    Record:
+      type: object
+      required: [id, groups]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        groups:
+          type: object
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties:
+              version: {$ref: "#/components/schemas/Version"}
+              fields: {type: object}
+              pending: {$ref: "#/components/schemas/Version"}
+              stale: {const: true}
+        score: {type: number, description: In a search hit.}
+        highlights: {type: object, description: In a search hit.}
+        visibility: {enum: [visible, hidden, deleted], description: In the feed.}
+    StagingRow:
+      type: object
+      required: [id, groups]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        deleted: {const: true}
+        version: {$ref: "#/components/schemas/Version"}
+        groups:
+          type: object
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties:
+              version: {$ref: "#/components/schemas/Version"}
+              fields: {type: object}
+              owed: {$ref: "#/components/schemas/Version"}
+    Notice:
+      type: object
+      required: [id, group, version]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        group: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+    Query:
+      description: docs/search.md explains each key.
+      type: object
+      properties:
+        q: {type: string}
+        match: {enum: [all, any]}
+        search_in: {type: [array, object]}
+        without: {type: string}
+        prefix: {type: boolean}
+        typos: {type: boolean}
+        filter: {type: object}
+        boost: {type: object}
+        vector: {type: object}
+        sort: {$ref: "#/components/schemas/Names"}
+        limit: {type: integer}
+        offset: {type: integer}
+        after: {type: string}
+        count: {type: boolean}
+        facets: {type: [array, object]}
+        highlight: {$ref: "#/components/schemas/Names"}
+        fields: {$ref: "#/components/schemas/Names"}
+        wait_for: {type: string}
+        timeout_ms: {type: integer}
+        partial: {type: boolean}
+    SearchReply:
+      type: object
+      required: [hits, cut]
+      properties:
+        hits: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        cut: {type: string}
+        next: {type: string}
+        total: {type: integer}
+        facets: {type: object}
+        partial: {const: true}
+        missing_shards: {type: array, items: {type: integer}}
+        lagging: {const: true}
+        lagging_shards: {type: array, items: {type: integer}}
+    Job:
+      type: object
+      required: [name, group, input, state, rows, progress, outcomes, updated_at]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        group: {type: string}
+        input: {type: string}
+        state: {enum: [running, done, cancelled]}
+        rows: {type: integer}
+        progress: {type: number, minimum: 0, maximum: 1}
+        outcomes: {type: object, additionalProperties: {type: integer}}
+        token: {type: string}
+        updated_at: {type: string, format: date-time}
+    Schema:
+      type: object
+      required: [version, owner, groups]
+      additionalProperties: false
+      properties:
+        version: {type: integer}
+        owner: {type: string}
+        groups:
+          type: object
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties:
+              versions: {enum: [source, staging]}
+              fields:
+                type: object
+                additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, vector, json]}
+    Key:
+      type: object
+      required: [name, roles]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        roles: {type: array, items: {enum: [search, write, feed, monitor, admin]}}
+        groups: {$ref: "#/components/schemas/Names"}
+    Source:
+      type: object
+      required: [name, kind, state]
+      properties:
+        name: {type: string}
+        kind: {type: string}
+        node: {type: string}
+        state: {type: string}
+        detail: {type: string}
+        changes: {type: integer}
+        dead_letters: {type: integer}
+    DeadLetter:
+      type: object
+      required: [source, position, reason, event, at]
+      properties:
+        source: {type: string}
+        position: {type: string}
+        item: {type: string}
+        reason: {type: string}
+        event: {type: string}
+        at: {type: string, format: date-time}
+    Usage:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        cpu_seconds: {type: number}
+        heap_used_bytes: {type: integer}
+        uptime_seconds: {type: number}
+    Status:
+      type: object
+      required: [healthy, problems, cluster, configuration, items, node, nodes, shards, groups, sources]
+      additionalProperties: false
+      properties:
+        healthy: {type: boolean}
+        problems: {$ref: "#/components/schemas/Names"}
+        cluster: {type: string}
+        configuration: {type: integer}
+        items: {type: integer}
+        node: {$ref: "#/components/schemas/Usage"}
+        control:
+          type: object
+          additionalProperties: false
+          properties:
+            leader: {type: string}
+            staging_copies: {type: integer}
+            search_copies: {type: integer}
+            moving: {type: integer}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              id: {type: string}
+              url: {type: string}
+              roles: {$ref: "#/components/schemas/Names"}
+              zone: {type: string}
+              alive: {type: boolean}
+              draining: {type: boolean}
+        shards:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              shard: {type: integer}
+              leader: {type: string}
+              head: {type: integer}
+              cut: {type: integer}
+              items: {type: integer}
+              staging: {$ref: "#/components/schemas/Names"}
+              search: {$ref: "#/components/schemas/Names"}
+        groups:
+          type: object
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties:
+              unserved_ms: {type: integer, description: Every change acknowledged longer ago is searchable.}
+              owed: {type: integer}
+              owed_ms: {type: integer}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+    Error:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties:
+        error:
+          type: object
+          required: [code, message, retry, docs]
+          additionalProperties: false
+          properties:
+            code:
+              enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, too_slow, conflict,
+                     too_large, throttled, internal, unavailable, timeout]
+            message: {type: string}
+            retry: {type: boolean}
+            docs: {type: string}
