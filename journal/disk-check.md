@@ -1,0 +1,61 @@
+# Empty and old disks
+
+## The problem
+
+Raft assumes that a disk remembers. Take replicas a, b and c. The disk of c is copied, b drops out,
+a and c acknowledge writes, a dies, and the copy is restored. Then b and c elect a leader, and the
+writes are gone. `DiskCheckTest` shows that loss with the check switched off.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A disk identity alone | Stops an empty disk, but a copy has the same identity |
+| A count of starts | Misses a copy of a running node |
+| Every restart joins as a learner | Safe, but nothing comes back after a power cut |
+| Every restart needs all peers | Safe, but one dead machine then blocks each restart |
+| A rising count that peers witness | Chosen, with the two additions below |
+
+Only the last was built. The others fail on the cases named.
+
+**Which witness counts.** Any peer's word is too weak: if b was down long before the copy, it has
+seen nothing later, and says so honestly. So the disk records which peers were keeping up, and needs
+one of those. The price is a wait that is sometimes needless: if the only such peer is gone for good,
+the two others are a true majority, and still wait. They cannot tell this from the case above, so an
+operator has to. The whole-system simulator does reach that state, with a destroyed machine beside a
+second fault.
+
+**The birthmark.** I first thought that a short period made the remaining window unimportant. But
+the natural way to try the scenario is to copy the folder and cut b off in the same second. Runs, out
+of 50 simulated ones, in which b and the restored c elected a leader:
+
+| b fell silent, from the copy | −1.5 s | −1.2 s | −1 s | −0.8 to 0 s | +0.2 s | +0.4 s | +0.5 s |
+|---|---|---|---|---|---|---|---|
+| Block snapshot | 0 | 1 | 20 | 50 | 44 | 5 | 0 |
+| Copied files | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Inside the window, b and c hold exactly what a power cut would have left them. No protocol can
+refuse the one and recover from the other, and a power cut that kills one machine is far likelier. But
+a copy made file by file changes the files' `ctime`. Such a folder needs all its witnesses, which
+closes the second row at no cost to honest restarts. The first row remains, and is documented.
+
+## Details that matter
+
+- The count stands still until the check has passed. Otherwise an old disk could run alone, restart,
+  and have outgrown the evidence.
+- Witnesses keep a peer's last four disks. With one, a condemned disk that is restored a second time
+  would be a stranger.
+- Every envelope is judged, not only the first, so a witness never counts an old disk's vote.
+- A replica that starts over keeps its store until a leader offers another. A mistaken verdict on
+  every node would then stop the cluster, but not erase its stores.
+
+## Bugs found
+
+- **Late news cost a healthy replica** (1 of 2,000 random seeds). A restored disk had no witnesses,
+  passed, and properly joined anew. After 38 s a peer with an old memory condemned it, and the node
+  gave up the new replica too, just as another disk was lost. Now only incarnations that came with the
+  disk are given up. What remains: if such a node restarts before its count has passed the remembered
+  one, the late news still makes it copy its replicas again.
+- **A group looked whole too early** (whole-system simulator). While both incarnations of a node were
+  voters, the list of members showed three healthy ones, and losing another disk then wedged the group.
+  Such a node is now listed as a learner.
