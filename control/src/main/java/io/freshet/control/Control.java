@@ -2,7 +2,8 @@ package io.freshet.control;
 
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.StateMachine;
-import io.freshet.control.cut.LogCuts;
+import io.freshet.control.cut.KeeperService;
+import io.freshet.control.cut.QuorumCuts;
 import io.freshet.control.group.ControlServer;
 import io.freshet.control.node.AdminClient;
 import io.freshet.control.node.ControlSeat;
@@ -11,10 +12,13 @@ import io.freshet.control.node.LeaderLink;
 import io.freshet.control.node.LocalLayout;
 import io.freshet.control.node.MetadataClient;
 import io.freshet.control.node.ShardHost;
+import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node's part in the cluster. Make one for each node, and make and use it on the loop. */
 public final class Control {
@@ -22,9 +26,11 @@ public final class Control {
   private final Consensus consensus;
   private final LocalLayout local;
   private final Heartbeats heartbeats;
-  private final Cuts cuts;
+  private final QuorumCuts cuts;
   private final Metadata metadata;
   private final Admin admin;
+  private Supplier<CompletableFuture<Fence>> heads =
+      () -> CompletableFuture.failedFuture(new UnavailableException("staging has not started"));
 
   /**
    * Reads the last map from the disk, and starts to join or found the cluster.
@@ -44,9 +50,13 @@ public final class Control {
     local = new LocalLayout(env);
     LeaderLink link = new LeaderLink(env, local, node.seeds());
     ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
-    new ControlServer(env, seat, cluster).start();
-    heartbeats = new Heartbeats(env, local, link, node, cluster.configuration());
-    cuts = new LogCuts(env.loop(), link);
+    new ControlServer(env, seat, cluster, () -> heads.get()).start();
+    heartbeats =
+        new Heartbeats(
+            env, local, link, node, cluster.configuration(), new KeeperService(env).incarnation());
+    cuts = new QuorumCuts(env);
+    cuts.follow(local.latest().epochs());
+    local.onChange(() -> cuts.follow(local.latest().epochs()));
     metadata = new MetadataClient(env, link);
     admin = new AdminClient(env, local, link, seat, validator);
   }
@@ -57,6 +67,15 @@ public final class Control {
 
   public Cuts cuts() {
     return cuts;
+  }
+
+  /**
+   * Gives the cut its way back after most of its keepers have restarted. Call it on every node.
+   *
+   * @param stagingHeads reads each shard's last committed sequence, linearizably, without the cut
+   */
+  public void recoverCutFrom(Supplier<CompletableFuture<Fence>> stagingHeads) {
+    heads = stagingHeads;
   }
 
   public Metadata metadata() {

@@ -12,8 +12,9 @@ public interface Cuts {
   CompletableFuture<Fence> read();
 
   /**
-   * Raises a shard's cut to at least {@code sequence}, durably, and gives that shard's cut. It may
-   * be higher, if another assembler released more. Fails as {@link #read} does.
+   * Raises a shard's cut to at least {@code sequence}, for good, and gives that shard's cut. It may
+   * be higher: another assembler may have released more, and after most keepers restart it jumps to
+   * staging's head. The sequence must be committed. Fails as {@link #read} does.
    */
   CompletableFuture<Long> release(int shard, long sequence);
 }

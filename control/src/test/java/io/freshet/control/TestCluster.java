@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.Replica;
+import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
 import java.time.Duration;
@@ -30,6 +32,7 @@ final class TestCluster {
   final SortedMap<String, Node> nodes = new TreeMap<>();
   private final ClusterSettings settings;
   private final List<NodeId> seeds;
+  private Fence heads = Fence.NONE;
 
   TestCluster(World world, ClusterSettings settings, String... seeds) {
     this.world = world;
@@ -74,6 +77,10 @@ final class TestCluster {
 
   private void start(String name, NodeSettings node, Environment env) {
     Control control = new Control(env, new Consensus(env), node, settings, TestCluster::validate);
+    control.recoverCutFrom(() -> {
+      Fence now = heads;
+      return Futures.delay(env.loop(), Duration.ofMillis(5)).thenApply(_ -> now);
+    });
     nodes.put(name, new Node(node, control, control.hostShards((_, store) -> new Tally(store))));
     control
         .view()
@@ -90,6 +97,16 @@ final class TestCluster {
     if (configuration.sources().containsKey("bad")) {
       throw new InvalidInputException("the source is bad");
     }
+  }
+
+  /** Stands in for a change that staging has committed, and gives its sequence. */
+  long commit(int shard) {
+    heads = heads.merge(Fence.of(shard, heads.sequence(shard) + 1));
+    return heads.sequence(shard);
+  }
+
+  Fence heads() {
+    return heads;
   }
 
   Control control(String name) {

@@ -51,6 +51,7 @@ public final class Node {
     ClusterView view = control.view();
     StagingService shards = new StagingService(env, view, control::hostShards);
     staging = shards.client();
+    control.recoverCutFrom(staging::fence);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
     new QueryServer(env, search);

@@ -7,7 +7,6 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Delta;
-import io.freshet.control.wire.Releases;
 import io.freshet.control.wire.Reply;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
@@ -18,9 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -28,7 +25,7 @@ import java.util.stream.Collectors;
 /** What the control group replicates. All of it is held in memory too. */
 public final class ControlMachine implements StateMachine<Reply> {
   private static final byte[] LAYOUT_KEY = {'l'};
-  private static final byte[] CUT_KEY = {'c'};
+
   private static final int RECENT_DELTAS = 256;
 
   private final Loop loop;
@@ -36,7 +33,7 @@ public final class ControlMachine implements StateMachine<Reply> {
   private final KeyValueStore store;
   private final MetadataTable metadata = new MetadataTable();
   private final Deque<Delta> recent = new ArrayDeque<>();
-  private final Map<Integer, Long> cut = new TreeMap<>();
+
   private final List<KeyValueStore.Write> unwritten = new ArrayList<>();
   private Layout layout = Layout.NONE;
   private long applied;
@@ -57,8 +54,7 @@ public final class ControlMachine implements StateMachine<Reply> {
     try {
       if (Arrays.equals(key, LAYOUT_KEY)) {
         layout = Layout.decode(value);
-      } else if (Arrays.equals(key, CUT_KEY)) {
-        cut.putAll(Releases.parseFrom(value).getSequencesMap());
+
       } else {
         metadata.load(key, value);
       }
@@ -74,10 +70,6 @@ public final class ControlMachine implements StateMachine<Reply> {
 
   MetadataTable metadata() {
     return metadata;
-  }
-
-  Reply cut() {
-    return Reply.newBuilder().putAllCut(cut).build();
   }
 
   /** What takes a layout of this version to the latest: the recent deltas, or else the whole. */
@@ -103,19 +95,11 @@ public final class ControlMachine implements StateMachine<Reply> {
     return switch (command.getKindCase()) {
       case CHANGE -> change(command.getChange());
       case WRITES -> metadata.apply(index, command.getWrites());
-      case RELEASES -> release(command.getReleases());
+
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "entry " + index + " of the control log is of a kind that this release lacks");
     };
-  }
-
-  private Reply release(Releases releases) {
-    Reply.Builder reply = Reply.newBuilder();
-    releases
-        .getSequencesMap()
-        .forEach((shard, sequence) -> reply.putCut(shard, cut.merge(shard, sequence, Math::max)));
-    return reply.build();
   }
 
   private Reply change(Delta delta) {
@@ -135,9 +119,7 @@ public final class ControlMachine implements StateMachine<Reply> {
     List<KeyValueStore.Write> batch = new ArrayList<>(metadata.drain());
     batch.add(new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(applied)));
     batch.add(new KeyValueStore.Write(LAYOUT_KEY, layout.encode()));
-    batch.add(
-        new KeyValueStore.Write(
-            CUT_KEY, Releases.newBuilder().putAllSequences(cut).build().toByteArray()));
+
     return Futures.run(loop, worker, () -> write(batch));
   }
 

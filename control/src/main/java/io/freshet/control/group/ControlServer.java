@@ -13,6 +13,7 @@ import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
 import io.freshet.control.wire.StoredValue;
+import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests for the control group: as its leader, or by saying where the leader is. */
@@ -44,9 +46,15 @@ public final class ControlServer {
   private final Environment env;
   private final Seat seat;
   private final ClusterSettings settings;
+  private final Supplier<CompletableFuture<Fence>> heads;
   private @Nullable Controller controller;
 
-  public ControlServer(Environment env, Seat seat, ClusterSettings settings) {
+  public ControlServer(
+      Environment env,
+      Seat seat,
+      ClusterSettings settings,
+      Supplier<CompletableFuture<Fence>> heads) {
+    this.heads = heads;
     this.env = env;
     this.seat = seat;
     this.settings = settings;
@@ -66,7 +74,7 @@ public final class ControlServer {
     }
     if (controller == null && replica != null && machine != null) {
       if (machine.layout().exists()) {
-        controller = new Controller(env, replica, machine);
+        controller = new Controller(env, replica, machine, heads);
       } else {
         found(replica);
       }
@@ -117,7 +125,7 @@ public final class ControlServer {
       case HEARTBEAT -> completedFuture(leader.heartbeat(from, request.getHeartbeat()));
       case COMMAND -> leader.propose(request.getCommand());
       case OLDEST_VERSION -> completedFuture(reply.setNumber(leader.oldestVersion()).build());
-      case READ_CUT -> leader.read(ControlMachine::cut);
+
       case DELTAS_AFTER ->
           leader.read(
               state -> reply.addAllDeltas(state.deltasAfter(request.getDeltasAfter())).build());

@@ -7,10 +7,12 @@ import io.freshet.control.layout.Planner;
 import io.freshet.control.wire.Bulletin;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Reply;
+import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
@@ -19,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,18 +35,25 @@ final class Controller {
   private final Replica<ControlMachine, Reply> replica;
   private final ControlMachine machine;
   private final Roster roster;
+  private final EpochEnder epochEnder;
   private final Loop.Timer ticker;
   private ByteString configuration = ByteString.EMPTY;
   private Collection<String> sources = List.of();
   private long ticks;
   private boolean hasNews = true;
   private boolean planning;
+  private boolean stopped;
 
-  Controller(Environment env, Replica<ControlMachine, Reply> replica, ControlMachine machine) {
+  Controller(
+      Environment env,
+      Replica<ControlMachine, Reply> replica,
+      ControlMachine machine,
+      Supplier<CompletableFuture<Fence>> heads) {
     this.env = env;
     this.replica = replica;
     this.machine = machine;
     roster = new Roster(machine.layout());
+    epochEnder = new EpochEnder(env, heads, this::plan);
     ticker = env.loop().repeat(Roster.TICK, this::tick);
     LOG.info("{} leads the control group of cluster {}", env.self(), machine.layout().cluster());
     tell(roster.silent(), List.of());
@@ -54,6 +64,7 @@ final class Controller {
   }
 
   void stop() {
+    stopped = true;
     ticker.cancel();
   }
 
@@ -117,28 +128,35 @@ final class Controller {
   }
 
   private void plan() {
-    if (planning) {
+    if (planning || stopped) {
       return;
     }
     hasNews = false;
     Layout layout = machine.layout();
+    epochEnder.follow(layout.epochs());
     GroupMembers controllers = Layout.report(replica.members());
     Delta delta =
         Planner.plan(
-            layout, roster.news(layout), roster.observations(layout, controllers, sources(layout)));
+            layout,
+            roster.news(layout),
+            roster.observations(layout, controllers, sources(layout), epochEnder.floors()));
     if (layout.isChangedBy(delta)) {
       planning = true;
       Callbacks.whenDone(
           env.loop(),
           propose(Command.newBuilder().setChange(delta).build()),
-          _ -> planned(),
-          _ -> planned());
+          reply -> planned(reply.getAccepted()),
+          _ -> planned(false));
     }
   }
 
-  private void planned() {
+  private void planned(boolean applied) {
     planning = false;
     hasNews = true;
+    // Queries wait from an epoch's sealing until the next begins, so that cannot wait for a tick.
+    if (applied && machine.layout().epochs().stream().anyMatch(Epoch::getEnding)) {
+      plan();
+    }
   }
 
   private Collection<String> sources(Layout layout) {

@@ -3,6 +3,7 @@ package io.freshet.control.group;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -154,7 +155,11 @@ final class Roster {
     nodes.stream().filter(node -> !contact(node).alive).forEach(contacts::remove);
   }
 
-  Observations observations(Layout layout, GroupMembers controllers, Collection<String> sources) {
+  Observations observations(
+      Layout layout,
+      GroupMembers controllers,
+      Collection<String> sources,
+      Map<Epoch, List<Long>> floors) {
     Map<String, Heartbeat> beats = new HashMap<>();
     contacts.forEach((node, contact) -> {
       if (contact.alive && contact.last != null) {
@@ -167,7 +172,8 @@ final class Roster {
         controllers,
         Set.copyOf(nodesWhere(node -> node.alive && now - node.aliveSince >= STEADY_TICKS)),
         Set.copyOf(nodesWhere(node -> !node.alive && now - node.heardAt >= grace)),
-        sources);
+        sources,
+        floors);
   }
 
   private List<String> nodesWhere(Predicate<Contact> test) {

@@ -7,7 +7,9 @@ import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Shard;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 for a node that has not joined
  * @param configuration encoded; empty until the first is applied
  * @param shards empty until the first placement
+ * @param epochs who keeps the cut, by range of shards
  */
 public record Layout(
     long version,
@@ -38,7 +42,8 @@ public record Layout(
     ByteString configuration,
     Connectors connectors,
     NavigableMap<String, Member> members,
-    List<Shard> shards) {
+    List<Shard> shards,
+    List<Epoch> epochs) {
   public static final Layout NONE =
       new Layout(
           0,
@@ -48,6 +53,7 @@ public record Layout(
           ByteString.EMPTY,
           Connectors.getDefaultInstance(),
           Collections.emptyNavigableMap(),
+          List.of(),
           List.of());
   private static final int FORMAT = 1;
 
@@ -78,7 +84,8 @@ public record Layout(
         delta.hasConfiguration() ? delta.getConfiguration() : base.configuration,
         delta.hasConnectors() ? delta.getConnectors() : base.connectors,
         base.membersWith(delta),
-        base.shardsWith(delta));
+        replaced(base.shards, delta.getShardsList(), Shard::getNumber, shard -> shard),
+        replaced(base.epochs, delta.getEpochsList(), Epoch::getRange, epoch -> epoch));
   }
 
   private NavigableMap<String, Member> membersWith(Delta delta) {
@@ -91,21 +98,18 @@ public record Layout(
     return Collections.unmodifiableNavigableMap(next);
   }
 
-  private List<Shard> shardsWith(Delta delta) {
-    return replaced(shards, delta, shard -> shard);
-  }
-
-  /** A list by shard number, with the shards of a delta put in. */
-  public static <T> List<T> replaced(List<T> byShard, Delta delta, Function<Shard, T> convert) {
-    if (delta.getShardsCount() == 0) {
-      return byShard;
+  /** A list by number, with the changed entries put in and the new ones added. */
+  public static <C, T> List<T> replaced(
+      List<T> byNumber, List<C> changed, ToIntFunction<C> number, Function<C, T> convert) {
+    if (changed.isEmpty()) {
+      return byNumber;
     }
-    List<T> next = new ArrayList<>(byShard);
-    for (Shard shard : delta.getShardsList()) {
-      if (shard.getNumber() == next.size()) {
-        next.add(convert.apply(shard));
+    List<T> next = new ArrayList<>(byNumber);
+    for (C entry : changed) {
+      if (number.applyAsInt(entry) == next.size()) {
+        next.add(convert.apply(entry));
       } else {
-        next.set(shard.getNumber(), convert.apply(shard));
+        next.set(number.applyAsInt(entry), convert.apply(entry));
       }
     }
     return Collections.unmodifiableList(next);
@@ -122,6 +126,7 @@ public record Layout(
         .setConnectors(connectors)
         .addAllMembers(members.values())
         .addAllShards(shards)
+        .addAllEpochs(epochs)
         .build();
   }
 
@@ -145,6 +150,10 @@ public record Layout(
   public static List<String> holders(Copies copies) {
     return Stream.concat(copies.getWantedList().stream(), copies.getLeavingList().stream())
         .toList();
+  }
+
+  public static List<String> keepers(Epoch epoch) {
+    return epoch.getKeepersList().stream().map(Keeper::getAddress).toList();
   }
 
   public static boolean isSettled(Copies copies) {

@@ -1,8 +1,10 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,10 +16,12 @@ import java.util.Set;
  * @param steady the nodes that have been alive for some seconds; only they are given optional work
  * @param lost the nodes that have been away for longer than the grace time
  * @param sources the names of the configured sources
+ * @param floors for each epoch of the cut that has been sealed, where the next must start
  */
 public record Observations(
     Map<String, Heartbeat> heartbeats,
     GroupMembers controllers,
     Set<String> steady,
     Set<String> lost,
-    Collection<String> sources) {}
+    Collection<String> sources,
+    Map<Epoch, List<Long>> floors) {}

@@ -23,7 +23,9 @@ public final class Planner {
   public static Delta plan(Layout present, Delta news, Observations seen) {
     Layout layout = present.with(news);
     Delta.Builder delta = news.toBuilder();
-    for (Shard shard : ShardPlanner.plan(layout, seen)) {
+    List<Shard> shards = ShardPlanner.plan(layout, seen);
+    delta.addAllEpochs(KeeperPlanner.plan(layout, seen, shards.size()));
+    for (Shard shard : shards) {
       if (layout.shards().isEmpty() || !shard.equals(layout.shards().get(shard.getNumber()))) {
         delta.addShards(shard);
       }

@@ -33,7 +33,8 @@ final class ClusterMaps {
         delta.getVersion(),
         delta.getWhole() ? delta.getCluster() : before.clusterId(),
         nodes(base.nodes(), delta),
-        Layout.replaced(base.shards(), delta, ClusterMaps::placement),
+        Layout.replaced(
+            base.shards(), delta.getShardsList(), Shard::getNumber, ClusterMaps::placement),
         delta.getConfiguration().isEmpty()
             ? base.configuration()
             : Configuration.decode(delta.getConfiguration()),

@@ -32,6 +32,7 @@ public final class Heartbeats {
   private final LeaderLink link;
   private final Member self;
   private final ByteString firstConfiguration;
+  private final long incarnation;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
   private final Set<Integer> searchReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
@@ -42,7 +43,9 @@ public final class Heartbeats {
       LocalLayout local,
       LeaderLink link,
       NodeSettings settings,
-      @Nullable Configuration first) {
+      @Nullable Configuration first,
+      long incarnation) {
+    this.incarnation = incarnation;
     this.env = env;
     this.local = local;
     this.link = link;
@@ -120,6 +123,7 @@ public final class Heartbeats {
                 .putAllLed(led)
                 .addAllSearchReady(searchReady)
                 .setLeaving(local.hasLeft())
+                .setIncarnation(incarnation)
                 .setFirstConfiguration(
                     layout.configuration().isEmpty() ? firstConfiguration : ByteString.EMPTY));
   }

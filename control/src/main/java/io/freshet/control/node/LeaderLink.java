@@ -76,7 +76,7 @@ public final class LeaderLink {
   }
 
   /** Sends a request again and again until the leader answers, or fails at the limit. */
-  public CompletableFuture<Reply> call(Request.Builder request, Duration limit) {
+  CompletableFuture<Reply> call(Request.Builder request, Duration limit) {
     Call call = new Call(request);
     calls.add(call);
     Loop.Timer timer =

@@ -157,7 +157,8 @@ class PlannerTest {
             GroupMembers.newBuilder().addAllVoters(layout.controllers().getWantedList()).build(),
             beats.keySet(),
             lost,
-            List.of());
+            List.of(),
+            Map.of());
     Delta delta = Planner.plan(layout, layout.change().build(), seen);
     boolean changed = layout.isChangedBy(delta);
     Layout before = layout;

@@ -26,7 +26,7 @@ public final class Call {
 
   static final Duration MAX_BODY_TIME = Duration.ofSeconds(60);
   private static final int MAX_NAME_CHARS = 64;
- private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
   private final RoutingContext routing;
   private final Context context;

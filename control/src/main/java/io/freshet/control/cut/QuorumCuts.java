@@ -1,0 +1,68 @@
+package io.freshet.control.cut;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.control.Cuts;
+import io.freshet.control.layout.KeeperPlanner;
+import io.freshet.control.wire.Epoch;
+import io.freshet.model.Fence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The cut as one node reads and raises it, through the keepers that its layout names. */
+public final class QuorumCuts implements Cuts {
+  private final Environment env;
+  private final List<Register> registers = new ArrayList<>();
+
+  public QuorumCuts(Environment env) {
+    this.env = env;
+  }
+
+  /** Takes the latest epoch of each range. */
+  public void follow(List<Epoch> epochs) {
+    for (Epoch epoch : epochs) {
+      if (epoch.getRange() == registers.size()) {
+        registers.add(new Register(env, epoch));
+      } else {
+        registers.get(epoch.getRange()).follow(epoch);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<Fence> read() {
+    if (registers.isEmpty()) {
+      return notPlaced();
+    }
+    List<CompletableFuture<List<Long>>> ranges =
+        registers.stream().map(range -> range.join(round -> round.read(0, range.size()))).toList();
+    return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> {
+          SortedMap<Integer, Long> cut = new TreeMap<>();
+          ranges.forEach(range -> range.join().forEach(sequence -> cut.put(cut.size(), sequence)));
+          return new Fence(cut);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> release(int shard, long sequence) {
+    if (registers.isEmpty()) {
+      return notPlaced();
+    }
+    int place = shard % KeeperPlanner.SHARDS_A_RANGE;
+    return registers
+        .get(shard / KeeperPlanner.SHARDS_A_RANGE)
+        .join(round -> round.raise(place, sequence))
+        .thenApply(sequences -> sequences.get(place));
+  }
+
+  private static <T> CompletableFuture<T> notPlaced() {
+    return failedFuture(
+        new UnavailableException("this node does not know the cluster's shards yet"));
+  }
+}

@@ -1,0 +1,142 @@
+package io.freshet.control.cut;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.freshet.control.group.Callbacks;
+import io.freshet.control.wire.Epoch;
+import io.freshet.control.wire.Keeper;
+import io.freshet.control.wire.KeeperCall;
+import io.freshet.control.wire.KeeperReply;
+import io.freshet.control.wire.KeeperReply.Standing;
+import io.freshet.control.wire.Releases;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One read of a range, which may raise it too. It goes on across epochs until it has a result. */
+final class Round {
+  private static final Duration HEDGE_AFTER = Duration.ofMillis(20);
+  private static final Duration RESEND_AFTER = Duration.ofMillis(100);
+  private static final int MAX_RESENDS = 20;
+
+  final CompletableFuture<List<Long>> result = new CompletableFuture<>();
+  private final Environment env;
+  private final BitSet shards = new BitSet();
+  private final BitSet asked = new BitSet();
+  private List<Long> raise = List.of();
+  private Epoch epoch = Epoch.getDefaultInstance();
+  private Answers answers = new Answers(epoch);
+  private Loop.@Nullable Timer timer;
+  private boolean writingBack;
+  private int resends;
+
+  Round(Environment env) {
+    this.env = env;
+  }
+
+  /** Makes the result valid for these places of the range. Call it before the start. */
+  void read(int from, int to) {
+    shards.set(from, to);
+  }
+
+  void raise(int place, long sequence) {
+    long[] sequences = new long[place + 1];
+    sequences[place] = sequence;
+    raise = Sequences.max(raise, Longs.asList(sequences));
+    shards.set(place);
+  }
+
+  /**
+   * Starts, or starts again in a later epoch. A plain read asks only a majority at first.
+   *
+   * @param quickest the keepers that answered the last round of this epoch, if there was one
+   */
+  void start(Epoch in, Collection<Integer> quickest) {
+    epoch = in;
+    answers = new Answers(in);
+    asked.clear();
+    writingBack = false;
+    if (raise.isEmpty() && !quickest.isEmpty()) {
+      quickest.stream().limit(answers.majority()).forEach(this::ask);
+    } else {
+      askTheRest();
+    }
+    if (timer == null) {
+      timer = env.loop().schedule(HEDGE_AFTER, this::resend);
+    }
+  }
+
+  Collection<Integer> quickest() {
+    return answers.areMajority() ? answers.keepers() : List.of();
+  }
+
+  private void resend() {
+    if (++resends > MAX_RESENDS) {
+      result.completeExceptionally(
+          new UnavailableException(
+              "no majority of the cut's keepers answers: "
+                  + epoch.getKeepersList().stream().map(Keeper::getAddress).toList()));
+      return;
+    }
+    if (resends > 1) {
+      asked.clear();
+    }
+    askTheRest();
+    timer = env.loop().schedule(RESEND_AFTER, this::resend);
+  }
+
+  private void askTheRest() {
+    for (int keeper = 0; keeper < epoch.getKeepersCount(); keeper++) {
+      if (!asked.get(keeper) && !answers.holds(keeper, raise, shards)) {
+        ask(keeper);
+      }
+    }
+  }
+
+  private void ask(int keeper) {
+    asked.set(keeper);
+    long number = epoch.getNumber();
+    Callbacks.whenDone(
+        env.loop(),
+        KeeperService.call(
+            env.rpc(),
+            epoch,
+            epoch.getKeepers(keeper),
+            KeeperCall.newBuilder().setReleases(Releases.newBuilder().addAllSequences(raise))),
+        reply -> answered(number, keeper, reply),
+        _ -> answered(number, keeper, KeeperReply.getDefaultInstance()));
+  }
+
+  private void answered(long epochNumber, int keeper, KeeperReply reply) {
+    if (result.isDone() || epochNumber != epoch.getNumber()) {
+      return;
+    }
+    if (reply.getStanding() != Standing.STANDING_INTACT) {
+      askTheRest();
+      return;
+    }
+    answers.add(keeper, reply.getSequencesList());
+    if (!answers.areMajority()) {
+      return;
+    }
+    List<Long> needed = answers.needed();
+    List<Long> held = answers.held();
+    if (Answers.covers(held, needed, shards)) {
+      requireNonNull(timer).cancel();
+      result.complete(held);
+    } else if (!writingBack) {
+      // More answers can only lower what is needed, so one write-back is enough.
+      writingBack = true;
+      raise = needed;
+      asked.clear();
+      askTheRest();
+    }
+  }
+}

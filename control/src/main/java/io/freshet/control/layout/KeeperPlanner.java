@@ -1,0 +1,91 @@
+package io.freshet.control.layout;
+
+import com.google.common.math.IntMath;
+import io.freshet.control.Role;
+import io.freshet.control.wire.Epoch;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Keeper;
+import java.math.RoundingMode;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the keepers of the cut. They hold no data worth copying, so one that dies or restarts is
+ * replaced at once. That takes two steps: the epoch is marked as ending, so that any later leader
+ * finishes the job, and once it is sealed the next one begins.
+ */
+public final class KeeperPlanner {
+  /** A keeper then takes about 1,300 releases a second, however large the cluster is. */
+  public static final int SHARDS_A_RANGE = 32;
+
+  private final Layout layout;
+  private final Observations seen;
+  private final Spread spread;
+
+  private KeeperPlanner(Layout layout, Observations seen) {
+    this.layout = layout;
+    this.seen = seen;
+    spread =
+        new Spread(
+            layout, Role.CONTROL, Pace.unlimited(), layout.epochs().stream().map(Layout::keepers));
+  }
+
+  /** The epochs that change. */
+  static List<Epoch> plan(Layout layout, Observations seen, int shards) {
+    KeeperPlanner planner = new KeeperPlanner(layout, seen);
+    if (layout.epochs().isEmpty()) {
+      return IntStream.range(0, IntMath.divide(shards, SHARDS_A_RANGE, RoundingMode.CEILING))
+          .mapToObj(range -> planner.first(range, shards))
+          .toList();
+    }
+    return layout.epochs().stream()
+        .map(planner::step)
+        .filter(epoch -> !epoch.equals(layout.epochs().get(epoch.getRange())))
+        .toList();
+  }
+
+  private Epoch first(int range, int shards) {
+    int size = Math.min(SHARDS_A_RANGE, shards - range * SHARDS_A_RANGE);
+    return successor(Epoch.newBuilder().setRange(range).build(), Collections.nCopies(size, 0L));
+  }
+
+  private Epoch step(Epoch epoch) {
+    if (epoch.getEnding()) {
+      List<Long> floor = seen.floors().get(epoch);
+      return floor == null ? epoch : successor(epoch, floor);
+    }
+    // Sealing less than a majority would help nobody, and might stop those who can still reach one.
+    long reachable = Layout.keepers(epoch).stream().filter(seen.heartbeats()::containsKey).count();
+    boolean ends =
+        2 * reachable > epoch.getKeepersCount() && !keepers(epoch).equals(epoch.getKeepersList());
+    return epoch.toBuilder().setEnding(ends).build();
+  }
+
+  private Epoch successor(Epoch epoch, List<Long> floor) {
+    return Epoch.newBuilder()
+        .setRange(epoch.getRange())
+        .setNumber(epoch.getNumber() + 1)
+        .addAllKeepers(keepers(epoch))
+        .addAllFloor(floor)
+        .build();
+  }
+
+  private List<Keeper> keepers(Epoch epoch) {
+    int size = layout.controllers().getWantedCount();
+    List<String> present = Layout.keepers(epoch);
+    List<String> live = spread.repair(present, size, node -> !layout.isAlive(node), List.of());
+    return spread.rebalance(live, seen.steady(), List.of()).stream()
+        .map(node -> {
+          // Without a heartbeat the run is unknown, and counts as restarted until one comes.
+          Heartbeat beat = seen.heartbeats().get(node);
+          return beat == null && present.contains(node)
+              ? epoch.getKeepers(present.indexOf(node))
+              : Keeper.newBuilder()
+                  .setAddress(node)
+                  .setIncarnation(beat == null ? 0 : beat.getIncarnation())
+                  .build();
+        })
+        .toList();
+  }
+}

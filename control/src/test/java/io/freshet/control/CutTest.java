@@ -1,0 +1,205 @@
+package io.freshet.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.Fence;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.simulation.Conditions;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CutTest {
+  private static final Duration PAUSE_BETWEEN_CALLS = Duration.ofMillis(15);
+
+  private TestCluster cluster;
+  private World world;
+  private Fence seen = Fence.NONE;
+  private final List<String> violations = new ArrayList<>();
+  private int answers;
+
+  private void start(long seed, int nodes, int shards) {
+    cluster = TestCluster.unstarted(seed, nodes, ClusterSettings.of(nodes).withShards(shards));
+    world = cluster.world;
+    IntStream.range(0, nodes).forEach(cluster::add);
+    cluster.settle();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCallEverSeesLessThanAnEarlierOne(int seed) {
+    start(seed, seed % 2 == 0 ? 3 : 5, 2);
+    world
+        .network()
+        .setConditions(Conditions.HEALTHY.withLoss(0.02).withDuplication(0.05).withReordering(0.2));
+    callForever();
+    for (int faults = 0; faults < 25; faults++) {
+      fault();
+      world.runFor(Duration.ofMillis(world.random().nextInt(2500)));
+    }
+    heal();
+    world.network().setConditions(Conditions.HEALTHY);
+    int before = answers;
+    world.runUntil(() -> answers > before + 500);
+
+    assertThat(violations).isEmpty();
+  }
+
+  private void fault() {
+    List<String> names = List.copyOf(cluster.nodes.keySet());
+    String name = names.get(world.random().nextInt(names.size()));
+    NodeId other = new NodeId(names.get(world.random().nextInt(names.size())));
+    SimulatedNode node = world.node(name);
+    switch (world.random().nextInt(10)) {
+      case 0 -> node.kill();
+      case 1, 2 -> cluster.restart(name);
+      case 3 -> {
+        if (node.isUp()) {
+          node.pause();
+        }
+      }
+      case 4 -> world.network().isolate(node.id());
+      case 5 -> world.network().block(node.id(), other);
+      case 6 -> names.forEach(cluster::restart);
+      default -> heal();
+    }
+  }
+
+  private void heal() {
+    world.network().heal();
+    for (String name : List.copyOf(cluster.nodes.keySet())) {
+      if (!world.node(name).isUp()) {
+        cluster.restart(name);
+      } else if (world.node(name).isPaused()) {
+        world.node(name).resume();
+      }
+    }
+  }
+
+  /** Now and then, every running node reads, or releases a new change. */
+  private void callForever() {
+    for (String name : cluster.running()) {
+      Cuts cuts = cluster.control(name).cuts();
+      Duration delay = Duration.ofNanos(world.random().nextLong(3_000_000));
+      world.node(name).environment().loop().schedule(delay, () -> call(cuts));
+    }
+    world.schedule(PAUSE_BETWEEN_CALLS, this::callForever);
+  }
+
+  private void call(Cuts cuts) {
+    Fence before = seen;
+    if (world.random().nextInt(3) > 0) {
+      cuts.read().thenAccept(cut -> check(before, cut));
+    } else {
+      int shard = world.random().nextInt(2);
+      long sequence = cluster.commit(shard);
+      Fence least = Fence.of(shard, Math.max(sequence, before.sequence(shard)));
+      cuts.release(shard, sequence).thenAccept(cut -> check(least, Fence.of(shard, cut)));
+    }
+  }
+
+  private void check(Fence least, Fence cut) {
+    if (!cut.covers(least) || !cluster.heads().covers(cut)) {
+      violations.add("at " + world.now() + " the cut was " + cut + " after " + least);
+    }
+    seen = seen.merge(cut);
+    answers++;
+  }
+
+  @Test
+  void aFrozenKeeperDoesNotHoldUpReads() {
+    start(1, 3, 3);
+    for (String frozen : cluster.running()) {
+      world.node(frozen).pause();
+      for (int i = 0; i < 100; i++) {
+        CompletableFuture<Fence> read = cluster.any().cuts().read();
+        world.runUntil(read::isDone, Duration.ofMillis(50));
+        assertThat(read).isCompleted();
+        world.runFor(Duration.ofMillis(30));
+      }
+      world.node(frozen).resume();
+      cluster.settle();
+    }
+  }
+
+  @Test
+  void oneKeeperAfterAnotherCanLoseItsDiskAndTheCutStaysExactlyWhereItWas() {
+    start(1, 3, 1);
+    long released = cluster.commit(0);
+    world.await(cluster.any().cuts().release(0, released));
+    cluster.commit(0);
+
+    for (String name : cluster.running()) {
+      cluster.wipeAndRestart(name);
+      cluster.settle();
+    }
+    assertThat(world.await(cluster.any().cuts().read())).isEqualTo(Fence.of(0, released));
+  }
+
+  @Test
+  void formerKeepersRefuseANodeThatMissedTheChange() {
+    start(1, 6, 1);
+    cluster.add("stale", "", EnumSet.of(Role.GATEWAY));
+    cluster.settle();
+    world.network().isolate(new NodeId("stale"));
+    Admin admin = cluster.any().admin();
+    List.of("n0", "n1", "n2").forEach(name -> world.await(admin.drain(new NodeId(name))));
+    world.runFor(Duration.ofSeconds(30));
+    world.network().heal();
+    world.network().partition(List.of(new NodeId("stale")), admin.status().controllers());
+
+    Cuts stale = cluster.control("stale").cuts();
+    assertThatThrownBy(() -> world.await(stale.release(0, cluster.commit(0))))
+        .hasMessageContaining("keepers answers: [n0, n1, n2]");
+    assertThatThrownBy(() -> world.await(stale.read())).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void afterAPowerCutTheCutResumesAtStagingsHeads() {
+    start(1, 3, 1);
+    world.await(cluster.any().cuts().release(0, cluster.commit(0)));
+    long head = cluster.commit(0);
+
+    cluster.running().forEach(cluster::restart);
+    cluster.settle();
+    assertThat(world.await(cluster.any().cuts().read())).isEqualTo(Fence.of(0, head));
+  }
+
+  @Test
+  void aReadCoversEveryRange() {
+    start(1, 6, 70);
+    List.of(0, 31, 32, 69)
+        .forEach(shard -> world.await(cluster.any().cuts().release(shard, shard + 1)));
+
+    Fence cut = world.await(cluster.control("n5").cuts().read());
+    assertThat(cut.sequences())
+        .hasSize(70)
+        .containsAllEntriesOf(Map.of(0, 1L, 1, 0L, 31, 32L, 32, 33L, 69, 70L));
+  }
+
+  @Test
+  void withoutAMajorityAReadFailsAndDoesNotHang() {
+    start(1, 3, 1);
+    world.node("n1").crash();
+    world.node("n2").pause();
+
+    assertThatThrownBy(() -> world.await(cluster.any().cuts().read()))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("no majority");
+  }
+}
