@@ -70,7 +70,8 @@ public final class Measurement {
     figures.merge(name, value, Math::max);
   }
 
-  void time(String name, int second, long nanos) {
+  /** Records a time that began in the given second of the phase. */
+public void time(String name, int second, long nanos) {
     histogram(name).recordValue(Math.max(0, nanos / 1000));
     worst(name.startsWith(FRESHNESS) ? "freshness" : name, second, nanos / 1e6);
   }

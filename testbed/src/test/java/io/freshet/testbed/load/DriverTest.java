@@ -1,0 +1,138 @@
+package io.freshet.testbed.load;
+import com.google.common.collect.HashMultiset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.freshet.model.config.Plan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import io.freshet.testbed.load.FakeTarget.Flaw;
+import io.freshet.testbed.load.Findings.Check;
+import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.ChangeStream;
+import io.freshet.testbed.workload.Mix;
+import io.freshet.testbed.workload.Write;
+import org.junit.jupiter.api.AfterEach;
+import tools.jackson.databind.json.JsonMapper;
+
+class DriverTest {
+  private static final long SEED = 11;
+  private static final int ITEMS = 300;
+  private static final Phase PHASE = Phase.of(Mix.QUILLMARKET, 5000, Duration.ZERO, Duration.ofSeconds(1));
+
+  private FakeTarget target;
+
+  @AfterEach
+  void close() {
+    target.http().close();
+  }
+
+  private Driver driver(int part, int parts) {
+    return new Driver(new Plan(SEED, ITEMS, part, parts, 4), target, () -> new double[0], null);
+  }
+
+  private Driver loaded(Flaw flaw) {
+    target = new FakeTarget(new Catalogue(SEED), flaw);
+    Driver driver = driver(0, 1);
+    driver.load();
+    driver.prepareProbes();
+    return driver;
+  }
+
+  private Set<Check> failedChecks(Flaw flaw) {
+    Driver driver = loaded(flaw);
+    driver.run(PHASE, window -> driver.bulkLoad(window, ITEMS, 2));
+    driver.setPatience(Duration.ZERO);
+    driver.verify(Integer.MAX_VALUE);
+    assertThat(driver.findings().tallies().get(Check.FINAL_STATE_IS_ACKNOWLEDGED).checked()).isGreaterThan(ITEMS);
+    return driver.failedChecks();
+  }
+
+  @Test
+  void aSoundIndexPassesEveryCheck() {
+    assertThat(failedChecks(Flaw.NONE)).isEmpty();
+  }
+
+  @Test
+  void throttledWritesAreSentAgain() {
+    assertThat(failedChecks(Flaw.THROTTLES)).isEmpty();
+  }
+
+  @Test
+  void aLostWriteIsFound() {
+    assertThat(failedChecks(Flaw.LOSES_SOME_WRITES)).containsExactly(Check.FINAL_STATE_IS_ACKNOWLEDGED);
+  }
+
+  @Test
+  void aDeletedItemThatIsStillServedIsFound() {
+    assertThat(failedChecks(Flaw.FORGETS_DELETIONS)).containsExactly(Check.FINAL_STATE_IS_ACKNOWLEDGED);
+  }
+
+  @Test
+  void aLateWriteOverANewerOneIsFound() {
+    assertThat(failedChecks(Flaw.LAST_WRITE_WINS)).contains(Check.FINAL_STATE_IS_ACKNOWLEDGED);
+  }
+
+  @Test
+  void aStaleValueUnderANewVersionIsFound() {
+    assertThat(failedChecks(Flaw.SERVES_AN_OLD_VALUE_UNDER_A_NEW_VERSION)).containsExactly(Check.VALUES_BELONG_TO_VERSIONS);
+  }
+
+  @Test
+  void aReadThatGoesBackwardsIsFound() {
+    assertThat(failedChecks(Flaw.ONE_NODE_LAGS)).contains(Check.READS_NEVER_GO_BACKWARDS);
+  }
+
+  @Test
+  void freshnessCountsTheWaitForAFreeConnection() {
+    Driver driver = loaded(Flaw.NONE);
+    target.writeDelay = Duration.ofMillis(400);
+    Measurement phase = driver.run(PHASE);
+
+    // All four connections are taken in the first moments, and later changes wait for one.
+    assertThat(phase.times().keySet()).filteredOn(name -> name.startsWith(Measurement.FRESHNESS)).hasSize(13);
+    assertThat(phase.freshness().max()).isGreaterThan(600);
+  }
+
+  @Test
+  void partsTogetherSendWhatOneMachineWouldAndTheirResultsAddUp() throws Exception {
+    target = new FakeTarget(new Catalogue(SEED), Flaw.NONE);
+    ChangeStream stream = new ChangeStream(SEED, ITEMS, Mix.QUILLMARKET);
+    List<Write> expected = new ArrayList<>();
+    Measurement sum = new Measurement();
+    long changes = 0;
+    long probes = 0;
+    for (int number = 0; number < 2; number++) {
+      int part = number;
+      Driver driver = driver(part, 2);
+      driver.load();
+      driver.prepareProbes();
+      Measurement phase = driver.run(PHASE);
+      driver.verify(Integer.MAX_VALUE);
+      assertThat(driver.failedChecks()).isEmpty();
+      LongStream.range(0, driver.position()).mapToObj(stream::at).filter(write -> write.item() % 2 == part).forEach(expected::add);
+      sum.add(JsonMapper.shared().readTree(phase.toDetailedJson().toString()));
+      changes += phase.count(Measurement.CHANGES);
+      probes += phase.times().get("freshness.takedown").count();
+    }
+    assertThat(HashMultiset.create(target.live)).isEqualTo(HashMultiset.create(expected)).isNotEmpty();
+    assertThat(sum.count(Measurement.CHANGES)).isEqualTo(changes);
+    assertThat(sum.times().get("freshness.takedown").count()).isEqualTo(probes);
+  }
+
+  @Test
+  void aResumedRunKnowsWhatEarlierOnesWrote() {
+    Driver first = loaded(Flaw.NONE);
+    first.run(PHASE, window -> first.bulkLoad(window, ITEMS, 2));
+
+    Driver second = driver(0, 1);
+    second.resume(first.position(), Mix.QUILLMARKET);
+    second.setPatience(Duration.ZERO);
+    second.verify(Integer.MAX_VALUE);
+
+    assertThat(second.failedChecks()).isEmpty();
+  }
+}
