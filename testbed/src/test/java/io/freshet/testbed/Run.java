@@ -1,10 +1,11 @@
 package io.freshet.testbed;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import tools.jackson.databind.JsonNode;
+
 import io.freshet.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What one {@code freshet} command did, run in this process. */
@@ -13,7 +14,11 @@ public record Run(int exit, String out, String err) {
   public static Run of(String arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
-    int exit = Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments.split(" "));
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments.split(" "));
     return new Run(exit, out.toString(), err.toString());
   }
 

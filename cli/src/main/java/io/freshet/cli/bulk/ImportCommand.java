@@ -2,7 +2,6 @@ package io.freshet.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.remote.RemoteCommand;

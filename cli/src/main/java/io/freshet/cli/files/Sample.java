@@ -1,7 +1,7 @@
 package io.freshet.cli.files;
 
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+
 /** Proposes a type for each column of a file, from its first rows. */
 public final class Sample {
   private static final int MAX_KEYWORD_CHARS = 64;
@@ -30,14 +32,16 @@ public final class Sample {
     try (Table table = Table.open(file, options, id, _ -> true)) {
       List<Row> rows = table.firstRows();
       if (table.header().stream().noneMatch(id::isCalled)) {
-        throw new InvalidInputException(Names.unknown("column", id.header(), table.header()) + " (see --column id=NAME)");
+        throw new InvalidInputException(
+            Names.unknown("column", id.header(), table.header()) + " (see --column id=NAME)");
       }
       Map<String, FieldType> types = new LinkedHashMap<>();
       for (int column = 0; column < table.header().size(); column++) {
         String header = table.header().get(column);
         int index = column;
         if (!header.isBlank() && !id.isCalled(header)) {
-          List<JsonNode> cells = rows.stream().flatMap(row -> Stream.ofNullable(row.cell(index))).toList();
+          List<JsonNode> cells =
+              rows.stream().flatMap(row -> Stream.ofNullable(row.cell(index))).toList();
           types.put(header, guess(header, cells, new Cells(table, options)));
         }
       }
@@ -46,20 +50,41 @@ public final class Sample {
   }
 
   private static FieldType guess(String header, List<JsonNode> cells, Cells reader) {
-    if (cells.isEmpty() || CODE_NAME.matcher(header).matches() || cells.stream().anyMatch(cell -> cell.isString() && cell.stringValue().matches("0\\d+"))) {
+    if (cells.isEmpty()
+        || CODE_NAME.matcher(header).matches()
+        || cells.stream()
+            .anyMatch(cell -> cell.isString() && cell.stringValue().matches("0\\d+"))) {
       return FieldType.KEYWORD;
     }
-    for (FieldType type : List.of(FieldType.LONG, FieldType.DOUBLE, FieldType.BOOLEAN, FieldType.TIMESTAMP, FieldType.VECTOR)) {
+    for (FieldType type :
+        List.of(
+            FieldType.LONG,
+            FieldType.DOUBLE,
+            FieldType.BOOLEAN,
+            FieldType.TIMESTAMP,
+            FieldType.VECTOR)) {
       if (cells.stream().allMatch(cell -> fits(cell, type, reader))) {
         return type;
       }
     }
-    if (cells.stream().anyMatch(JsonNode::isObject) || !cells.stream().allMatch(cell -> fits(cell, FieldType.KEYWORD, reader) || cell.isString())) {
+    if (cells.stream().anyMatch(JsonNode::isObject)
+        || !cells.stream()
+            .allMatch(cell -> fits(cell, FieldType.KEYWORD, reader) || cell.isString())) {
       return FieldType.JSON;
     }
-    List<JsonNode> values = cells.stream().map(cell -> requireNonNull(reader.convert(cell, FieldType.KEYWORD))).toList();
-    boolean prose = values.stream().anyMatch(value -> value.isString() && (value.stringValue().contains(" ") || value.stringValue().length() > MAX_KEYWORD_CHARS));
-    return prose && values.stream().noneMatch(JsonNode::isArray) ? FieldType.TEXT : FieldType.KEYWORD;
+    List<JsonNode> values =
+        cells.stream()
+            .map(cell -> requireNonNull(reader.convert(cell, FieldType.KEYWORD)))
+            .toList();
+    boolean prose =
+        values.stream()
+            .anyMatch(value ->
+                value.isString()
+                    && (value.stringValue().contains(" ")
+                        || value.stringValue().length() > MAX_KEYWORD_CHARS));
+    return prose && values.stream().noneMatch(JsonNode::isArray)
+        ? FieldType.TEXT
+        : FieldType.KEYWORD;
   }
 
   private static boolean fits(JsonNode cell, FieldType type, Cells reader) {

@@ -1,10 +1,10 @@
 package io.freshet.cli.files;
 
-import java.util.ArrayList;
 import com.google.common.io.Files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 interface Table extends Closeable {
   int SAMPLE_ROWS = 1000;
 
-/** The columns' names. JSON Lines adds to them as new keys appear. */
+  /** The columns' names. JSON Lines adds to them as new keys appear. */
   List<String> header();
 
   /** The next row that is not empty; null after the last. */
@@ -24,7 +24,9 @@ interface Table extends Closeable {
   /** The next rows, as many as show how the file is written. */
   default List<Row> firstRows() throws IOException {
     List<Row> rows = new ArrayList<>();
-    for (Row row; rows.size() < SAMPLE_ROWS && (row = next()) != null; ) { rows.add(row); }
+    for (Row row; rows.size() < SAMPLE_ROWS && (row = next()) != null; ) {
+      rows.add(row);
+    }
     return rows;
   }
 

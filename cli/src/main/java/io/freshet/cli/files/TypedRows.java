@@ -1,7 +1,5 @@
 package io.freshet.cli.files;
 
-import java.util.Optional;
-import java.util.regex.Pattern;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.io.Closeable;
@@ -10,16 +8,17 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A file's rows, with a cell of the right type for each wanted column. */
 public final class TypedRows implements Closeable {
-  
 
   private static final int ABSENT = -1;
- private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
+  private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
 
   private final Table table;
   private final List<Column> columns;
@@ -74,8 +73,15 @@ public final class TypedRows implements Closeable {
   /** The next row, with its cells in the order of the wanted columns; null after the last. */
   public @Nullable Row next() throws IOException {
     Row raw = sample.isEmpty() ? table.next() : sample.poll();
-    if (raw == null) { return null; }
-    return isSumAtEnd(raw) ? Row.bad(raw.line(), "the last row looks like a spreadsheet's totals; if it is an item, move it up") : convert(raw); }
+    if (raw == null) {
+      return null;
+    }
+    return isSumAtEnd(raw)
+        ? Row.bad(
+            raw.line(),
+            "the last row looks like a spreadsheet's totals; if it is an item, move it up")
+        : convert(raw);
+  }
 
   public double progress() {
     return table.progress();
@@ -87,7 +93,8 @@ public final class TypedRows implements Closeable {
   }
 
   /** The first rows are converted twice: once for how the file spells its numbers and dates. */
- private void studySample() throws IOException { sample.addAll(table.firstRows());
+  private void studySample() throws IOException {
+    sample.addAll(table.firstRows());
     findColumns();
     if (table.header().isEmpty()) {
       return;
@@ -107,8 +114,12 @@ public final class TypedRows implements Closeable {
 
   private boolean isSumAtEnd(Row raw) throws IOException {
     JsonNode id = raw.cell(places[0]);
-    if (table.isTyped() || id == null || !SUM.matcher(id.asString()).matches()) { return false; }
-    if (sample.isEmpty()) { Optional.ofNullable(table.next()).ifPresent(sample::add); }
+    if (table.isTyped() || id == null || !SUM.matcher(id.asString()).matches()) {
+      return false;
+    }
+    if (sample.isEmpty()) {
+      Optional.ofNullable(table.next()).ifPresent(sample::add);
+    }
     return sample.isEmpty();
   }
 

@@ -1,6 +1,9 @@
 package io.freshet.cli.init;
 
 import com.google.common.base.Ascii;
+import io.freshet.cli.Subcommand;
+import io.freshet.cli.files.FileOptions;
+import io.freshet.cli.files.Sample;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
@@ -10,9 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import io.freshet.cli.Subcommand;
-import io.freshet.cli.files.FileOptions;
-import io.freshet.cli.files.Sample;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,16 +37,28 @@ public final class InitCommand implements Subcommand {
 
   @Spec private CommandSpec spec;
 
-  @Parameters(arity = "0..1", paramLabel = "FILE", description = "CSV, JSON Lines or Parquet, with an id column.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "CSV, JSON Lines or Parquet, with an id column.")
   private @Nullable Path file;
 
-  @Option(names = "--postgres", paramLabel = "URL", description = "postgresql://user@host:port/database")
+  @Option(
+      names = "--postgres",
+      paramLabel = "URL",
+      description = "postgresql://user@host:port/database")
   private @Nullable String url;
 
-  @Option(names = "--table", paramLabel = "TABLE", description = "The table that holds one row for each item.")
+  @Option(
+      names = "--table",
+      paramLabel = "TABLE",
+      description = "The table that holds one row for each item.")
   private @Nullable String table;
 
-  @Option(names = "--group", paramLabel = "NAME", description = "The owner group's name (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--group",
+      paramLabel = "NAME",
+      description = "The owner group's name (default: ${DEFAULT-VALUE}).")
   private String group = "catalog";
 
   @Mixin private FileOptions options = new FileOptions();
@@ -56,7 +68,8 @@ public final class InitCommand implements Subcommand {
     ObjectNode draft = Json.MAPPER.createObjectNode().put("owner", group);
     ObjectNode fields = draft.putObject("groups").putObject(group).putObject("fields");
     if (file != null && url == null && table == null) {
-      Sample.types(file, options).forEach((header, type) -> fields.put(fieldName(header, fields), type.label()));
+      Sample.types(file, options)
+          .forEach((header, type) -> fields.put(fieldName(header, fields), type.label()));
     } else if (file == null && url != null && table != null) {
       draftSource(draft.putObject("sources").putObject("database"), fields, url, table);
     } else {
@@ -66,7 +79,9 @@ public final class InitCommand implements Subcommand {
         "# A draft. Check each type: text is searched by its words, a keyword is matched whole.\n"
             + YAMLMapper.builder()
                 .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER, YAMLWriteFeature.SPLIT_LINES)
-                .enable(YAMLWriteFeature.MINIMIZE_QUOTES, YAMLWriteFeature.ALWAYS_QUOTE_NUMBERS_AS_STRINGS)
+                .enable(
+                    YAMLWriteFeature.MINIMIZE_QUOTES,
+                    YAMLWriteFeature.ALWAYS_QUOTE_NUMBERS_AS_STRINGS)
                 .build()
                 .writeValueAsString(draft);
     Configuration.parse(yaml);
@@ -79,23 +94,41 @@ public final class InitCommand implements Subcommand {
     source.put("type", "postgres").put("url", database);
     PostgresTable found = PostgresTable.read(Setting.root(source.toString()), from);
     // A draft tends to be committed, so a password in the URL becomes a reference.
-    source.put("url", database.replaceAll("(://[^:@/]*:(?=[^@/]*@)|[?&]password=)(?!\\$\\{)((?<==)[^&]*|[^@/]*)", "$1\\${env:PGPASSWORD}"));
-    ObjectNode mapping = source.putArray("tables").addObject().put("table", from).put("group", group).put("id", found.key());
-    found.types().forEach((column, type) -> {
-      String name = fieldName(column, fields);
-      fields.put(name, type.label());
-      if (!name.equals(column)) {
-        mapping.withObjectProperty("columns").put(name, column);
-      }
-    });
+    source.put(
+        "url",
+        database.replaceAll(
+            "(://[^:@/]*:(?=[^@/]*@)|[?&]password=)(?!\\$\\{)((?<==)[^&]*|[^@/]*)",
+            "$1\\${env:PGPASSWORD}"));
+    ObjectNode mapping =
+        source
+            .putArray("tables")
+            .addObject()
+            .put("table", from)
+            .put("group", group)
+            .put("id", found.key());
+    found
+        .types()
+        .forEach((column, type) -> {
+          String name = fieldName(column, fields);
+          fields.put(name, type.label());
+          if (!name.equals(column)) {
+            mapping.withObjectProperty("columns").put(name, column);
+          }
+        });
   }
 
   /** A name that a configuration allows, and that {@code import} matches with the header. */
   private static String fieldName(String header, ObjectNode taken) {
-    String name = header.strip().toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{M}\\p{N}]+", "_").replaceAll("^(?=\\p{N})", "_");
+    String name =
+        header
+            .strip()
+            .toLowerCase(Locale.ROOT)
+            .replaceAll("[^\\p{L}\\p{M}\\p{N}]+", "_")
+            .replaceAll("^(?=\\p{N})", "_");
     name = Ascii.truncate(name, MAX_NAME_CHARS, "");
     if (taken.has(name)) {
-      throw new InvalidInputException("two columns would both become the field " + Names.quote(name) + "; rename one");
+      throw new InvalidInputException(
+          "two columns would both become the field " + Names.quote(name) + "; rename one");
     }
     return name;
   }

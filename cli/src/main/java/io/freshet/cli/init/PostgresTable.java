@@ -1,18 +1,18 @@
 package io.freshet.cli.init;
 
+import io.freshet.cli.CommandException;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
-import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import io.freshet.cli.CommandException;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Secrets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * A table's columns, with the field type that suits each.
@@ -37,18 +37,31 @@ record PostgresTable(String key, Map<String, FieldType> types) {
   static PostgresTable read(Setting block, String table) {
     Secrets secrets = new Secrets();
     List<Attribute> columns;
-    try (Connection connection = new Database(block.get("url"), block).connect(secrets, Duration.ofSeconds(30))) {
-      columns = Database.query(connection, COLUMNS, row -> new Attribute(row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)), table);
+    try (Connection connection =
+        new Database(block.get("url"), block).connect(secrets, Duration.ofSeconds(30))) {
+      columns =
+          Database.query(
+              connection,
+              COLUMNS,
+              row ->
+                  new Attribute(
+                      row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)),
+              table);
     } catch (SQLException e) {
-      throw new CommandException("cannot read the database: " + secrets.redact(String.valueOf(e.getMessage())));
+      throw new CommandException(
+          "cannot read the database: " + secrets.redact(String.valueOf(e.getMessage())));
     }
     List<Attribute> key = columns.stream().filter(Attribute::inKey).toList();
     if (key.size() != 1) {
       throw new InvalidInputException(
-          columns.isEmpty() ? "the database has no table " + Names.quote(table) : "the table needs a primary key of one column, to be the items' id");
+          columns.isEmpty()
+              ? "the database has no table " + Names.quote(table)
+              : "the table needs a primary key of one column, to be the items' id");
     }
     Map<String, FieldType> types = new LinkedHashMap<>();
-    columns.stream().filter(column -> !column.inKey()).forEach(column -> types.put(column.name(), fieldType(column)));
+    columns.stream()
+        .filter(column -> !column.inKey())
+        .forEach(column -> types.put(column.name(), fieldType(column)));
     return new PostgresTable(key.getFirst().name(), types);
   }
 

@@ -164,7 +164,7 @@ public final class BenchCommand implements Subcommand {
     if (scenario != null) {
       running.register(scenario::close);
       scenario.setUp(scale, Files.createDirectory(scratch.path().resolve("scenario")));
-      moderation = scenario.moderation();
+      moderation = scenario.moderation(plan.catalogue());
     }
     HostAndPort listener = remote.lookupListener();
     if (moderation == null && !noLookups && listener != null) {

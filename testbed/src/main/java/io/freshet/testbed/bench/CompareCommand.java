@@ -169,6 +169,9 @@ final class CompareCommand implements Subcommand {
     contest.churn();
     Map<Measure, Double> taken = new EnumMap<>(Measure.class);
     for (Measure measure : EnumSet.copyOf(measures)) {
+      if (measure == Measure.QUERIES && driver.target() instanceof OpenSearchTarget peer) {
+        peer.tuneForReads();
+      }
       Measurement phase = contest.take(measure);
       if (phase != null) {
         taken.put(measure, measure.of(phase));

@@ -5,6 +5,7 @@ import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Measurement;
 import io.freshet.testbed.load.ModerationSource;
 import io.freshet.testbed.load.Window;
+import io.freshet.testbed.workload.Catalogue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public interface Scenario extends AutoCloseable {
   void setUp(double scale, Path folder) throws IOException;
 
   /** The service to look moderation up in, if the scenario brings its own. */
-  default @Nullable ModerationSource moderation() {
+  default @Nullable ModerationSource moderation(Catalogue catalogue) {
     return null;
   }
 

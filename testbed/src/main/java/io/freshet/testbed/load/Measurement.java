@@ -71,7 +71,7 @@ public final class Measurement {
   }
 
   /** Records a time that began in the given second of the phase. */
-public void time(String name, int second, long nanos) {
+  public void time(String name, int second, long nanos) {
     histogram(name).recordValue(Math.max(0, nanos / 1000));
     worst(name.startsWith(FRESHNESS) ? "freshness" : name, second, nanos / 1e6);
   }

@@ -6,6 +6,7 @@ import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Target;
+import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
@@ -13,6 +14,7 @@ import io.freshet.testbed.workload.Search;
 import io.freshet.testbed.workload.Write;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -65,7 +67,30 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
     put(
         "/items/_settings",
         "{\"refresh_interval\": \"" + System.getProperty("refresh", "1s") + "\"}");
-    http.call(0, "POST", "/items/_refresh", new byte[0]).require("refresh OpenSearch");
+    post("/items/_refresh");
+  }
+
+  /**
+   * The index was set to merge little, which suits writes and leaves some 20 segments a shard. This
+   * gives it the few large ones that a merge policy for reads would have kept.
+   */
+  public void tuneForReads() {
+    put("/items/_settings", OpenSearchCluster.resource("for-reads.json"));
+    post("/items/_flush");
+    // With no target size, this only wakes the merge policy.
+    post("/items/_forcemerge");
+    while (http.get(0, "/items/_stats/merge")
+            .require("read OpenSearch's merges")
+            .at("/_all/total/merges/current")
+            .asInt()
+        > 0) {
+      Tasks.sleep(Duration.ofMillis(500));
+    }
+    post("/items/_refresh");
+  }
+
+  private void post(String path) {
+    http.call(0, "POST", path, new byte[0]).require("run " + path + " in OpenSearch");
   }
 
   private void put(String path, String body) {

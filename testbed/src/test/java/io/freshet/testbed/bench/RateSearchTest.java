@@ -1,9 +1,10 @@
 package io.freshet.testbed.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.testbed.load.Measurement;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import io.freshet.testbed.load.Measurement;
 
 class RateSearchTest {
   /** A cluster that acknowledges every rate, and stays fresh up to a limit. */
@@ -13,7 +14,10 @@ class RateSearchTest {
     phase.figure(Measurement.OFFERED, rate);
     phase.count(Measurement.CHANGES, (long) rate);
     phase.time(Measurement.FRESHNESS + "engagement", 0, Duration.ofMillis(50).toNanos());
-    phase.time(Measurement.FRESHNESS + "takedown", 0, Duration.ofMillis(rate <= limit ? 50 : 1500).toNanos());
+    phase.time(
+        Measurement.FRESHNESS + "takedown",
+        0,
+        Duration.ofMillis(rate <= limit ? 50 : 1500).toNanos());
     return phase;
   }
 

@@ -1,13 +1,14 @@
 package io.freshet.testbed.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.testbed.Run;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-import io.freshet.testbed.Run;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Small versions of the scenarios, on real processes. Verdicts on speed are left to full runs. */
 class ScenariosTest {
@@ -15,12 +16,17 @@ class ScenariosTest {
 
   private JsonNode bench(String flags) {
     return Run.of(
-            "bench --json --seed 5 --cores 0 --items 1000 --rate 200 --queries 5 --probes 1 --warm-up 0 --seconds 3 --dir " + dir + " " + flags)
+            "bench --json --seed 5 --cores 0 --items 1000 --rate 200 --queries 5 --probes 1 --warm-up 0 --seconds 3 --dir "
+                + dir
+                + " "
+                + flags)
         .json();
   }
 
   private static List<String> failedChecks(JsonNode result) {
-    return result.path("checks").propertyStream()
+    return result
+        .path("checks")
+        .propertyStream()
         .filter(check -> check.getValue().path("failed").asLong() > 0)
         .map(Map.Entry::getKey)
         .filter(name -> !name.equals("scenario"))
@@ -40,7 +46,8 @@ class ScenariosTest {
     JsonNode result = bench("--scenario hot-items --scale 0.1 --no-defence");
 
     assertThat(failedChecks(result)).contains("final_state_is_acknowledged");
-    assertThat(result.at("/checks/final_state_is_acknowledged/failed").asLong()).isGreaterThanOrEqualTo(300);
+    assertThat(result.at("/checks/final_state_is_acknowledged/failed").asLong())
+        .isGreaterThanOrEqualTo(300);
     assertThat(result.path("passed").asBoolean()).isFalse();
     assertThat(result.has("freshness_p99_ms")).isFalse();
   }

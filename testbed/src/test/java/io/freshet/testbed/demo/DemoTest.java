@@ -1,14 +1,15 @@
 package io.freshet.testbed.demo;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.freshet.cli.cluster.LocalCluster;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands that the demo suggests, as they are printed. */
@@ -18,7 +19,9 @@ class DemoTest {
     try (Feed feed = new WorkloadFeed();
         LocalCluster cluster = LocalCluster.builder(dir).yaml(feed.setUp(dir)).start()) {
       feed.load(cluster.urls(), 200);
-      String settle = "curl \"%1$s/v1/cut?timeout_ms=60000&wait_for=$(curl -s %1$s/v1/fence | cut -d'\"' -f4)\"".formatted(cluster.url(0));
+      String settle =
+          "curl \"%1$s/v1/cut?timeout_ms=60000&wait_for=$(curl -s %1$s/v1/fence | cut -d'\"' -f4)\""
+              .formatted(cluster.url(0));
       shell(settle);
       assertThat(shell("curl " + cluster.url(0) + "/v1/items/drone")).contains("airport");
 
@@ -33,7 +36,9 @@ class DemoTest {
 
       assertThat(answers)
           .satisfiesExactly(
-              search -> assertThat(search).contains("Sourdough starter from scratch", "The Crumb Club", "184200"),
+              search ->
+                  assertThat(search)
+                      .contains("Sourdough starter from scratch", "The Crumb Club", "184200"),
               edit -> assertThat(edit).contains("applied"),
               search -> assertThat(search).contains("Rye for the impatient"),
               takedown -> assertThat(takedown).contains("applied"),
@@ -44,7 +49,10 @@ class DemoTest {
   }
 
   private static String shell(String command) throws IOException {
-    Process shell = new ProcessBuilder("sh", "-c", command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    Process shell =
+        new ProcessBuilder("sh", "-c", command)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
     return new String(shell.getInputStream().readAllBytes(), UTF_8);
   }
 }

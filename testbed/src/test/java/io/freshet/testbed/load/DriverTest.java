@@ -1,27 +1,28 @@
 package io.freshet.testbed.load;
-import com.google.common.collect.HashMultiset;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.freshet.model.config.Plan;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+
+import com.google.common.collect.HashMultiset;
 import io.freshet.testbed.load.FakeTarget.Flaw;
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.ChangeStream;
 import io.freshet.testbed.workload.Mix;
 import io.freshet.testbed.workload.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class DriverTest {
   private static final long SEED = 11;
   private static final int ITEMS = 300;
-  private static final Phase PHASE = Phase.of(Mix.QUILLMARKET, 5000, Duration.ZERO, Duration.ofSeconds(1));
+  private static final Phase PHASE =
+      Phase.of(Mix.QUILLMARKET, 5000, Duration.ZERO, Duration.ofSeconds(1));
 
   private FakeTarget target;
 
@@ -47,7 +48,8 @@ class DriverTest {
     driver.run(PHASE, window -> driver.bulkLoad(window, ITEMS, 2));
     driver.setPatience(Duration.ZERO);
     driver.verify(Integer.MAX_VALUE);
-    assertThat(driver.findings().tallies().get(Check.FINAL_STATE_IS_ACKNOWLEDGED).checked()).isGreaterThan(ITEMS);
+    assertThat(driver.findings().tallies().get(Check.FINAL_STATE_IS_ACKNOWLEDGED).checked())
+        .isGreaterThan(ITEMS);
     return driver.failedChecks();
   }
 
@@ -63,12 +65,14 @@ class DriverTest {
 
   @Test
   void aLostWriteIsFound() {
-    assertThat(failedChecks(Flaw.LOSES_SOME_WRITES)).containsExactly(Check.FINAL_STATE_IS_ACKNOWLEDGED);
+    assertThat(failedChecks(Flaw.LOSES_SOME_WRITES))
+        .containsExactly(Check.FINAL_STATE_IS_ACKNOWLEDGED);
   }
 
   @Test
   void aDeletedItemThatIsStillServedIsFound() {
-    assertThat(failedChecks(Flaw.FORGETS_DELETIONS)).containsExactly(Check.FINAL_STATE_IS_ACKNOWLEDGED);
+    assertThat(failedChecks(Flaw.FORGETS_DELETIONS))
+        .containsExactly(Check.FINAL_STATE_IS_ACKNOWLEDGED);
   }
 
   @Test
@@ -78,7 +82,8 @@ class DriverTest {
 
   @Test
   void aStaleValueUnderANewVersionIsFound() {
-    assertThat(failedChecks(Flaw.SERVES_AN_OLD_VALUE_UNDER_A_NEW_VERSION)).containsExactly(Check.VALUES_BELONG_TO_VERSIONS);
+    assertThat(failedChecks(Flaw.SERVES_AN_OLD_VALUE_UNDER_A_NEW_VERSION))
+        .containsExactly(Check.VALUES_BELONG_TO_VERSIONS);
   }
 
   @Test
@@ -93,7 +98,9 @@ class DriverTest {
     Measurement phase = driver.run(PHASE);
 
     // All four connections are taken in the first moments, and later changes wait for one.
-    assertThat(phase.times().keySet()).filteredOn(name -> name.startsWith(Measurement.FRESHNESS)).hasSize(13);
+    assertThat(phase.times().keySet())
+        .filteredOn(name -> name.startsWith(Measurement.FRESHNESS))
+        .hasSize(13);
     assertThat(phase.freshness().max()).isGreaterThan(600);
   }
 
@@ -113,12 +120,17 @@ class DriverTest {
       Measurement phase = driver.run(PHASE);
       driver.verify(Integer.MAX_VALUE);
       assertThat(driver.failedChecks()).isEmpty();
-      LongStream.range(0, driver.position()).mapToObj(stream::at).filter(write -> write.item() % 2 == part).forEach(expected::add);
+      LongStream.range(0, driver.position())
+          .mapToObj(stream::at)
+          .filter(write -> write.item() % 2 == part)
+          .forEach(expected::add);
       sum.add(JsonMapper.shared().readTree(phase.toDetailedJson().toString()));
       changes += phase.count(Measurement.CHANGES);
       probes += phase.times().get("freshness.takedown").count();
     }
-    assertThat(HashMultiset.create(target.live)).isEqualTo(HashMultiset.create(expected)).isNotEmpty();
+    assertThat(HashMultiset.create(target.live))
+        .isEqualTo(HashMultiset.create(expected))
+        .isNotEmpty();
     assertThat(sum.count(Measurement.CHANGES)).isEqualTo(changes);
     assertThat(sum.times().get("freshness.takedown").count()).isEqualTo(probes);
   }

@@ -2,20 +2,20 @@ package io.freshet.testbed.load;
 
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
+import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.Search;
+import io.freshet.testbed.workload.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.freshet.testbed.workload.Catalogue;
-import io.freshet.testbed.workload.Group;
-import io.freshet.testbed.workload.Search;
-import io.freshet.testbed.workload.Items;
-import io.freshet.testbed.workload.Write;
-import java.util.IdentityHashMap;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An index in memory that keeps every promise, until a test gives it a flaw. */
@@ -30,7 +30,8 @@ final class FakeTarget implements Target {
     THROTTLES
   }
 
-  private final Http http = new Http(List.of("http://unused", "http://unused"), Duration.ofSeconds(1));
+  private final Http http =
+      new Http(List.of("http://unused", "http://unused"), Duration.ofSeconds(1));
   private final Catalogue catalogue;
   private final Flaw flaw;
   private final Map<Integer, long[]> versions = new HashMap<>();
@@ -96,7 +97,9 @@ final class FakeTarget implements Target {
   @Override
   public synchronized Http.Reply search(int node, List<Integer> items, Set<Group> groups) {
     Http.Reply reply = new Http.Reply(200, new byte[0]);
-    replies.put(reply, items.stream().filter(this::isVisible).map(item -> serve(node, item, groups)).toList());
+    replies.put(
+        reply,
+        items.stream().filter(this::isVisible).map(item -> serve(node, item, groups)).toList());
     return reply;
   }
 
@@ -112,14 +115,23 @@ final class FakeTarget implements Target {
     Map<Group, Shown> shown = new EnumMap<>(Group.class);
     for (Group group : groups) {
       long latest = versions.get(item)[group.id()];
-      long older = item >= 0 && group == Group.ENGAGEMENT ? Math.max(1, previous.get(item)[group.id()]) : latest;
-      long version = flaw == Flaw.ONE_NODE_LAGS && node == 1 ? Math.min(latest, item >= 0 && group == Group.ENGAGEMENT ? 1 : latest) : latest;
+      long older =
+          item >= 0 && group == Group.ENGAGEMENT
+              ? Math.max(1, previous.get(item)[group.id()])
+              : latest;
+      long version =
+          flaw == Flaw.ONE_NODE_LAGS && node == 1
+              ? Math.min(latest, item >= 0 && group == Group.ENGAGEMENT ? 1 : latest)
+              : latest;
       long content = flaw == Flaw.SERVES_AN_OLD_VALUE_UNDER_A_NEW_VERSION ? older : version;
       if (latest > 0) {
-        byte[] json = JsonLines.of(List.of(group), (out, _) -> {
-          catalogue.writeFields(out.writeStartObject(), item, group, content);
-          out.writeEndObject();
-        });
+        byte[] json =
+            JsonLines.of(
+                List.of(group),
+                (out, _) -> {
+                  catalogue.writeFields(out.writeStartObject(), item, group, content);
+                  out.writeEndObject();
+                });
         shown.put(group, new Shown(version, JsonMapper.shared().readTree(json)));
       }
     }

@@ -1,0 +1,43 @@
+# The main job, and how it is timed
+
+**The job:** take live changes from 12 sources and make each item's complete record searchable, while bulk
+loads and queries run. **The figure:** p99 freshness of the worst source during a bulk load. It must be within
+1 s, and the goal is 250 ms. **The second figure:** changes a second per core within that limit, counting all
+three staging and three search copies. It must be 5 times OpenSearch's, and the goal is 10.
+
+Why these two: a team without Freshet would write version-guarded updates into OpenSearch. A prototype of that
+took about 830 changes a second a core, and fell 10.6 s behind beside a bulk job of 800 rows a second. Viewers
+expect 5 s. Throughput alone would reward a system that lets its index lag, and pooled freshness would hide
+every takedown behind the view counters, which are half of all changes.
+
+## Decisions
+
+**The version is the change's number.** The first sketch kept a version counter for each item and group. That
+needs shared state between sender threads, and makes a change depend on all earlier ones. With the number as
+the version, change n is a pure function of n. A late change is one with an earlier number's version, a
+duplicate is change n-k again, and a later run rebuilds its ledger by replaying the numbers.
+
+**Load machines thin one stream.** If each drew from its own Zipf distribution over its own items, eight
+machines would make eight lukewarm items in place of one hot one. So each walks the whole stream and sends the
+items that it owns. A test holds the union of the parts to the single stream.
+
+**Deletions take the oldest item.** Random deletions would sooner or later hit the hot items, and every later
+write to those is answered `deleted` at almost no cost. That would have flattered the rate more the longer a run
+lasted. A sliding window keeps the index at its size, and a few late writes still aim at deleted items.
+
+**There is no queue in the generator.** The backlog is the distance between the next change and the one that is
+due. It takes no memory under overload, and a probe cannot overtake it.
+
+**Probes are found in two steps.** These were weighed, and only the last was built:
+
+| Way | Why not |
+|---|---|
+| Poll a search for each probe's value every 5 ms | 130 probes a second at 50 ms each is 1,300 searches a second: a load of its own |
+| One search with the write's token in `wait_for` | Cheapest, but the system under test then knows what is being timed. It has no meaning for a lookup or for the peer |
+| Get by id | Says nothing about the text index, which is the slow part |
+| One search by id for all open probes, then one by value | At most 330 searches a second, and every error is against the cluster |
+
+**The checker is tested by flaws.** `DriverTest` runs the driver on an in-memory index that loses writes, forgets
+deletions, lets the last write win, serves an old value under a new version, or has one lagging node. Each
+flaw must fail the check that is meant for it.
+
