@@ -3,23 +3,22 @@ package io.freshet.search.index;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.index.upkeep.Lanes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.lucene.util.IOUtils;
 
-/** A node's indexes, each in a folder of its own, and the background thread that they share. */
+/** A node's indexes, each in a folder of its own, and the background threads that they share. */
 public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
-  private static final int HEAP_SHARE_OF_A_WRITE_BUFFER = 32;
-
   private final Path root;
-  private final long heapBytes;
-  private final VectorIndex.Factory vectors;
-  private final ExecutorService background =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("index-upkeep").daemon().factory());
+  private final List<ExecutorService> threads = new ArrayList<>();
+  private final NodeResources resources;
 
   public ShardIndexes(Environment environment, VectorIndex.Factory vectors) {
     this(environment.disk().folder("search"), environment.heapBytes(), vectors);
@@ -27,17 +26,24 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
 
   public ShardIndexes(Path root, long heapBytes, VectorIndex.Factory vectors) {
     this.root = root;
-    this.heapBytes = heapBytes;
-    this.vectors = vectors;
+    Lanes lanes =
+        new Lanes(thread("files"), thread("drains"), thread("merges"), thread("checkpoints"));
+    resources = new NodeResources(lanes, System::nanoTime, heapBytes, vectors);
+  }
+
+  private Executor thread(String name) {
+    threads.add(
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("index-" + name).daemon().factory()));
+    return threads.getLast();
   }
 
   @Override
   public ShardIndex open(int shard, Configuration configuration) {
     try {
-      return new WholeRecordIndex(
-          folder(shard), heapBytes / HEAP_SHARE_OF_A_WRITE_BUFFER, vectors, background);
+      return new ColumnarIndex(resources, folder(shard), configuration);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot open the index in " + folder(shard), e);
+      throw new UncheckedIOException("cannot open the index in " + folder(shard) + ": " + e, e);
     }
   }
 
@@ -53,7 +59,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   /** Close the indexes first. */
   @Override
   public void close() {
-    background.close();
+    threads.forEach(ExecutorService::close);
   }
 
   private Path folder(int shard) {

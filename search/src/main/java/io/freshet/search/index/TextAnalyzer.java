@@ -1,14 +1,17 @@
 package io.freshet.search.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.CharStreams;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
-import org.apache.lucene.analysis.cjk.CJKBigramFilter;
-import org.apache.lucene.analysis.cjk.CJKWidthFilter;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
-import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
-import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
-import org.apache.lucene.analysis.miscellaneous.LengthFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 
 /**
  * Turns text into terms, for indexing and for queries alike.
@@ -21,30 +24,58 @@ import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 public final class TextAnalyzer extends Analyzer {
   public static final Analyzer INSTANCE = new TextAnalyzer();
 
-  /** Longer words are left out, which keeps every term below Lucene's limit. */
-  static final int MAX_WORD_CHARS = 255;
-
-  private static final int CJK_SCRIPTS =
-      CJKBigramFilter.HAN
-          | CJKBigramFilter.HIRAGANA
-          | CJKBigramFilter.KATAKANA
-          | CJKBigramFilter.HANGUL;
-
   private TextAnalyzer() {}
 
   @Override
   protected TokenStreamComponents createComponents(String fieldName) {
-    Tokenizer words =
-        new ICUTokenizer(
-            new DefaultICUTokenizerConfig(/* cjkAsWords= */ false, /* myanmarAsWords= */ true));
-    TokenStream pairs =
-        new CJKBigramFilter(new CJKWidthFilter(words), CJK_SCRIPTS, /* outputUnigrams= */ true);
-    return new TokenStreamComponents(
-        words, new LengthFilter(new ICUFoldingFilter(pairs), 1, MAX_WORD_CHARS));
+    return new TokenStreamComponents(new Words());
   }
 
   @Override
   protected TokenStream normalize(String fieldName, TokenStream in) {
     return new ICUFoldingFilter(in);
+  }
+
+  private static final class Words extends Tokenizer {
+    private record Word(String term, int step, int start, int end) {}
+
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final PositionIncrementAttribute step = addAttribute(PositionIncrementAttribute.class);
+    private final OffsetAttribute place = addAttribute(OffsetAttribute.class);
+    private final WordSplitter splitter = new WordSplitter();
+    private final ArrayDeque<Word> words = new ArrayDeque<>();
+    private int length;
+
+    @Override
+    public void reset() throws IOException {
+      super.reset();
+      String text = CharStreams.toString(input);
+      length = text.length();
+      words.clear();
+      splitter.split(
+          text,
+          (bytes, from, to, positions, start, end) ->
+              words.add(
+                  new Word(new String(bytes, from, to - from, UTF_8), positions, start, end)));
+    }
+
+    @Override
+    public boolean incrementToken() {
+      clearAttributes();
+      Word word = words.poll();
+      if (word == null) {
+        return false;
+      }
+      term.append(word.term());
+      step.setPositionIncrement(word.step());
+      place.setOffset(correctOffset(word.start()), correctOffset(word.end()));
+      return true;
+    }
+
+    @Override
+    public void end() throws IOException {
+      super.end();
+      place.setOffset(correctOffset(length), correctOffset(length));
+    }
   }
 }

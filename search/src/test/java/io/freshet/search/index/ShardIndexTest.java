@@ -1,18 +1,41 @@
 package io.freshet.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardIndexTest {
   @TempDir Path folder;
@@ -21,17 +44,19 @@ class ShardIndexTest {
     return new ShardIndexes(folder, 1 << 20, ModelVectors::open);
   }
 
+  /** The smaller the heap, the more drains, merges and log files there are. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void everyOpenViewShowsItsOwnSequence(long seed) throws IOException {
+  @CsvSource({"1, 300000", "2, 1000000", "3, 100000000"})
+  void everyOpenViewShowsItsOwnSequence(long seed, long heapBytes) throws IOException {
     Random random = new Random(seed);
     ModelShard shard = new ModelShard(random, 600);
+    SteppedNode node = new SteppedNode(random, heapBytes);
     List<ViewCheck> open = new ArrayList<>();
-    try (ShardIndexes indexes = indexes();
-        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
-      for (int generation = 0; generation < 150; generation++) {
+    try (ShardIndex index = node.open(folder)) {
+      for (int generation = 0; generation < 120; generation++) {
         open.add(advance(index, shard.change(1 + random.nextInt(120))));
-        while (!open.isEmpty() && random.nextInt(12) < open.size()) {
+        node.step();
+        while (!open.isEmpty() && random.nextInt(24) < open.size()) {
           ViewCheck old = open.remove(random.nextInt(open.size()));
           if (random.nextInt(4) == 0) {
             old.run(shard);
@@ -40,7 +65,34 @@ class ShardIndexTest {
           assertThat(old.view().tryRetain()).isFalse();
         }
       }
-      open.forEach(check -> check.view().release());
+    }
+  }
+
+  @Test
+  void aViewHoldsStillWhileTheWriterAndTheBackgroundThreadsRun() throws Exception {
+    ModelShard shard = new ModelShard(new Random(5), 5000);
+    ModelShard draws = new ModelShard(new Random(6), 0);
+    BlockingQueue<ViewCheck> handed = new ArrayBlockingQueue<>(1);
+    try (ShardIndexes indexes = indexes();
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION);
+        ExecutorService reader = Executors.newSingleThreadExecutor()) {
+      handed.add(advance(index, shard.change(8000)));
+      Future<?> reads =
+          reader.submit(() -> {
+            for (int i = 0; i < 6; i++) {
+              ViewCheck check = handed.take();
+              check.run(draws);
+              check.view().release();
+            }
+            return null;
+          });
+      while (!reads.isDone()) {
+        ViewCheck check = advance(index, shard.change(300));
+        if (!handed.offer(check)) {
+          check.view().release();
+        }
+      }
+      reads.get();
     }
   }
 
@@ -57,9 +109,7 @@ class ShardIndexTest {
       }
       try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
         assertThat(index.progress()).isEqualTo(mixed);
-        ViewCheck check = advance(index, shard.change(100));
-        check.run(shard);
-        check.view().release();
+        advance(index, shard.change(100)).run(shard);
       }
       indexes.delete(0);
       try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
@@ -68,11 +118,102 @@ class ShardIndexTest {
     }
   }
 
-  private static ViewCheck advance(ShardIndex index, ModelShard.State to) {
+  @Test
+  void theLargestValuesAreIndexed() throws IOException {
+    String keyword = "é".repeat(4096);
+    List<String> tags = IntStream.range(0, 100).mapToObj(n -> n + keyword.substring(1)).toList();
+    String text = "\uFDFA".repeat(5000) + " again".repeat(170_000) + " last";
+    Row row = row(1, 2, Fields.of(tags)).with(cell(2, 3, Fields.of(text)));
+    ItemRecord record = new ItemRecord(ItemId.of("x".repeat(512)), Visibility.VISIBLE, row);
+    try (ShardIndexes indexes = indexes()) {
+      try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+        index.apply(ModelShard.CONFIGURATION, List.of(record), new Progress(2, 2));
+      }
+      try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+        SearchView view = (SearchView) index.openView();
+        assertThat(view.get(record.id())).isEqualTo(record);
+        assertThat(count(view, view.keywordIn(ModelShard.TAGS, List.of(tags.getLast())))).isOne();
+        assertThat(count(view, word(ModelShard.WORDS, "last"))).isOne();
+      }
+    }
+  }
+
+  @Test
+  void anAddedFieldIsKeptEvenIfTheNodeRestartsWithAnOlderConfiguration() throws IOException {
+    Configuration before =
+        Configuration.parse("{owner: catalog, groups: {catalog: {fields: {title: text}}}}");
+    Configuration after =
+        before
+            .next("{owner: catalog, groups: {catalog: {fields: {title: text, subtitle: text}}}}")
+            .next();
+    ItemRecord record =
+        new ItemRecord(ItemId.of("a"), Visibility.VISIBLE, row(1, 0, Fields.of("one", "two")));
+    try (ShardIndexes indexes = indexes()) {
+      try (ShardIndex index = indexes.open(0, before)) {
+        index.apply(after, List.of(record), new Progress(1, 1));
+      }
+      try (ShardIndex index = indexes.open(0, before)) {
+        assertThat(count((SearchView) index.openView(), word(new FieldRef(0, 1), "two"))).isOne();
+      }
+    }
+  }
+
+  @Test
+  void idsWithTheSameHashStayApart() {
+    Map<Integer, ItemId> byHash = new HashMap<>();
+    ItemId first = null;
+    ItemId second = null;
+    for (int n = 0; first == null; n++) {
+      second = ItemId.of("item-" + n);
+      first = byHash.put(second.hash(), second);
+    }
+    ItemRecord one = new ItemRecord(first, Visibility.VISIBLE, row(1, 0, Fields.of("one")));
+    ItemRecord two = new ItemRecord(second, Visibility.VISIBLE, row(2, 0, Fields.of("two")));
+    try (ShardIndexes indexes = indexes();
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+      index.apply(ModelShard.CONFIGURATION, List.of(one), new Progress(1, 1));
+      IndexView early = index.openView();
+      index.apply(ModelShard.CONFIGURATION, List.of(two), new Progress(2, 2));
+      IndexView late = index.openView();
+      assertThat(early.get(second)).isNull();
+      assertThat(late.get(first)).isEqualTo(one);
+      assertThat(late.get(second)).isEqualTo(two);
+    }
+  }
+
+  @Test
+  void aLeftOutValueThatIsNotHeldFailsTheIndex() {
+    Row row = row(1, 0, Fields.of("long ".repeat(20))).withoutLargeValues();
+    List<ItemRecord> records = List.of(new ItemRecord(ItemId.of("a"), Visibility.VISIBLE, row));
+    try (ShardIndexes indexes = indexes();
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+      assertThatThrownBy(() -> index.apply(ModelShard.CONFIGURATION, records, new Progress(1, 1)))
+          .hasMessageContaining("does not hold");
+      assertThatThrownBy(index::openView).hasMessageContaining("has failed");
+    }
+  }
+
+  static ViewCheck advance(ShardIndex index, ModelShard.State to) {
     index.apply(
         ModelShard.CONFIGURATION,
         to.changedAfter(index.progress().oldest()),
         new Progress(to.sequence(), to.sequence()));
     return new ViewCheck((SearchView) index.openView(), to);
+  }
+
+  private static Row row(long sequence, int group, Fields value) {
+    return Row.EMPTY.with(cell(sequence, group, value));
+  }
+
+  private static Cell cell(long sequence, int group, Fields value) {
+    return new Cell(group, sequence, Version.of(sequence), null, false, 0, value);
+  }
+
+  private static Query word(FieldRef field, String word) {
+    return new TermQuery(new Term(IndexFields.name(field), word));
+  }
+
+  private static int count(SearchView view, Query query) throws IOException {
+    return new IndexSearcher(view.reader()).count(query);
   }
 }

@@ -87,6 +87,8 @@ record ViewCheck(SearchView view, ModelShard.State state) {
         new Case(
             view.numberRange(ModelShard.SCORE, IndexFields.toLong(-0.5), Long.MAX_VALUE),
             r -> value(r, ModelShard.SCORE) instanceof Double score && score >= -0.5));
+    List<ItemId> ids = List.of(ItemId.of("item-1"), ItemId.of("item-" + draws.skewed(999)));
+    cases.add(new Case(view.idIn(ids), record -> ids.contains(record.id())));
     Map<FieldRef, List<String>> wanted = new LinkedHashMap<>();
     wanted.put(ModelShard.TAGS, List.of(word, next, "w399"));
     wanted.put(ModelShard.CREATOR, List.of("c" + draws.skewed(300)));

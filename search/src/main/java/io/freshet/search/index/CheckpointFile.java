@@ -1,0 +1,64 @@
+package io.freshet.search.index;
+
+import io.freshet.model.ByteReader;
+import io.freshet.search.index.column.Columns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one file that says what an index holds. It is replaced atomically, after every file that it
+ * names is durable. Its version covers the formats of those files too.
+ *
+ * @param description the progress, and what each part wrote about its files
+ */
+record CheckpointFile(ByteReader description, Columns columns) {
+  private static final String NAME = "checkpoint";
+  private static final String UNFINISHED = "checkpoint.new";
+  private static final String FORMAT = "FreshetIndex";
+  private static final int VERSION = 2;
+
+  /** Null if the folder has no checkpoint. */
+  static @Nullable CheckpointFile read(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(NAME))) {
+      return null;
+    }
+    try (Directory directory = new MMapDirectory(folder);
+        IndexInput in = directory.openInput(NAME, IOContext.READONCE)) {
+      CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
+      CodecUtil.checksumEntireFile(in);
+      in.seek(CodecUtil.headerLength(FORMAT));
+      byte[] description = new byte[in.readVInt()];
+      in.readBytes(description, 0, description.length);
+      return new CheckpointFile(new ByteReader(description), Columns.read(in));
+    }
+  }
+
+  static void write(Path folder, byte[] description, IOConsumer<DataOutput> columns)
+      throws IOException {
+    Files.deleteIfExists(folder.resolve(UNFINISHED));
+    try (Directory directory = new MMapDirectory(folder)) {
+      try (IndexOutput out = directory.createOutput(UNFINISHED, IOContext.DEFAULT)) {
+        CodecUtil.writeHeader(out, FORMAT, VERSION);
+        out.writeVInt(description.length);
+        out.writeBytes(description, description.length);
+        columns.accept(out);
+        CodecUtil.writeFooter(out);
+      }
+      directory.sync(List.of(UNFINISHED));
+      directory.syncMetaData();
+      directory.rename(UNFINISHED, NAME);
+      directory.syncMetaData();
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package io.freshet.search.index;
+
+import static com.google.common.base.Verify.verify;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.index.column.Columns;
+import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.records.RecordStore;
+import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.Retired;
+import io.freshet.search.index.upkeep.Workspace;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's index, in which a change costs only what it changed. */
+final class ColumnarIndex implements ShardIndex {
+  /**
+   * A checkpoint writes every column. So it waits until a good share of the items may have changed,
+   * or a long time; that bounds its cost for each change, and what a crash leaves to replay.
+   */
+  private static final int ITEMS_PER_CHANGE_THAT_IS_DUE = 8;
+
+  private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
+  private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
+  private static final int RECORDS_BETWEEN_UPKEEP = 1024;
+
+  private final NodeResources node;
+  private final Path folder;
+  private final Columns columns;
+  private final Retired retired;
+  private final RecordStore records;
+  private final VectorIndex vectors;
+  private final FieldIndexes fields;
+
+  /** Set from any thread. The next call of the writer throws it, and nothing more is saved. */
+  private volatile @Nullable RuntimeException failure;
+
+  private Progress progress = Progress.EMPTY;
+  private long configurationVersion;
+  private @Nullable Job<Snapshot> checkpoint;
+  private long durableSnapshot = -1;
+  private long checkpointedAt;
+  private long changesSinceCheckpoint;
+
+  ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
+    this.node = node;
+    this.folder = folder;
+    CheckpointFile saved = CheckpointFile.read(folder);
+    ByteReader description = saved == null ? null : saved.description();
+    if (saved == null) {
+      IOUtils.rm(folder);
+    }
+    columns = saved == null ? new Columns() : saved.columns();
+    retired = new Retired(columns, node.lanes.files());
+    Workspace space = new Workspace(folder, columns, node.lanes, retired, node.logFileBytes());
+    records = new RecordStore(space);
+    vectors =
+        node.vectors.open(
+            Files.createDirectories(folder.resolve("vectors")),
+            description == null ? null : description.sized());
+    fields = new FieldIndexes(space, vectors);
+    node.openIndexes.incrementAndGet();
+    try {
+      if (description != null) {
+        progress = new Progress(description.varint(), description.varint());
+      }
+      records.open(description);
+      fields.open(
+          description,
+          (ordinal, group) ->
+              records.value(ordinal, records.head(ordinal).record().row().cell(group)));
+      fields.extendTo(configuration);
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(this::closeParts);
+      throw e;
+    }
+    checkpointedAt = node.nanoTime.getAsLong();
+  }
+
+  @Override
+  public Progress progress() {
+    return progress;
+  }
+
+  @Override
+  public void apply(Configuration configuration, List<ItemRecord> changed, Progress reached) {
+    throwIfFailed();
+    try {
+      if (configuration.version() != configurationVersion) {
+        fields.extendTo(configuration);
+        configurationVersion = configuration.version();
+      }
+      for (ItemRecord record : changed) {
+        replace(record);
+        if (++changesSinceCheckpoint % RECORDS_BETWEEN_UPKEEP == 0) {
+          upkeep();
+        }
+      }
+      progress = reached;
+      upkeep();
+      if (checkpoint == null && isCheckpointDue()) {
+        checkpoint = startCheckpoint();
+      }
+    } catch (IOException e) {
+      throw fail(new UncheckedIOException(e));
+    } catch (RuntimeException e) {
+      throw fail(e);
+    }
+  }
+
+  private void replace(ItemRecord record) throws IOException {
+    RecordStore.Head held = records.find(record.id());
+    Row before = held == null ? Row.EMPTY : held.record().row();
+    Row after = record.row();
+    if (held != null && after.sequence() <= before.sequence()) {
+      return;
+    }
+    int ordinal = held == null ? records.add(record.id()) : held.ordinal();
+    boolean isDeleted = record.visibility() == Visibility.DELETED;
+    // Without a document an item is as good as deleted, and a new document starts out visible.
+    Visibility was = held == null ? Visibility.DELETED : held.record().visibility();
+    boolean needsText = was == Visibility.DELETED;
+    for (Cell cell : isDeleted ? removalsOf(before) : after.cellsChangedAfter(before.sequence())) {
+      needsText |= change(ordinal, before.cell(cell.group()), cell);
+    }
+    records.putHead(ordinal, record);
+    if (needsText && !isDeleted) {
+      fields.indexText(ordinal, (item, group) -> records.value(item, after.cell(group)));
+    }
+    if (record.visibility() != was) {
+      fields.setVisibility(ordinal, record.visibility());
+    }
+  }
+
+  private static List<Cell> removalsOf(Row row) {
+    return row.cells().stream().map(cell -> Cell.absent(cell.group())).toList();
+  }
+
+  /** Returns whether the item's text changed. */
+  private boolean change(int ordinal, Cell before, Cell after) throws IOException {
+    if (after.isLeftOut()) {
+      verify(
+          Objects.equals(before.version(), after.version()),
+          "a record leaves out a value of group %s that the index does not hold",
+          after.group());
+      return false;
+    }
+    Fields old = records.value(ordinal, before);
+    if (Objects.equals(old, after.fields())) {
+      return false;
+    }
+    records.putValue(ordinal, after);
+    return fields.change(ordinal, after.group(), old, after.fields());
+  }
+
+  private void upkeep() throws IOException {
+    records.upkeep();
+    fields.upkeep(node.overlayBudget());
+    if (checkpoint != null && checkpoint.isDone()) {
+      finishCheckpoint(checkpoint);
+    }
+    retired.removeBefore(Math.min(columns.forgetReleased(), durableSnapshot));
+  }
+
+  private boolean isCheckpointDue() {
+    Duration gap =
+        changesSinceCheckpoint > columns.items() / ITEMS_PER_CHANGE_THAT_IS_DUE
+            ? LEAST_CHECKPOINT_GAP
+            : MOST_CHECKPOINT_GAP;
+    return changesSinceCheckpoint > 0
+        && node.nanoTime.getAsLong() - checkpointedAt >= gap.toNanos();
+  }
+
+  private Job<Snapshot> startCheckpoint() throws IOException {
+    checkpointedAt = node.nanoTime.getAsLong();
+    changesSinceCheckpoint = 0;
+    Snapshot snapshot = columns.snapshot();
+    ByteWriter parts = new ByteWriter(1024).varint(progress.oldest()).varint(progress.newest());
+    IORunnable saveRecords = records.checkpoint(parts);
+    fields.checkpoint(parts);
+    IOConsumer<DataOutput> saveColumns = columns.saver(snapshot);
+    VectorIndex.Checkpoint vectorCheckpoint = vectors.checkpoint();
+    return Job.start(
+        node.lanes.checkpoints(),
+        () -> {
+          saveRecords.run();
+          ByteWriter description = new ByteWriter(parts.size()).sized(vectorCheckpoint.save());
+          description.raw(parts.toByteArray(), 0, parts.size());
+          CheckpointFile.write(folder, description.toByteArray(), saveColumns);
+          snapshot.release();
+          vectorCheckpoint.committed();
+          return snapshot;
+        });
+  }
+
+  private void finishCheckpoint(Job<Snapshot> job) throws IOException {
+    checkpoint = null;
+    durableSnapshot = job.await().number();
+  }
+
+  @Override
+  public IndexView openView() {
+    throwIfFailed();
+    verify(progress.isExact(), "a view needs exact progress, not %s", progress);
+    try {
+      return new ColumnarView(
+          progress.newest(),
+          columns.snapshot(),
+          records,
+          fields.view(),
+          vectors.openView(),
+          this::fail);
+    } catch (IOException e) {
+      throw fail(new UncheckedIOException(e));
+    }
+  }
+
+  private RuntimeException fail(RuntimeException cause) {
+    failure = cause;
+    return cause;
+  }
+
+  private void throwIfFailed() {
+    RuntimeException cause = failure;
+    if (cause != null) {
+      throw new IllegalStateException("the index in " + folder + " has failed", cause);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      IOUtils.close(this::saveForClosing, this::closeParts);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void saveForClosing() throws IOException {
+    if (checkpoint != null) {
+      finishCheckpoint(checkpoint);
+    }
+    if (failure == null) {
+      finishCheckpoint(startCheckpoint());
+      retired.removeBefore(durableSnapshot);
+    }
+  }
+
+  private void closeParts() throws IOException {
+    node.openIndexes.decrementAndGet();
+    IOUtils.close(fields, records, retired, vectors::close);
+  }
+}

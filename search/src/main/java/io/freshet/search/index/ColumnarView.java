@@ -1,0 +1,218 @@
+package io.freshet.search.index;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.records.RecordStore;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.TermIndex;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of the columns, with the segments that its locations point to. */
+final class ColumnarView implements SearchView {
+  final Snapshot snapshot;
+  final FieldIndexes.View fields;
+  final Column.Reader hashes;
+
+  private final AtomicInteger references = new AtomicInteger(1);
+  private final long sequence;
+  private final RecordStore records;
+  private final VectorIndex.View vectors;
+  private final Consumer<RuntimeException> onDamage;
+  private final Column.Reader locations;
+  private final SegmentView[] segments;
+  private final int[] docBases;
+
+  /** Made on demand, since no query asks for most views. */
+  private final Supplier<IndexReader> reader = Suppliers.memoize(this::openReader);
+
+  ColumnarView(
+      long sequence,
+      Snapshot snapshot,
+      RecordStore records,
+      FieldIndexes.View fields,
+      VectorIndex.View vectors,
+      Consumer<RuntimeException> onDamage) {
+    this.sequence = sequence;
+    this.snapshot = snapshot;
+    this.records = records;
+    this.fields = fields;
+    this.vectors = vectors;
+    this.onDamage = onDamage;
+    hashes = records.hashes().at(snapshot);
+    locations = fields.textLocations().at(snapshot);
+    segments = fields.text().toArray(SegmentView[]::new);
+    docBases = new int[segments.length];
+    for (int i = 1; i < segments.length; i++) {
+      docBases[i] = docBases[i - 1] + segments[i - 1].docs().length();
+    }
+  }
+
+  @Override
+  public long sequence() {
+    return sequence;
+  }
+
+  @Override
+  public boolean tryRetain() {
+    return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  @Override
+  public void release() {
+    if (references.decrementAndGet() == 0) {
+      vectors.release();
+      snapshot.release();
+    }
+  }
+
+  @Override
+  public IndexReader reader() {
+    return reader.get();
+  }
+
+  private IndexReader openReader() {
+    ItemLeaf[] leaves = new ItemLeaf[segments.length];
+    Arrays.setAll(leaves, i -> new ItemLeaf(this, segments[i], i));
+    try {
+      // It is never closed: the segments' files go when the last snapshot that knows them does.
+      return new MultiReader(leaves);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Query idIn(Collection<ItemId> ids) {
+    return new IdFilter(ids);
+  }
+
+  @Override
+  public Query keywordIn(FieldRef field, Collection<String> values) {
+    return new KeywordFilter(field, new KeywordFilter.AnyOf(Set.copyOf(values)));
+  }
+
+  @Override
+  public Query keywordRange(FieldRef field, @Nullable Bound lower, @Nullable Bound upper) {
+    return new KeywordFilter(field, new KeywordFilter.Between(lower, upper));
+  }
+
+  @Override
+  public Query numberRange(FieldRef field, long min, long max) {
+    return new NumberFilter(IndexFields.name(field), min, max);
+  }
+
+  @Override
+  public KeywordValues keywords(LeafReaderContext leaf, FieldRef field) {
+    KeywordIndex.View keywords = fields.keywords().get(field);
+    if (keywords == null) {
+      return _ -> List.of();
+    }
+    int[] ordinals = ((ItemLeaf) leaf.reader()).ordinals;
+    Column.Reader masks = keywords.masks().at(snapshot);
+    return doc -> {
+      long mask = masks.get(ordinals[doc]);
+      if ((mask & KeywordIndex.HAS_RARE) != 0) {
+        Object all = requireNonNull(value(ordinals[doc], field.group())).get(field.field());
+        return all instanceof String one
+            ? List.of(one)
+            : List.copyOf(new HashSet<>(KeywordIndex.listOf(all)));
+      }
+      String[] values = new String[Long.bitCount(mask)];
+      for (int i = 0; i < values.length; i++, mask &= mask - 1) {
+        values[i] = keywords.common().get(Long.numberOfTrailingZeros(mask));
+      }
+      return Arrays.asList(values);
+    };
+  }
+
+  @Override
+  public int ordinal(int doc) {
+    int leaf = ReaderUtil.subIndex(doc, docBases);
+    return segments[leaf].ordinals()[doc - docBases[leaf]];
+  }
+
+  @Override
+  public int doc(int ordinal) {
+    long location = ordinal < snapshot.items() ? locations.get(ordinal) : 0;
+    for (int leaf = 0; leaf < segments.length; leaf++) {
+      if (segments[leaf].id() == TermIndex.segmentOf(location)) {
+        int doc = TermIndex.docOf(location);
+        return segments[leaf].docs().get(doc) ? docBases[leaf] + doc : -1;
+      }
+    }
+    return -1;
+  }
+
+  /** As {@link #doc}, by id. */
+  int docOf(ItemId id) {
+    return read(() -> {
+      RecordStore.Head head = records.find(id, snapshot);
+      return head == null ? -1 : doc(head.ordinal());
+    });
+  }
+
+  /** Where a leaf starts in {@link #reader}. */
+  int docBase(int leaf) {
+    return docBases[leaf];
+  }
+
+  @Override
+  public @Nullable ItemRecord get(ItemId id) {
+    return read(() -> {
+      RecordStore.Head head = records.find(id, snapshot);
+      return head == null ? null : records.complete(head, snapshot);
+    });
+  }
+
+  @Override
+  public ItemId id(int ordinal) {
+    return read(() -> records.head(ordinal, snapshot).record().id());
+  }
+
+  @Override
+  public ItemRecord record(int ordinal) {
+    return read(() -> records.complete(records.head(ordinal, snapshot), snapshot));
+  }
+
+  @Override
+  public @Nullable Fields value(int ordinal, int group) {
+    return read(() -> records.value(ordinal, group, snapshot));
+  }
+
+  /** Tells the writer of damage that a query finds, so that the replica is rebuilt. */
+  private <T extends @Nullable Object> T read(Supplier<T> fromRecords) {
+    try {
+      return fromRecords.get();
+    } catch (UncheckedIOException damage) {
+      onDamage.accept(damage);
+      throw damage;
+    }
+  }
+
+  @Override
+  public VectorIndex.View vectors() {
+    return vectors;
+  }
+}

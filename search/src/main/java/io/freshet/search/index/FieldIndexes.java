@@ -1,0 +1,260 @@
+package io.freshet.search.index;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.TermField;
+import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.index.upkeep.Workspace;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each changed value to the one structure that holds its field. All of an item's text is one
+ * document, so that a query scores its fields together; every item that is not deleted has one.
+ */
+final class FieldIndexes implements Closeable {
+  /** The fields at one moment. */
+  record View(
+      FieldInfos infos,
+      List<SegmentView> text,
+      Column textLocations,
+      ImmutableMap<String, NumberColumn> numbers,
+      ImmutableMap<FieldRef, KeywordIndex.View> keywords) {}
+
+  /** Reads the latest value of one group of one item. */
+  interface Values {
+    @Nullable Fields of(int ordinal, int group);
+  }
+
+  /** Takes a field's new value, which differs from its old one. */
+  private interface Setter {
+    void set(int ordinal, @Nullable Object value) throws IOException;
+  }
+
+  /** What one group indexes, by field id. */
+  private static final class Group {
+    final Map<Integer, TermField> texts = new LinkedHashMap<>();
+    final Map<Integer, Setter> others = new LinkedHashMap<>();
+    int slots;
+  }
+
+  private final Workspace space;
+  private final VectorIndex vectors;
+  private final Column hidden;
+  private final TermIndex text;
+  private final List<TermIndex> termIndexes = new ArrayList<>();
+  private final Map<FieldRef, IndexedField> fields = new LinkedHashMap<>();
+  private final Map<Integer, Group> groups = new HashMap<>();
+  private final Map<FieldRef, KeywordIndex> keywords = new LinkedHashMap<>();
+  private final WordSplitter splitter = new WordSplitter();
+  private ImmutableMap<String, NumberColumn> numbers = ImmutableMap.of();
+  private @Nullable FieldInfos infos;
+
+  FieldIndexes(Workspace space, VectorIndex vectors) {
+    this.space = space;
+    this.vectors = vectors;
+    hidden = space.columns().column("hidden");
+    text = new TermIndex(space, "text");
+    termIndexes.add(text);
+  }
+
+  /** Opens what {@link #checkpoint} described, if anything, and refills the overlays. */
+  void open(@Nullable ByteReader saved, Values values) throws IOException {
+    BitSet lostText = text.open(saved, this::isVisible);
+    for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
+      IndexedField field = IndexedField.readFrom(requireNonNull(saved));
+      FieldRef ref = field.ref();
+      for (int ordinal : add(field, saved).stream().toArray()) {
+        Fields value = requireNonNull(values.of(ordinal, ref.group()));
+        requireNonNull(keywords.get(ref)).set(ordinal, value.get(ref.field()));
+      }
+    }
+    for (int ordinal : lostText.stream().toArray()) {
+      indexText(ordinal, values);
+    }
+  }
+
+  void checkpoint(ByteWriter out) {
+    text.checkpoint(out);
+    out.varint(fields.size());
+    for (IndexedField field : fields.values()) {
+      field.writeTo(out);
+      KeywordIndex keyword = keywords.get(field.ref());
+      if (keyword != null) {
+        keyword.checkpoint(out);
+      }
+    }
+  }
+
+  /** Starts to index the fields that are new. No item has a value for them yet. */
+  void extendTo(Configuration configuration) throws IOException {
+    for (IndexedField field : IndexedField.of(configuration)) {
+      if (!fields.containsKey(field.ref())) {
+        add(field, null);
+      }
+    }
+  }
+
+  /** Returns the items whose values must be given again. */
+  private BitSet add(IndexedField field, @Nullable ByteReader saved) throws IOException {
+    FieldRef ref = field.ref();
+    fields.put(ref, field);
+    infos = null;
+    Group group = groups.computeIfAbsent(ref.group(), _ -> new Group());
+    group.slots = Math.max(group.slots, ref.field() + 1);
+    switch (field.type()) {
+      case TEXT -> group.texts.put(ref.field(), field.asText());
+      case VECTOR ->
+          group.others.put(ref.field(), (item, value) -> vectors.put(ref, item, (float[]) value));
+      case KEYWORD -> {
+        KeywordIndex keyword = new KeywordIndex(space, field.name());
+        keywords.put(ref, keyword);
+        termIndexes.add(keyword.rare);
+        group.others.put(ref.field(), keyword::set);
+        return keyword.open(saved);
+      }
+      default -> {
+        NumberColumn number = new NumberColumn(space.columns(), field.name());
+        numbers =
+            ImmutableMap.<String, NumberColumn>builder()
+                .putAll(numbers)
+                .put(field.name(), number)
+                .buildOrThrow();
+        group.others.put(ref.field(), number::set);
+      }
+    }
+    return new BitSet();
+  }
+
+  /** Indexes a group's change, except in its text. Returns whether the text changed. */
+  boolean change(int ordinal, int groupId, @Nullable Fields before, @Nullable Fields after)
+      throws IOException {
+    Group group = groups.get(groupId);
+    if (group == null) {
+      return false;
+    }
+    @Nullable Object[] old = decode(before, group);
+    @Nullable Object[] now = decode(after, group);
+    for (Map.Entry<Integer, Setter> field : group.others.entrySet()) {
+      int id = field.getKey();
+      if (!Objects.deepEquals(old[id], now[id])) {
+        field.getValue().set(ordinal, now[id]);
+      }
+    }
+    for (int id : group.texts.keySet()) {
+      if (!Objects.equals(old[id], now[id])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Object[] decode(@Nullable Fields value, Group group) {
+    return (value == null ? Fields.EMPTY : value).toArray(group.slots);
+  }
+
+  /** Replaces the item's text document. */
+  void indexText(int ordinal, Values values) throws IOException {
+    text.startDocument(ordinal, isVisible(ordinal));
+    for (Map.Entry<Integer, Group> entry : groups.entrySet()) {
+      Group group = entry.getValue();
+      if (!group.texts.isEmpty()) {
+        @Nullable Object[] held = decode(values.of(ordinal, entry.getKey()), group);
+        group.texts.forEach((id, field) -> {
+          if (held[id] instanceof String words) {
+            indexWords(field, words);
+          }
+        });
+      }
+    }
+  }
+
+  private void indexWords(TermField field, String words) {
+    text.index(
+        field,
+        terms ->
+            splitter.split(words, (term, from, to, step, _, _) -> terms.add(term, from, to, step)));
+  }
+
+  /** Shows, hides or removes an item that has a text document. */
+  void setVisibility(int ordinal, ItemRecord.Visibility visibility) {
+    hidden.set(ordinal, visibility == ItemRecord.Visibility.HIDDEN ? 1 : 0);
+    if (visibility == ItemRecord.Visibility.DELETED) {
+      text.remove(ordinal);
+    } else {
+      text.show(ordinal, isVisible(ordinal));
+    }
+  }
+
+  private boolean isVisible(int ordinal) {
+    return hidden.get(ordinal) == 0;
+  }
+
+  /** Drains the largest overlay if together they take more than their share of the heap. */
+  void upkeep(long overlayBudget) throws IOException {
+    long bytes = 0;
+    for (TermIndex index : termIndexes) {
+      index.upkeep();
+      bytes += index.overlayBytes();
+    }
+    if (bytes > overlayBudget) {
+      Collections.max(termIndexes, Comparator.comparingLong(TermIndex::overlayBytes)).drain();
+    }
+  }
+
+  View view() {
+    if (infos == null) {
+      infos = describe();
+    }
+    return new View(
+        infos,
+        text.view(),
+        text.locations(),
+        numbers,
+        ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)));
+  }
+
+  private FieldInfos describe() {
+    List<FieldInfo> described = new ArrayList<>();
+    for (Group group : groups.values()) {
+      for (TermField field : group.texts.values()) {
+        described.add(field.describe(described.size(), DocValuesType.NONE));
+      }
+    }
+    Stream.concat(Stream.of(IndexFields.ORDINAL, IndexFields.ID_HASH), numbers.keySet().stream())
+        .map(name -> new TermField(name, IndexOptions.NONE))
+        .forEach(field -> described.add(field.describe(described.size(), DocValuesType.NUMERIC)));
+    return new FieldInfos(described.toArray(FieldInfo[]::new));
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(termIndexes);
+  }
+}

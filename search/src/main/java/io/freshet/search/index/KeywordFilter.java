@@ -1,0 +1,158 @@
+package io.freshet.search.index;
+
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.SearchView.Bound;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.SegmentView;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
+
+/** Items that hold a wanted keyword: by a bit of their mask, or in the postings of rare values. */
+final class KeywordFilter extends ItemFilter {
+  /** Which keywords are wanted. */
+  sealed interface Wanted {
+    boolean includes(String keyword);
+
+    /** Stops at each wanted term. */
+    void walk(TermsEnum terms, IORunnable atTerm) throws IOException;
+  }
+
+  record AnyOf(Set<String> keywords) implements Wanted {
+    @Override
+    public boolean includes(String keyword) {
+      return keywords.contains(keyword);
+    }
+
+    @Override
+    public void walk(TermsEnum terms, IORunnable atTerm) throws IOException {
+      for (String keyword : keywords) {
+        if (terms.seekExact(new BytesRef(keyword))) {
+          atTerm.run();
+        }
+      }
+    }
+  }
+
+  record Between(@Nullable Bound lower, @Nullable Bound upper) implements Wanted {
+    @Override
+    public boolean includes(String keyword) {
+      BytesRef term = new BytesRef(keyword);
+      return isInside(term, lower, 1) && isInside(term, upper, -1);
+    }
+
+    @Override
+    public void walk(TermsEnum terms, IORunnable atTerm) throws IOException {
+      BytesRef first = new BytesRef(lower == null ? "" : lower.value());
+      BytesRef term = terms.seekCeil(first) == TermsEnum.SeekStatus.END ? null : terms.term();
+      for (; term != null && isInside(term, upper, -1); term = terms.next()) {
+        if (isInside(term, lower, 1)) {
+          atTerm.run();
+        }
+      }
+    }
+
+    /** The side is 1 if the inside is above the bound, and -1 if it is below. */
+    private static boolean isInside(BytesRef term, @Nullable Bound bound, int side) {
+      if (bound == null) {
+        return true;
+      }
+      int order = Integer.signum(term.compareTo(new BytesRef(bound.value())));
+      return order == side || (order == 0 && bound.inclusive());
+    }
+  }
+
+  private static final Wanted ANY = new Between(null, null);
+
+  private final FieldRef field;
+  private final Wanted wanted;
+
+  KeywordFilter(FieldRef field, Wanted wanted) {
+    this.field = field;
+    this.wanted = wanted;
+  }
+
+  @Override
+  Matches in(ColumnarView view) throws IOException {
+    KeywordIndex.View keywords = view.fields.keywords().get(field);
+    if (keywords == null) {
+      return nothing(view);
+    }
+    Column.Reader masks = keywords.masks().at(view.snapshot);
+    if (wanted.equals(ANY)) {
+      return new Tested(ordinal -> masks.get(ordinal) != 0);
+    }
+    long bits = commonBits(keywords.common());
+    FixedBitSet rare = rareDocs(view, keywords.rare());
+    if (bits == 0) {
+      return rare == null ? nothing(view) : new Listed(rare);
+    }
+    if (rare == null) {
+      return new Tested(ordinal -> (masks.get(ordinal) & bits) != 0);
+    }
+    return new Tested(ordinal -> {
+      int doc = view.doc(ordinal);
+      return doc >= 0 && (rare.get(doc) || (masks.get(ordinal) & bits) != 0);
+    });
+  }
+
+  private long commonBits(List<String> common) {
+    long bits = 0;
+    for (int bit = 0; bit < common.size(); bit++) {
+      bits |= wanted.includes(common.get(bit)) ? 1L << bit : 0;
+    }
+    return bits;
+  }
+
+  /** The view's docs whose items have a wanted rare value; null if there are none. */
+  private @Nullable FixedBitSet rareDocs(ColumnarView view, List<SegmentView> segments)
+      throws IOException {
+    if (segments.isEmpty()) {
+      return null;
+    }
+    FixedBitSet docs = new FixedBitSet(view.reader().maxDoc());
+    for (SegmentView segment : segments) {
+      TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
+      wanted.walk(terms, () -> mark(terms.postings(null, PostingsEnum.NONE), segment, view, docs));
+    }
+    return docs.scanIsEmpty() ? null : docs;
+  }
+
+  private static void mark(
+      PostingsEnum holders, SegmentView segment, ColumnarView view, FixedBitSet docs)
+      throws IOException {
+    while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+      int holder = holders.docID();
+      int doc = segment.docs().get(holder) ? view.doc(segment.ordinals()[holder]) : -1;
+      if (doc >= 0) {
+        docs.set(doc);
+      }
+    }
+  }
+
+  @Override
+  public String toString(String defaultField) {
+    return IndexFields.name(field) + ":" + wanted;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeywordFilter that
+        && field.equals(that.field)
+        && wanted.equals(that.wanted);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(field, wanted);
+  }
+}

@@ -1,0 +1,114 @@
+package io.freshet.search.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.TermField;
+import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.index.upkeep.Workspace;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.IndexOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One keyword field. The first 63 values that it meets are <em>common</em>: each is a bit in a
+ * column, so a state or a category costs one array write. The rest are <em>rare</em>, and go to an
+ * inverted index of the field's own, so that changing them leaves the text alone.
+ */
+final class KeywordIndex {
+  static final String RARE_FIELD = "keyword";
+
+  /** Set in the mask of an item that has rare values. */
+  static final long HAS_RARE = Long.MIN_VALUE;
+
+  private static final int MAX_COMMON = Long.SIZE - 1;
+  private static final TermField RARE = new TermField(RARE_FIELD, IndexOptions.DOCS);
+
+  /**
+   * The field at one moment.
+   *
+   * @param common the values, by their bit in a mask
+   */
+  record View(Column masks, ImmutableList<String> common, List<SegmentView> rare) {}
+
+  final TermIndex rare;
+  private final Column masks;
+  private final Map<String, Integer> bits = new LinkedHashMap<>();
+  private ImmutableList<String> common = ImmutableList.of();
+
+  KeywordIndex(Workspace space, String name) {
+    masks = space.columns().column(name);
+    rare = new TermIndex(space, "keywords-" + name);
+  }
+
+  /** A keyword field's value as a list. */
+  @SuppressWarnings("unchecked") // Fields holds no other lists
+  static List<String> listOf(@Nullable Object value) {
+    return value instanceof String one
+        ? List.of(one)
+        : value == null ? List.of() : (List<String>) value;
+  }
+
+  void set(int ordinal, @Nullable Object value) throws IOException {
+    List<String> rareValues = new ArrayList<>();
+    long mask = 0;
+    for (String keyword : listOf(value)) {
+      Integer bit = bits.get(keyword);
+      if (bit == null && bits.size() < MAX_COMMON) {
+        bit = addCommon(keyword);
+      }
+      if (bit == null) {
+        rareValues.add(keyword);
+      }
+      mask |= bit == null ? HAS_RARE : 1L << bit;
+    }
+    masks.set(ordinal, mask);
+    if (rareValues.isEmpty()) {
+      rare.remove(ordinal);
+      return;
+    }
+    rare.startDocument(ordinal, true);
+    rare.index(
+        RARE,
+        field -> {
+          for (String keyword : rareValues) {
+            byte[] term = keyword.getBytes(UTF_8);
+            field.add(term, 0, term.length, 1);
+          }
+        });
+  }
+
+  private int addCommon(String keyword) {
+    bits.put(keyword, bits.size());
+    common = ImmutableList.copyOf(bits.keySet());
+    return bits.size() - 1;
+  }
+
+  View view() {
+    return new View(masks, common, rare.view());
+  }
+
+  void checkpoint(ByteWriter out) {
+    out.varint(common.size());
+    common.forEach(out::string);
+    rare.checkpoint(out);
+  }
+
+  /** As {@link TermIndex#open}. */
+  BitSet open(@Nullable ByteReader saved) throws IOException {
+    for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
+      addCommon(requireNonNull(saved).string());
+    }
+    return rare.open(saved, _ -> true);
+  }
+}

@@ -1,0 +1,48 @@
+package io.freshet.search.index;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Items whose number lies in a range, ends included. */
+final class NumberFilter extends ItemFilter {
+  private final String field;
+  private final long min;
+  private final long max;
+
+  NumberFilter(String field, long min, long max) {
+    this.field = field;
+    this.min = min;
+    this.max = max;
+  }
+
+  @Override
+  Matches in(ColumnarView view) {
+    NumberColumn column = view.fields.numbers().get(field);
+    if (column == null) {
+      return nothing(view);
+    }
+    NumberColumn.Reader numbers = column.at(view.snapshot);
+    return new Tested(ordinal -> {
+      long value = numbers.get(ordinal);
+      return value >= min && value <= max && numbers.isValue(ordinal, value);
+    });
+  }
+
+  @Override
+  public String toString(String defaultField) {
+    return field + ":[" + min + " TO " + max + "]";
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof NumberFilter that
+        && field.equals(that.field)
+        && min == that.min
+        && max == that.max;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(field, min, max);
+  }
+}

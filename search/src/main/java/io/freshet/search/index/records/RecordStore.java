@@ -1,0 +1,161 @@
+package io.freshet.search.index.records;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.upkeep.Workspace;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's records by ordinal, and its ordinals by id. Methods that take a snapshot are for any
+ * thread, and the others for the writer.
+ */
+public final class RecordStore implements Closeable {
+  /** A record without its large values. */
+  public record Head(int ordinal, ItemRecord record) {}
+
+  /** The order is part of the disk format. */
+  private static final List<Visibility> VISIBILITIES =
+      List.of(Visibility.VISIBLE, Visibility.HIDDEN, Visibility.DELETED);
+
+  private static final int HEAD_SLOT = 0;
+
+  private final Workspace space;
+  private final Column hashes;
+  private final OrdinalTable ordinals = new OrdinalTable();
+
+  // Heads are small and every change rewrites one, so they get more room and less copying.
+  private final RecordLog heads;
+  private final RecordLog values;
+
+  public RecordStore(Workspace space) {
+    this.space = space;
+    hashes = space.columns().column("id hash");
+    heads = new RecordLog(space, "heads", 0.25);
+    values = new RecordLog(space, "values", 0.55);
+  }
+
+  /** Opens what {@link #checkpoint} described, or an empty store. */
+  public void open(@Nullable ByteReader saved) throws IOException {
+    heads.open(saved);
+    values.open(saved);
+    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
+      ordinals.add((int) hashes.get(ordinal), ordinal);
+    }
+  }
+
+  /** Each item's {@link ItemId#hash}, unsigned. */
+  public Column hashes() {
+    return hashes;
+  }
+
+  /** Gives a new item its ordinal. Its head must be put next. */
+  public int add(ItemId id) {
+    int ordinal = space.columns().addItem();
+    hashes.set(ordinal, Integer.toUnsignedLong(id.hash()));
+    ordinals.add(id.hash(), ordinal);
+    return ordinal;
+  }
+
+  public @Nullable Head find(ItemId id) {
+    return ordinals.find(id.hash(), ordinal -> ifOf(id, head(ordinal)));
+  }
+
+  public @Nullable Head find(ItemId id, Snapshot snapshot) {
+    return ordinals.find(
+        id.hash(),
+        ordinal -> ordinal < snapshot.items() ? ifOf(id, head(ordinal, snapshot)) : null);
+  }
+
+  private static @Nullable Head ifOf(ItemId id, Head head) {
+    return head.record().id().equals(id) ? head : null;
+  }
+
+  public Head head(int ordinal) {
+    return decode(ordinal, heads.get(HEAD_SLOT, ordinal));
+  }
+
+  public Head head(int ordinal, Snapshot snapshot) {
+    return decode(ordinal, heads.get(HEAD_SLOT, ordinal, snapshot));
+  }
+
+  /** The value of one of the item's cells, also if the cell leaves it out. */
+  public @Nullable Fields value(int ordinal, Cell cell) {
+    return cell.isLeftOut() ? Fields.wrap(values.get(cell.group(), ordinal)) : cell.fields();
+  }
+
+  public @Nullable Fields value(int ordinal, int group, Snapshot snapshot) {
+    byte[] large = values.get(group, ordinal, snapshot);
+    return large != null
+        ? Fields.wrap(large)
+        : head(ordinal, snapshot).record().row().cell(group).fields();
+  }
+
+  /** The head's record with every value. */
+  public ItemRecord complete(Head head, Snapshot snapshot) {
+    ItemRecord record = head.record();
+    Row row =
+        record
+            .row()
+            .withValuesAfter(-1, group -> requireNonNull(value(head.ordinal(), group, snapshot)));
+    return new ItemRecord(record.id(), record.visibility(), row);
+  }
+
+  /** Stores a cell's value if it is large, and otherwise drops any large one that the group had. */
+  public void putValue(int ordinal, Cell cell) throws IOException {
+    if (cell.carriesLargeValue()) {
+      values.put(cell.group(), ordinal, requireNonNull(cell.fields()).bytes());
+    } else {
+      values.remove(cell.group(), ordinal);
+    }
+  }
+
+  public void putHead(int ordinal, ItemRecord record) throws IOException {
+    byte[] id = record.id().utf8();
+    byte[] row = record.row().withoutLargeValues().bytes();
+    ByteWriter head = new ByteWriter(id.length + row.length + 16);
+    head.varint(VISIBILITIES.indexOf(record.visibility())).sized(id).sized(row);
+    heads.put(HEAD_SLOT, ordinal, head.toByteArray());
+  }
+
+  private static Head decode(int ordinal, byte @Nullable [] encoded) {
+    ByteReader in = new ByteReader(requireNonNull(encoded, "an item without a head"));
+    Visibility visibility = VISIBILITIES.get(in.varint32());
+    return new Head(
+        ordinal, new ItemRecord(ItemId.fromUtf8(in.sized()), visibility, Row.wrap(in.sized())));
+  }
+
+  public void upkeep() throws IOException {
+    heads.upkeep();
+    values.upkeep();
+  }
+
+  /** Describes the store as it is, and gives a task for any thread that makes it durable. */
+  public IORunnable checkpoint(ByteWriter out) {
+    IORunnable saveHeads = heads.checkpoint(out);
+    IORunnable saveValues = values.checkpoint(out);
+    return () -> {
+      saveHeads.run();
+      saveValues.run();
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(heads, values);
+  }
+}

@@ -1,0 +1,50 @@
+package io.freshet.search.index.terms;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Picks the segments to merge. A query pays for each segment and for each replaced doc, so both are
+ * bounded; within those bounds as little as possible is rewritten.
+ */
+final class MergeChoice {
+  private static final int MAX_SEGMENTS = 6;
+  private static final int LEAST_MERGED = 3;
+  private static final double MAX_REPLACED_SHARE = 0.4;
+
+  private MergeChoice() {}
+
+  /** Empty if no merge is due. */
+  static List<Segment> among(List<Segment> segments) {
+    long docs = 0;
+    long current = 0;
+    for (Segment segment : segments) {
+      docs += segment.maxDoc();
+      current += segment.currentCount();
+    }
+    if (isWasteful(docs, current)) {
+      return segments.stream().filter(s -> isWasteful(s.maxDoc(), s.currentCount())).toList();
+    }
+    return segments.size() > MAX_SEGMENTS ? smallest(segments) : List.of();
+  }
+
+  private static boolean isWasteful(long docs, long current) {
+    return docs - current > MAX_REPLACED_SHARE * docs;
+  }
+
+  /** The few smallest, and each further one that is at most half of what is merged before it. */
+  private static List<Segment> smallest(List<Segment> segments) {
+    List<Segment> chosen = new ArrayList<>();
+    long docs = 0;
+    for (Segment next :
+        segments.stream().sorted(Comparator.comparingInt(Segment::currentCount)).toList()) {
+      if (chosen.size() >= LEAST_MERGED && 2L * next.currentCount() > docs) {
+        break;
+      }
+      chosen.add(next);
+      docs += next.currentCount();
+    }
+    return chosen;
+  }
+}

@@ -1,0 +1,102 @@
+package io.freshet.search.index.terms;
+
+import java.util.Arrays;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The writer's account of an overlay or a Lucene segment: whose each doc is, and if it counts. */
+final class Segment {
+  /** Where the postings are. */
+  sealed interface Postings permits Overlay, DiskSegment {
+    LeafReader reader(int maxDoc);
+  }
+
+  final int id;
+  final Postings postings;
+  private int[] ordinals;
+  private int maxDoc;
+
+  /** Docs that no later one has replaced, and those of them that queries see. */
+  private FixedBitSet current;
+
+  private FixedBitSet shown;
+  private int currentCount;
+  private @Nullable SegmentView view;
+
+  /** A segment in which no doc counts yet. */
+  Segment(int id, Postings postings, int[] ordinals) {
+    this.id = id;
+    this.postings = postings;
+    this.ordinals = ordinals;
+    maxDoc = ordinals.length;
+    current = new FixedBitSet(maxDoc);
+    shown = new FixedBitSet(maxDoc);
+  }
+
+  int maxDoc() {
+    return maxDoc;
+  }
+
+  int ordinal(int doc) {
+    return ordinals[doc];
+  }
+
+  int currentCount() {
+    return currentCount;
+  }
+
+  /** Makes room for one more doc in an overlay, and returns its id. */
+  int addDoc() {
+    ordinals = ArrayUtil.grow(ordinals, maxDoc + 1);
+    current = FixedBitSet.ensureCapacity(current, maxDoc);
+    shown = FixedBitSet.ensureCapacity(shown, maxDoc);
+    return maxDoc++;
+  }
+
+  /** Makes a doc its item's current one. */
+  void assign(int doc, int ordinal, boolean show) {
+    ordinals[doc] = ordinal;
+    current.set(doc);
+    currentCount++;
+    show(doc, show);
+  }
+
+  void discard(int doc) {
+    current.clear(doc);
+    currentCount--;
+    show(doc, false);
+  }
+
+  void show(int doc, boolean show) {
+    if (show) {
+      shown.set(doc);
+    } else {
+      shown.clear(doc);
+    }
+    view = null;
+  }
+
+  boolean isShown(int doc) {
+    return shown.get(doc);
+  }
+
+  /** The docs that queries see now. */
+  SegmentView view() {
+    if (view == null) {
+      view = freeze(shown);
+    }
+    return view;
+  }
+
+  /** The docs that a drain or a merge must keep. */
+  SegmentView currentDocs() {
+    return freeze(current);
+  }
+
+  private SegmentView freeze(FixedBitSet docs) {
+    long[] words = Arrays.copyOf(docs.getBits(), FixedBitSet.bits2words(maxDoc));
+    return new SegmentView(id, postings.reader(maxDoc), ordinals, new FixedBitSet(words, maxDoc));
+  }
+}

@@ -1,0 +1,268 @@
+package io.freshet.search.index.terms;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.Retired;
+import io.freshet.search.index.upkeep.Workspace;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** An inverted index with at most one current document for each item. Only the writer calls it. */
+public final class TermIndex implements Closeable {
+  /** Queries cannot skip within an overlay, so it stays small even where memory is plentiful. */
+  private static final int MAX_OVERLAY_DOCS = 32_768;
+
+  /** The writer waits for the background threads rather than go past these. */
+  private static final int MAX_DRAINS = 2;
+
+  private static final int MAX_SEGMENTS = 32;
+
+  /** A drain or a merge that is under way. */
+  private record Rewrite(List<Segment> sources, Job<Segment> result) {}
+
+  private final Workspace space;
+  private final Path folder;
+
+  /** Each item's segment id, which starts from 1, followed by its doc; 0 if it has no document. */
+  private final Column locations;
+
+  /** The overlay is the last. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  private final ArrayDeque<Rewrite> drains = new ArrayDeque<>();
+  private @Nullable Rewrite merge;
+  private int nextId = 1;
+
+  public TermIndex(Workspace space, String name) {
+    this.space = space;
+    this.folder = space.folder().resolve(name);
+    this.locations = space.columns().column(name + " location");
+  }
+
+  public static int segmentOf(long location) {
+    return (int) (location >>> 32);
+  }
+
+  public static int docOf(long location) {
+    return (int) location;
+  }
+
+  public Column locations() {
+    return locations;
+  }
+
+  /**
+   * Opens what {@link #checkpoint} described, or an empty index.
+   *
+   * @param isShown whether queries see an item's document
+   * @return the items whose documents were in an overlay, and must be given again
+   */
+  public BitSet open(@Nullable ByteReader saved, IntPredicate isShown) throws IOException {
+    if (saved != null) {
+      nextId = saved.varint32();
+      for (int left = saved.varint32(); left > 0; left--) {
+        int id = saved.varint32();
+        DiskSegment stored = DiskSegment.open(path(id));
+        segments.add(new Segment(id, stored, new int[stored.leaf().maxDoc()]));
+      }
+    }
+    Retired.sweep(folder, stored());
+    BitSet lost = new BitSet();
+    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
+      long location = locations.get(ordinal);
+      Segment segment = holder(segments, location);
+      if (segment != null) {
+        segment.assign(docOf(location), ordinal, isShown.test(ordinal));
+      } else if (location != 0) {
+        lost.set(ordinal);
+        locations.set(ordinal, 0);
+      }
+    }
+    startOverlay();
+    return lost;
+  }
+
+  /** Replaces the item's document by an empty one, which {@link #index} then fills. */
+  public void startDocument(int ordinal, boolean show) throws IOException {
+    if (segments.getLast().maxDoc() >= MAX_OVERLAY_DOCS) {
+      drain();
+    }
+    discard(ordinal);
+    Segment overlay = segments.getLast();
+    place(overlay, overlay.addDoc(), ordinal, show);
+  }
+
+  /** Gives the newest document one of its fields. */
+  public void index(TermField field, Consumer<OverlayField> terms) {
+    Segment overlay = segments.getLast();
+    ((Overlay) overlay.postings).index(overlay.maxDoc() - 1, field, terms);
+  }
+
+  public void remove(int ordinal) {
+    discard(ordinal);
+    locations.set(ordinal, 0);
+  }
+
+  public void show(int ordinal, boolean show) {
+    long location = locations.get(ordinal);
+    requireNonNull(holder(segments, location)).show(docOf(location), show);
+  }
+
+  private void discard(int ordinal) {
+    long location = locations.get(ordinal);
+    if (location != 0) {
+      requireNonNull(holder(segments, location)).discard(docOf(location));
+    }
+  }
+
+  private void place(Segment segment, int doc, int ordinal, boolean show) {
+    segment.assign(doc, ordinal, show);
+    locations.set(ordinal, ((long) segment.id << 32) | doc);
+  }
+
+  private static @Nullable Segment holder(List<Segment> among, long location) {
+    for (int i = 0; i < among.size(); i++) {
+      if (among.get(i).id == segmentOf(location)) {
+        return among.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Every segment that has documents, as queries see it now. */
+  public List<SegmentView> view() {
+    List<SegmentView> views = new ArrayList<>(segments.size());
+    for (Segment segment : segments) {
+      if (segment.currentCount() > 0) {
+        views.add(segment.view());
+      }
+    }
+    return views;
+  }
+
+  /** About how much heap the open overlay takes. */
+  public long overlayBytes() {
+    Segment overlay = segments.getLast();
+    return ((Overlay) overlay.postings).bytes(overlay.maxDoc());
+  }
+
+  /** Starts a new overlay, and has the old one written to the disk. */
+  public void drain() throws IOException {
+    if (drains.size() == MAX_DRAINS) {
+      install(drains.remove());
+    }
+    Segment full = segments.getLast();
+    startOverlay();
+    if (full.currentCount() == 0) {
+      retire(full);
+    } else {
+      drains.add(rewrite(space.lanes().drains(), List.of(full)));
+    }
+  }
+
+  private void startOverlay() {
+    segments.add(new Segment(nextId++, new Overlay(), new int[0]));
+  }
+
+  /** Takes in the drains and the merge that have ended, and starts a merge if one is due. */
+  public void upkeep() throws IOException {
+    while (!drains.isEmpty() && drains.getFirst().result().isDone()) {
+      install(drains.remove());
+    }
+    if (merge != null && (merge.result().isDone() || segments.size() > MAX_SEGMENTS)) {
+      Rewrite ended = merge;
+      merge = null;
+      install(ended);
+    }
+    if (merge == null) {
+      onDisk().stream().filter(segment -> segment.currentCount() == 0).forEach(this::retire);
+      List<Segment> chosen = MergeChoice.among(onDisk());
+      merge = chosen.isEmpty() ? null : rewrite(space.lanes().merges(), chosen);
+    }
+  }
+
+  private Rewrite rewrite(Executor lane, List<Segment> sources) {
+    int id = nextId++;
+    List<SegmentView> kept = sources.stream().map(Segment::currentDocs).toList();
+    return new Rewrite(
+        sources,
+        Job.start(lane, () -> new Segment(id, DiskSegment.write(path(id), kept), ordinals(kept))));
+  }
+
+  private static int[] ordinals(List<SegmentView> sources) {
+    return sources.stream()
+        .flatMapToInt(source ->
+            IntStream.range(0, source.docs().length())
+                .filter(source.docs()::get)
+                .map(doc -> source.ordinals()[doc]))
+        .toArray();
+  }
+
+  /** Moves to the written segment each item whose document is still in one of its sources. */
+  private void install(Rewrite rewrite) throws IOException {
+    Segment written = rewrite.result().await();
+    for (int doc = 0; doc < written.maxDoc(); doc++) {
+      int ordinal = written.ordinal(doc);
+      long location = locations.get(ordinal);
+      Segment source = holder(rewrite.sources(), location);
+      if (source != null) {
+        place(written, doc, ordinal, source.isShown(docOf(location)));
+      }
+    }
+    rewrite.sources().forEach(this::retire);
+    segments.add(written);
+    // Largest first, so that a top-k search raises its bar early. The sort is stable.
+    segments.sort(Comparator.comparingInt(s -> s.postings instanceof Overlay ? 0 : -s.maxDoc()));
+  }
+
+  private void retire(Segment segment) {
+    segments.remove(segment);
+    if (segment.postings instanceof DiskSegment stored) {
+      space.retired().add(stored);
+    }
+  }
+
+  /** Describes the segments on the disk, which are durable already. */
+  public void checkpoint(ByteWriter out) {
+    List<Segment> durable = onDisk();
+    out.varint(nextId).varint(durable.size());
+    durable.forEach(segment -> out.varint(segment.id));
+  }
+
+  private List<Segment> onDisk() {
+    return segments.stream().filter(segment -> segment.postings instanceof DiskSegment).toList();
+  }
+
+  private List<DiskSegment> stored() {
+    return onDisk().stream().map(segment -> (DiskSegment) segment.postings).toList();
+  }
+
+  private Path path(int id) {
+    return folder.resolve(Integer.toString(id));
+  }
+
+  @Override
+  public void close() throws IOException {
+    Stream.concat(drains.stream(), Stream.ofNullable(merge))
+        .flatMap(rewrite -> Stream.ofNullable(rewrite.result().abandon()))
+        .forEach(segments::add);
+    IOUtils.close(stored());
+  }
+}

@@ -1,0 +1,9 @@
+/**
+ * Inverted indexes by item ordinal. New documents go to an overlay on the heap, which a view reads
+ * at once, with no flush. A full overlay is drained into a Lucene segment in the background, and
+ * segments are merged there too. Both leave out the documents that were replaced meanwhile.
+ *
+ * <p>A checkpoint names only the segments. What the overlays held is indexed again from the
+ * records.
+ */
+package io.freshet.search.index.terms;

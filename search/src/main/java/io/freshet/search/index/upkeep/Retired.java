@@ -1,0 +1,76 @@
+package io.freshet.search.index.upkeep;
+
+import io.freshet.search.index.column.Columns;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Files that the index has stopped using, kept while an older view or checkpoint refers to them.
+ */
+public final class Retired implements Closeable {
+  /** A file or a folder that is open for reading. Closing it leaves it on the disk. */
+  public interface Stored extends Closeable {
+    Path path();
+  }
+
+  private record Entry(long firstSnapshotWithout, Stored stored) {}
+
+  private final ArrayDeque<Entry> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Job<Stored>> removals = new ArrayDeque<>();
+  private final Columns columns;
+  private final Executor background;
+
+  public Retired(Columns columns, Executor background) {
+    this.columns = columns;
+    this.background = background;
+  }
+
+  public void add(Stored stored) {
+    waiting.add(new Entry(columns.nextSnapshot(), stored));
+  }
+
+  /** Removes what only snapshots below this number knew. */
+  public void removeBefore(long snapshot) throws IOException {
+    while (!waiting.isEmpty() && waiting.getFirst().firstSnapshotWithout() <= snapshot) {
+      Stored stored = waiting.remove().stored();
+      removals.add(
+          Job.start(
+              background,
+              () -> {
+                stored.close();
+                IOUtils.rm(stored.path());
+                return stored;
+              }));
+    }
+    while (!removals.isEmpty() && removals.getFirst().isDone()) {
+      removals.remove().await();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    List<Closeable> open = new ArrayList<>();
+    removals.forEach(removal -> open.add(removal::await));
+    waiting.forEach(entry -> open.add(entry.stored()));
+    IOUtils.close(open);
+  }
+
+  /** Makes the folder if need be, and removes what a crash left in it beside the kept files. */
+  public static void sweep(Path folder, Collection<? extends Stored> kept) throws IOException {
+    Set<Path> keep = kept.stream().map(Stored::path).collect(Collectors.toSet());
+    try (Stream<Path> found = Files.list(Files.createDirectories(folder))) {
+      IOUtils.rm(found.filter(path -> !keep.contains(path)).toArray(Path[]::new));
+    }
+  }
+}

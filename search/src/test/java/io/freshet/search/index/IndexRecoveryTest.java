@@ -1,0 +1,129 @@
+package io.freshet.search.index;
+
+import static io.freshet.search.index.ShardIndexTest.advance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.ItemRecord;
+import io.freshet.search.IndexView;
+import io.freshet.search.ShardIndex;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IndexRecoveryTest {
+  private static final long TINY_HEAP = 1 << 20;
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(longs = {11, 12})
+  void aCrashLeavesExactlyTheSequenceThatTheIndexReports(long seed) throws IOException {
+    Random random = new Random(seed);
+    ModelShard shard = new ModelShard(random, 300);
+    Map<Long, ModelShard.State> history = new HashMap<>(Map.of(0L, shard.change(0)));
+    Path folder = root.resolve("first");
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    ShardIndex index = node.open(folder);
+    for (int crash = 0; crash < 5; crash++) {
+      for (int left = 5 + random.nextInt(40); left > 0; left--) {
+        ModelShard.State state = shard.change(1 + random.nextInt(100));
+        history.put(state.sequence(), state);
+        advance(index, state).view().release();
+        node.step();
+      }
+      folder = SteppedNode.crashImage(folder, root.resolve("after-" + crash));
+      index.close();
+      node = new SteppedNode(random, TINY_HEAP);
+      index = node.open(folder);
+      SearchView recovered = (SearchView) index.openView();
+      new ViewCheck(recovered, history.get(index.progress().newest())).run(shard);
+      recovered.release();
+    }
+    assertThat(index.progress().newest()).isPositive();
+    advance(index, shard.change(1)).run(shard);
+    index.close();
+  }
+
+  @Test
+  void theDiskStaysFlatWhileItemsAreRewritten() throws IOException {
+    Random random = new Random(13);
+    ModelShard shard = new ModelShard(random, 200);
+    SteppedNode node = new SteppedNode(random, 4 * TINY_HEAP);
+    long[] peaks = new long[2];
+    try (ShardIndex index = node.open(root)) {
+      for (int generation = 0; generation < 300; generation++) {
+        advance(index, shard.change(100)).view().release();
+        node.step();
+        long bytes = files(root).stream().mapToLong(file -> file.toFile().length()).sum();
+        peaks[generation / 150] = Math.max(peaks[generation / 150], bytes);
+      }
+    }
+    assertThat(peaks[1]).isLessThan(peaks[0] * 5 / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "text", "keywords-2.0", "heads", "values"})
+  void damageIsReportedAndNeverServed(String part) throws IOException {
+    Random random = new Random(14);
+    ModelShard shard = new ModelShard(random, 300);
+    SteppedNode node = new SteppedNode(random, TINY_HEAP / 8);
+    try (ShardIndex index = node.open(root)) {
+      for (int generation = 0; generation < 20; generation++) {
+        advance(index, shard.change(100)).view().release();
+        node.step();
+      }
+    }
+    for (Path file : files(root.resolve(part))) {
+      byte[] bytes = Files.readAllBytes(file);
+      for (int at = bytes.length / 2; at < bytes.length; at += 50) {
+        bytes[at] ^= 1;
+      }
+      Files.write(file, bytes);
+    }
+    ModelShard.State state = shard.change(0);
+    assertThatThrownBy(
+            () -> {
+              try (ShardIndex index = node.open(root)) {
+                IndexView view = index.openView();
+                for (ItemRecord record : state.records().values()) {
+                  try {
+                    assertThat(view.get(record.id())).isEqualTo(record);
+                  } catch (UncheckedIOException refused) {
+                    // The writer must hear of it too, below.
+                  }
+                }
+                index.apply(ModelShard.CONFIGURATION, List.of(), index.progress());
+              }
+            })
+        .isInstanceOfAny(
+            IOException.class, UncheckedIOException.class, IllegalStateException.class);
+  }
+
+  @Test
+  void anUnknownFormatIsRefused() throws IOException {
+    SteppedNode node = new SteppedNode(new Random(15), TINY_HEAP);
+    node.open(root).close();
+    byte[] bytes = Files.readAllBytes(root.resolve("checkpoint"));
+    bytes[org.apache.lucene.codecs.CodecUtil.headerLength("FreshetIndex") - 1] = 99;
+    Files.write(root.resolve("checkpoint"), bytes);
+    assertThatThrownBy(() -> node.open(root))
+        .hasMessageContaining("Format version is not supported");
+  }
+
+  private static List<Path> files(Path under) throws IOException {
+    try (Stream<Path> found = Files.walk(under)) {
+      return found.filter(Files::isRegularFile).toList();
+    }
+  }
+}

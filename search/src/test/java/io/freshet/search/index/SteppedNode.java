@@ -1,0 +1,55 @@
+package io.freshet.search.index;
+
+import io.freshet.search.ShardIndex;
+import io.freshet.search.index.upkeep.Lanes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** A node whose clock and background work move only when a test says so, in a seeded order. */
+final class SteppedNode {
+  private final List<ArrayDeque<Runnable>> lanes =
+      Stream.generate(ArrayDeque<Runnable>::new).limit(4).toList();
+  private final NodeResources resources;
+  private final Random random;
+  private long now;
+
+  SteppedNode(Random random, long heapBytes) {
+    this.random = random;
+    resources =
+        new NodeResources(
+            new Lanes(lanes.get(0)::add, lanes.get(1)::add, lanes.get(2)::add, lanes.get(3)::add),
+            () -> now,
+            heapBytes,
+            ModelVectors::open);
+  }
+
+  ShardIndex open(Path folder) throws IOException {
+    return new ColumnarIndex(resources, folder, ModelShard.CONFIGURATION);
+  }
+
+  /** Lets a second pass, in which each lane may or may not get its work done. */
+  void step() {
+    now += Duration.ofSeconds(1).toNanos();
+    for (ArrayDeque<Runnable> lane : lanes) {
+      for (int left = random.nextInt(2 * lane.size() + 1); left > 0 && !lane.isEmpty(); left--) {
+        lane.remove().run();
+      }
+    }
+  }
+
+  /** What a crash at this moment would leave: every finished write is synced. */
+  static Path crashImage(Path folder, Path image) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, image.resolve(folder.relativize(file)));
+      }
+    }
+    return image;
+  }
+}
