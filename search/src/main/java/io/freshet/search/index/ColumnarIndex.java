@@ -42,7 +42,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
-  private static final int RECORDS_BETWEEN_UPKEEP = 1024;
+  private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
   private final NodeResources node;
   private final Path folder;
@@ -110,12 +110,16 @@ final class ColumnarIndex implements ShardIndex {
         fields.extendTo(configuration);
         configurationVersion = configuration.version();
       }
+      int bytes = 0;
       for (ItemRecord record : changed) {
         replace(record);
-        if (++changesSinceCheckpoint % RECORDS_BETWEEN_UPKEEP == 0) {
+        bytes += record.row().bytes().length;
+        if (bytes > BYTES_BETWEEN_UPKEEP) {
           upkeep();
+          bytes = 0;
         }
       }
+      changesSinceCheckpoint += changed.size();
       progress = reached;
       upkeep();
       if (checkpoint == null && isCheckpointDue()) {

@@ -34,6 +34,7 @@ final class ColumnarView implements SearchView {
   final Snapshot snapshot;
   final FieldIndexes.View fields;
   final Column.Reader hashes;
+  final FilterCache filters;
 
   private final AtomicInteger references = new AtomicInteger(1);
   private final long sequence;
@@ -58,6 +59,7 @@ final class ColumnarView implements SearchView {
     this.snapshot = snapshot;
     this.records = records;
     this.fields = fields;
+    this.filters = fields.filters();
     this.vectors = vectors;
     this.onDamage = onDamage;
     hashes = records.hashes().at(snapshot);
@@ -65,7 +67,7 @@ final class ColumnarView implements SearchView {
     segments = fields.text().toArray(SegmentView[]::new);
     docBases = new int[segments.length];
     for (int i = 1; i < segments.length; i++) {
-      docBases[i] = docBases[i - 1] + segments[i - 1].docs().length();
+      docBases[i] = docBases[i - 1] + segments[i - 1].maxDoc();
     }
   }
 
@@ -156,26 +158,40 @@ final class ColumnarView implements SearchView {
   @Override
   public int doc(int ordinal) {
     long location = ordinal < snapshot.items() ? locations.get(ordinal) : 0;
+    int leaf = leafOf(location);
+    int doc = TermIndex.docOf(location);
+    return leaf >= 0 && segments[leaf].docs().get(doc) ? docBases[leaf] + doc : -1;
+  }
+
+  /** Takes an item's leaf, and its doc in that leaf. */
+  interface Place {
+    void accept(int leaf, int doc);
+  }
+
+  /** Gives the place of an item's document, visible or not, if it has one. */
+  void locate(int ordinal, Place place) {
+    long location = locations.get(ordinal);
+    int leaf = leafOf(location);
+    if (leaf >= 0) {
+      place.accept(leaf, TermIndex.docOf(location));
+    }
+  }
+
+  private int leafOf(long location) {
     for (int leaf = 0; leaf < segments.length; leaf++) {
       if (segments[leaf].id() == TermIndex.segmentOf(location)) {
-        int doc = TermIndex.docOf(location);
-        return segments[leaf].docs().get(doc) ? docBases[leaf] + doc : -1;
+        return leaf;
       }
     }
     return -1;
   }
 
-  /** As {@link #doc}, by id. */
-  int docOf(ItemId id) {
+  /** The item's ordinal, or -1 if the view has no record of it. */
+  int ordinalOf(ItemId id) {
     return read(() -> {
       RecordStore.Head head = records.find(id, snapshot);
-      return head == null ? -1 : doc(head.ordinal());
+      return head == null ? -1 : head.ordinal();
     });
-  }
-
-  /** Where a leaf starts in {@link #reader}. */
-  int docBase(int leaf) {
-    return docBases[leaf];
   }
 
   @Override

@@ -45,7 +45,8 @@ final class FieldIndexes implements Closeable {
       List<SegmentView> text,
       Column textLocations,
       ImmutableMap<String, NumberColumn> numbers,
-      ImmutableMap<FieldRef, KeywordIndex.View> keywords) {}
+      ImmutableMap<FieldRef, KeywordIndex.View> keywords,
+      FilterCache filters) {}
 
   /** Reads the latest value of one group of one item. */
   interface Values {
@@ -72,6 +73,7 @@ final class FieldIndexes implements Closeable {
   private final Map<FieldRef, IndexedField> fields = new LinkedHashMap<>();
   private final Map<Integer, Group> groups = new HashMap<>();
   private final Map<FieldRef, KeywordIndex> keywords = new LinkedHashMap<>();
+  private final FilterCache filters = new FilterCache();
   private final WordSplitter splitter = new WordSplitter();
   private ImmutableMap<String, NumberColumn> numbers = ImmutableMap.of();
   private @Nullable FieldInfos infos;
@@ -237,7 +239,8 @@ final class FieldIndexes implements Closeable {
         text.view(),
         text.locations(),
         numbers,
-        ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)));
+        ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)),
+        filters);
   }
 
   private FieldInfos describe() {

@@ -3,7 +3,6 @@ package io.freshet.search.index;
 import io.freshet.model.ItemId;
 import java.util.Collection;
 import java.util.Set;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The items with some ids. */
@@ -15,10 +14,8 @@ final class IdFilter extends ItemFilter {
   }
 
   @Override
-  Matches in(ColumnarView view) {
-    FixedBitSet docs = new FixedBitSet(view.reader().maxDoc());
-    ids.stream().mapToInt(view::docOf).filter(doc -> doc >= 0).forEach(docs::set);
-    return new Listed(docs);
+  void list(ColumnarView view, DocList docs) {
+    ids.stream().mapToInt(view::ordinalOf).filter(ordinal -> ordinal >= 0).forEach(docs::add);
   }
 
   @Override

@@ -20,21 +20,32 @@ import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A filter on values that are kept by ordinal, outside the segments that a query walks. */
+/**
+ * A filter on values that are kept by ordinal, outside the segments that a query walks. It accepts
+ * the items that it lists, and those that pass its test.
+ */
 abstract class ItemFilter extends Query {
   /** Two reads at random places in memory, on Lucene's scale where an addition is 1. */
-  private static final float MATCH_COST = 10;
+  private static final float MATCH_COST = 100;
 
-  /** What a filter accepts in one view. */
-  sealed interface Matches {}
+  @Nullable ColumnTest test(ColumnarView view) {
+    return null;
+  }
 
-  /** Items that are tested one by one. */
-  record Tested(IntPredicate ordinals) implements Matches {}
+  void list(ColumnarView view, DocList docs) throws IOException {}
 
-  /** Items that are known in advance, as docs of the view's reader. */
-  record Listed(FixedBitSet docs) implements Matches {}
+  /** The filter in one view. If {@code passing} is there, it spares the test. */
+  private record Matches(
+      DocList listed, @Nullable IntPredicate test, FixedBitSet @Nullable [] passing) {}
 
-  abstract Matches in(ColumnarView view) throws IOException;
+  private Matches in(ColumnarView view) throws IOException {
+    DocList listed = new DocList(view);
+    list(view, listed);
+    ColumnTest test = test(view);
+    return test == null
+        ? new Matches(listed, null, null)
+        : new Matches(listed, test.at(view.snapshot), view.filters.docs(test, view));
+  }
 
   @Override
   public final Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) {
@@ -49,19 +60,7 @@ abstract class ItemFilter extends Query {
           matches = in(leaf.view);
           byView.put(leaf.view, matches);
         }
-        Scorer scorer =
-            switch (matches) {
-              case Tested(IntPredicate test) ->
-                  new ConstantScoreScorer(score(), scoreMode, testEach(leaf, test));
-              case Listed(FixedBitSet docs) -> {
-                FixedBitSet own = new FixedBitSet(leaf.maxDoc());
-                FixedBitSet.orRange(docs, leaf.docBase, own, 0, leaf.maxDoc());
-                int count = own.cardinality();
-                yield count == 0
-                    ? null
-                    : new ConstantScoreScorer(score(), scoreMode, new BitSetIterator(own, count));
-              }
-            };
+        Scorer scorer = scorerOf(leaf, matches, score(), scoreMode);
         return scorer == null ? null : new DefaultScorerSupplier(scorer);
       }
 
@@ -72,12 +71,33 @@ abstract class ItemFilter extends Query {
     };
   }
 
-  private static TwoPhaseIterator testEach(ItemLeaf leaf, IntPredicate test) {
+  private static @Nullable Scorer scorerOf(
+      ItemLeaf leaf, Matches matches, float score, ScoreMode mode) {
+    FixedBitSet docs = matches.listed().in(leaf.index);
+    if (matches.passing() != null) {
+      FixedBitSet passing = matches.passing()[leaf.index];
+      if (docs == null) {
+        docs = passing;
+      } else {
+        docs.or(passing);
+      }
+    } else if (matches.test() != null) {
+      return new ConstantScoreScorer(score, mode, testEach(leaf, docs, matches.test()));
+    }
+    return docs == null
+        ? null
+        : new ConstantScoreScorer(
+            score, mode, new BitSetIterator(docs, docs.approximateCardinality()));
+  }
+
+  private static TwoPhaseIterator testEach(
+      ItemLeaf leaf, @Nullable FixedBitSet listed, IntPredicate test) {
     int[] ordinals = leaf.ordinals;
     return new TwoPhaseIterator(DocIdSetIterator.all(leaf.maxDoc())) {
       @Override
       public boolean matches() {
-        return test.test(ordinals[approximation.docID()]);
+        int doc = approximation.docID();
+        return (listed != null && listed.get(doc)) || test.test(ordinals[doc]);
       }
 
       @Override
@@ -85,10 +105,6 @@ abstract class ItemFilter extends Query {
         return MATCH_COST;
       }
     };
-  }
-
-  static Matches nothing(ColumnarView view) {
-    return new Listed(new FixedBitSet(view.reader().maxDoc()));
   }
 
   @Override

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class ItemLeaf extends FilterLeafReader {
   final ColumnarView view;
   final int[] ordinals;
-  final int docBase;
+
+  /** Its place among the view's leaves. */
+  final int index;
+
   private final FixedBitSet visible;
   private final int visibleCount;
 
@@ -21,7 +24,7 @@ final class ItemLeaf extends FilterLeafReader {
     super(segment.postings());
     this.view = view;
     ordinals = segment.ordinals();
-    docBase = view.docBase(index);
+    this.index = index;
     visible = segment.docs();
     visibleCount = visible.cardinality();
   }

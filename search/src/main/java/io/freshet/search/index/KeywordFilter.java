@@ -2,10 +2,8 @@ package io.freshet.search.index;
 
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.SearchView.Bound;
-import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.SegmentView;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.lucene.index.PostingsEnum;
@@ -13,7 +11,6 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -82,60 +79,36 @@ final class KeywordFilter extends ItemFilter {
   }
 
   @Override
-  Matches in(ColumnarView view) throws IOException {
+  @Nullable ColumnTest test(ColumnarView view) {
     KeywordIndex.View keywords = view.fields.keywords().get(field);
     if (keywords == null) {
-      return nothing(view);
-    }
-    Column.Reader masks = keywords.masks().at(view.snapshot);
-    if (wanted.equals(ANY)) {
-      return new Tested(ordinal -> masks.get(ordinal) != 0);
-    }
-    long bits = commonBits(keywords.common());
-    FixedBitSet rare = rareDocs(view, keywords.rare());
-    if (bits == 0) {
-      return rare == null ? nothing(view) : new Listed(rare);
-    }
-    if (rare == null) {
-      return new Tested(ordinal -> (masks.get(ordinal) & bits) != 0);
-    }
-    return new Tested(ordinal -> {
-      int doc = view.doc(ordinal);
-      return doc >= 0 && (rare.get(doc) || (masks.get(ordinal) & bits) != 0);
-    });
-  }
-
-  private long commonBits(List<String> common) {
-    long bits = 0;
-    for (int bit = 0; bit < common.size(); bit++) {
-      bits |= wanted.includes(common.get(bit)) ? 1L << bit : 0;
-    }
-    return bits;
-  }
-
-  /** The view's docs whose items have a wanted rare value; null if there are none. */
-  private @Nullable FixedBitSet rareDocs(ColumnarView view, List<SegmentView> segments)
-      throws IOException {
-    if (segments.isEmpty()) {
       return null;
     }
-    FixedBitSet docs = new FixedBitSet(view.reader().maxDoc());
-    for (SegmentView segment : segments) {
-      TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
-      wanted.walk(terms, () -> mark(terms.postings(null, PostingsEnum.NONE), segment, view, docs));
+    long bits = wanted.equals(ANY) ? KeywordIndex.HAS_RARE : 0;
+    for (int bit = 0; bit < keywords.common().size(); bit++) {
+      bits |= wanted.includes(keywords.common().get(bit)) ? 1L << bit : 0;
     }
-    return docs.scanIsEmpty() ? null : docs;
+    return bits == 0 ? null : new ColumnTest.AnyBit(keywords.masks(), bits);
   }
 
-  private static void mark(
-      PostingsEnum holders, SegmentView segment, ColumnarView view, FixedBitSet docs)
-      throws IOException {
-    while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-      int holder = holders.docID();
-      int doc = segment.docs().get(holder) ? view.doc(segment.ordinals()[holder]) : -1;
-      if (doc >= 0) {
-        docs.set(doc);
-      }
+  @Override
+  void list(ColumnarView view, DocList docs) throws IOException {
+    KeywordIndex.View keywords = view.fields.keywords().get(field);
+    if (keywords == null || wanted.equals(ANY)) {
+      return;
+    }
+    for (SegmentView segment : keywords.rare()) {
+      TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
+      wanted.walk(
+          terms,
+          () -> {
+            PostingsEnum holders = terms.postings(null, PostingsEnum.NONE);
+            while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+              if (segment.docs().get(holders.docID())) {
+                docs.add(segment.ordinals()[holders.docID()]);
+              }
+            }
+          });
     }
   }
 

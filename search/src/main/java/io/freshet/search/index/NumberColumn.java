@@ -3,6 +3,7 @@ package io.freshet.search.index;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.Snapshot;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ final class NumberColumn {
     long stored = value == null ? 0 : IndexFields.toLong(value) ^ Long.MIN_VALUE;
     values.set(ordinal, stored);
     isLowest.set(ordinal, value != null && stored == 0 ? 1 : 0);
+  }
+
+  List<Column> columns() {
+    return List.of(values, isLowest);
   }
 
   Reader at(Snapshot snapshot) {

@@ -16,16 +16,9 @@ final class NumberFilter extends ItemFilter {
   }
 
   @Override
-  Matches in(ColumnarView view) {
+  @Nullable ColumnTest test(ColumnarView view) {
     NumberColumn column = view.fields.numbers().get(field);
-    if (column == null) {
-      return nothing(view);
-    }
-    NumberColumn.Reader numbers = column.at(view.snapshot);
-    return new Tested(ordinal -> {
-      long value = numbers.get(ordinal);
-      return value >= min && value <= max && numbers.isValue(ordinal, value);
-    });
+    return column == null ? null : new ColumnTest.Range(column, min, max);
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.Test;
@@ -133,7 +134,8 @@ class ShardIndexTest {
         SearchView view = (SearchView) index.openView();
         assertThat(view.get(record.id())).isEqualTo(record);
         assertThat(count(view, view.keywordIn(ModelShard.TAGS, List.of(tags.getLast())))).isOne();
-        assertThat(count(view, word(ModelShard.WORDS, "last"))).isOne();
+        String words = IndexFields.name(ModelShard.WORDS);
+        assertThat(count(view, new PhraseQuery(words, "again", "last"))).isOne();
       }
     }
   }

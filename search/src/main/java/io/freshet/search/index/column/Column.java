@@ -2,6 +2,7 @@ package io.freshet.search.index.column;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One long for each item, 0 at first. A page that holds only zeros takes no memory. */
 public final class Column {
@@ -10,6 +11,7 @@ public final class Column {
   static final int PAGE_MASK = PAGE_SIZE - 1;
   private static final long[] ZEROS = new long[PAGE_SIZE];
 
+  final ChangeRing changes = new ChangeRing();
   private final Columns owner;
   private final int id;
   private volatile long[][] pages = new long[0][];
@@ -29,6 +31,7 @@ public final class Column {
     long old = page[ordinal & PAGE_MASK];
     if (old != value) {
       owner.remember(id, ordinal, old);
+      changes.add(ordinal);
       if (isBlank(ordinal >>> PAGE_BITS)) {
         page = new long[PAGE_SIZE];
         pages[ordinal >>> PAGE_BITS] = page;
@@ -39,6 +42,14 @@ public final class Column {
 
   public Reader at(Snapshot snapshot) {
     return new Reader(pages, owner.stamps(), owner.undo, id, snapshot.position);
+  }
+
+  /**
+   * The items whose value changed from one snapshot, which may be released, to a later one; null if
+   * that is no longer known. Any thread may call.
+   */
+  public int @Nullable [] changedBetween(Snapshot from, Snapshot to) {
+    return changes.between(from.changes[id], to.changes[id]);
   }
 
   void growTo(int pageCount) {

@@ -58,7 +58,8 @@ public final class Columns {
   }
 
   public Snapshot snapshot() {
-    Snapshot snapshot = new Snapshot(nextSnapshot++, undo.last(), items);
+    long[] changes = byName.values().stream().mapToLong(column -> column.changes.count()).toArray();
+    Snapshot snapshot = new Snapshot(nextSnapshot++, undo.last(), items, changes);
     snapshots.add(snapshot);
     itemsInSnapshots = items;
     return snapshot;

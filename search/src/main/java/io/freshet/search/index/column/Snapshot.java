@@ -3,11 +3,16 @@ package io.freshet.search.index.column;
 /** Every column at one moment. Any thread may read through it until it is released. */
 public final class Snapshot {
   final long position;
+
+  /** By column id, how many changes it has had. */
+  final long[] changes;
+
   private final long number;
   private final int items;
   private volatile boolean released;
 
-  Snapshot(long number, long position, int items) {
+  Snapshot(long number, long position, int items, long[] changes) {
+    this.changes = changes;
     this.number = number;
     this.position = position;
     this.items = items;

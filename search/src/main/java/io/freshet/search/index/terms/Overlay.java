@@ -12,10 +12,17 @@ final class Overlay implements Segment.Postings {
 
   private final Map<String, OverlayField> fields = new LinkedHashMap<>();
 
+  /** An empty overlay with room for about as much as this one holds. */
+  Overlay successor() {
+    Overlay next = new Overlay();
+    fields.forEach((name, held) -> next.fields.put(name, new OverlayField(held.field, held)));
+    return next;
+  }
+
   void index(int doc, TermField field, Consumer<OverlayField> terms) {
     OverlayField target = fields.get(field.name());
     if (target == null) {
-      target = new OverlayField(field);
+      target = new OverlayField(field, null);
       fields.put(field.name(), target);
     }
     target.start(doc);
@@ -24,7 +31,7 @@ final class Overlay implements Segment.Postings {
   }
 
   long bytes(int maxDoc) {
-    long bytes = (long) maxDoc * (BYTES_PER_DOC + fields.size());
+    long bytes = (long) maxDoc * BYTES_PER_DOC;
     for (OverlayField field : fields.values()) {
       bytes += field.bytes();
     }

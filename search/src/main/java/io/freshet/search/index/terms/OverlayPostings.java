@@ -1,22 +1,31 @@
 package io.freshet.search.index.terms;
 
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one term's postings in an overlay. */
 final class OverlayPostings extends PostingsEnum {
-  private final TermPostings.Slice postings;
+  private final PostingList postings;
   private final boolean hasFrequencies;
   private final boolean hasPositions;
+  private final int[] occurrences;
   private int index = -1;
   private int doc = -1;
-  private int positionsRead;
 
-  OverlayPostings(TermPostings.Slice postings, TermField field) {
+  /** The positions of one doc that are still to be read, last first. */
+  private int[] positions = IntsRef.EMPTY_INTS;
+
+  private int positionsLeft;
+  private int positionsDoc = -1;
+
+  OverlayPostings(PostingList postings, TermField field, int[] occurrences) {
     this.postings = postings;
     this.hasFrequencies = field.hasFrequencies();
     this.hasPositions = field.hasPositions();
+    this.occurrences = occurrences;
   }
 
   @Override
@@ -36,7 +45,6 @@ final class OverlayPostings extends PostingsEnum {
 
   private int moveTo(int newIndex) {
     index = newIndex;
-    positionsRead = 0;
     doc = index < postings.count() ? postings.doc(index) : NO_MORE_DOCS;
     return doc;
   }
@@ -48,16 +56,37 @@ final class OverlayPostings extends PostingsEnum {
 
   @Override
   public int freq() {
-    return hasFrequencies
-        ? postings.occurrencesBefore(index + 1) - postings.occurrencesBefore(index)
-        : 1;
+    int frequency = hasFrequencies ? postings.frequency(index) : 1;
+    if (frequency < TermTable.MAX_FREQUENCY || !hasPositions) {
+      return frequency;
+    }
+    int counted = 0;
+    for (int at = postings.lastOccurrence(index); at != TermTable.NO_OCCURRENCE; at = before(at)) {
+      counted++;
+    }
+    return counted;
   }
 
   @Override
   public int nextPosition() {
-    return hasPositions
-        ? postings.positions()[postings.occurrencesBefore(index) + positionsRead++]
-        : -1;
+    if (!hasPositions) {
+      return -1;
+    }
+    if (positionsDoc != doc) {
+      positionsDoc = doc;
+      positionsLeft = 0;
+      for (int at = postings.lastOccurrence(index);
+          at != TermTable.NO_OCCURRENCE;
+          at = before(at)) {
+        positions = ArrayUtil.grow(positions, positionsLeft + 1);
+        positions[positionsLeft++] = occurrences[2 * at];
+      }
+    }
+    return positions[--positionsLeft];
+  }
+
+  private int before(int occurrence) {
+    return occurrences[2 * occurrence + 1];
   }
 
   @Override

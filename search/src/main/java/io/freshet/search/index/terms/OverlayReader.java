@@ -48,7 +48,7 @@ final class OverlayReader extends LeafReader {
     if (terms == null || !terms.hasFreqs()) {
       return null;
     }
-    byte[] norms = terms.norms;
+    byte[] norms = terms.extent.norms();
     return new DenseValues(maxDoc) {
       @Override
       protected boolean load(int target) {

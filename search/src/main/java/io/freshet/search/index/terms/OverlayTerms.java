@@ -2,7 +2,6 @@ package io.freshet.search.index.terms;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
@@ -10,29 +9,35 @@ import org.apache.lucene.index.SlowImpactsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** One field of an overlay, as it was when the overlay had {@code maxDoc} documents. */
+/** One field of an overlay, as it was when the overlay had some number of documents. */
 final class OverlayTerms extends Terms {
-  record Totals(int docs, long postings, long occurrences) {}
+  /**
+   * How far the field had come.
+   *
+   * @param norms by doc; it ends early if the last docs lack the field
+   */
+  record Extent(
+      int maxDoc,
+      TermTable.Listing terms,
+      byte[] norms,
+      int[] occurrences,
+      int docCount,
+      long postingCount,
+      long occurrenceCount) {}
 
   final TermField field;
-
-  /** By doc. It ends early if the last docs lack the field. */
-  final byte[] norms;
-
+  final Extent extent;
   private final TermTable table;
-  private final TermTable.Listing listing;
-  private final int maxDoc;
-  private final Totals totals;
+  private final TermOrder order;
 
-  OverlayTerms(TermField field, TermTable table, int maxDoc, byte[] norms, Totals totals) {
+  OverlayTerms(TermField field, TermTable table, TermOrder order, Extent extent) {
     this.field = field;
     this.table = table;
-    this.listing = table.listing();
-    this.maxDoc = maxDoc;
-    this.norms = norms;
-    this.totals = totals;
+    this.order = order;
+    this.extent = extent;
   }
 
   @Override
@@ -42,22 +47,22 @@ final class OverlayTerms extends Terms {
 
   @Override
   public long size() {
-    return listing.count();
+    return extent.terms().count();
   }
 
   @Override
   public long getSumTotalTermFreq() {
-    return totals.occurrences();
+    return extent.occurrenceCount();
   }
 
   @Override
   public long getSumDocFreq() {
-    return totals.postings();
+    return extent.postingCount();
   }
 
   @Override
   public int getDocCount() {
-    return totals.docs();
+    return extent.docCount();
   }
 
   @Override
@@ -81,68 +86,66 @@ final class OverlayTerms extends Terms {
   }
 
   private final class Cursor extends BaseTermsEnum {
-    private final BytesRef term = new BytesRef();
-    private TermPostings.@Nullable Slice postings;
+    private final BytesRefBuilder term = new BytesRefBuilder();
+    private @Nullable PostingList postings;
 
     /** Null until the terms are walked in order, which an exact seek does not need. */
-    private TermPostings @Nullable [] sorted;
+    private int @Nullable [] sorted;
 
     private int next;
 
     @Override
     public boolean seekExact(BytesRef text) {
       sorted = null;
-      TermPostings found = table.find(text.bytes, text.offset, text.offset + text.length);
-      return found != null && moveTo(found);
+      int block = table.find(TermKeys.of(text));
+      return block != 0 && moveTo(block);
     }
 
     @Override
     public SeekStatus seekCeil(BytesRef text) {
       BytesRef target = BytesRef.deepCopyOf(text);
-      int index = indexOf(target.bytes);
-      next = index < 0 ? ~index : index;
+      next = indexOf(target);
       if (next() == null) {
         return SeekStatus.END;
       }
-      return term.bytesEquals(target) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+      return target.bytesEquals(term()) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
     }
 
     @Override
     public @Nullable BytesRef next() {
       if (sorted == null && postings != null) {
-        next = indexOf(term.bytes) + 1;
+        next = indexOf(term()) + 1;
       }
-      for (TermPostings[] terms = sorted(); next < terms.length; ) {
-        if (moveTo(terms[next++])) {
-          return term;
+      for (int[] blocks = sorted(); next < blocks.length; ) {
+        if (moveTo(blocks[next++])) {
+          return term();
         }
       }
       return null;
     }
 
-    private TermPostings[] sorted() {
+    private int[] sorted() {
       if (sorted == null) {
-        sorted = table.sorted(listing);
+        sorted = order.covering(extent.terms());
       }
       return sorted;
     }
 
-    private int indexOf(byte[] text) {
-      return Arrays.binarySearch(
-          sorted(), new TermPostings(text, TermPostings.prefix(text, 0, text.length)));
+    private int indexOf(BytesRef text) {
+      int[] blocks = sorted();
+      return TermOrder.firstAtOrAfter(table.pool(), blocks, 0, TermKeys.of(text), 0);
     }
 
     /** False for a term that only later documents have. */
-    private boolean moveTo(TermPostings found) {
-      postings = found.below(maxDoc);
-      term.bytes = found.term;
-      term.length = found.term.length;
-      return postings != null;
+    private boolean moveTo(int block) {
+      postings = PostingList.of(table, block, extent.maxDoc());
+      TermKeys.read(postings.pool(), block + 1, term);
+      return postings.count() > 0;
     }
 
     @Override
     public BytesRef term() {
-      return term;
+      return term.get();
     }
 
     @Override
@@ -152,12 +155,17 @@ final class OverlayTerms extends Terms {
 
     @Override
     public long totalTermFreq() {
-      return hasFreqs() ? requireNonNull(postings).occurrencesBefore(docFreq()) : docFreq();
+      PostingList list = requireNonNull(postings);
+      long total = 0;
+      for (int index = 0; index < list.count(); index++) {
+        total += list.frequency(index);
+      }
+      return hasFreqs() ? total : list.count();
     }
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      return new OverlayPostings(requireNonNull(postings), field);
+      return new OverlayPostings(requireNonNull(postings), field, extent.occurrences());
     }
 
     @Override

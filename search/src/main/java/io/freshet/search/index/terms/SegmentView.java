@@ -10,4 +10,8 @@ import org.apache.lucene.util.FixedBitSet;
  * @param ordinals by doc; for a doc that does not count, some valid ordinal
  * @param docs the docs that count
  */
-public record SegmentView(int id, LeafReader postings, int[] ordinals, FixedBitSet docs) {}
+public record SegmentView(int id, LeafReader postings, int[] ordinals, FixedBitSet docs) {
+  public int maxDoc() {
+    return docs.length();
+  }
+}

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An inverted index with at most one current document for each item. Only the writer calls it. */
 public final class TermIndex implements Closeable {
-  /** Queries cannot skip within an overlay, so it stays small even where memory is plentiful. */
-  private static final int MAX_OVERLAY_DOCS = 32_768;
-
   /** The writer waits for the background threads rather than go past these. */
   private static final int MAX_DRAINS = 2;
 
@@ -95,13 +92,13 @@ public final class TermIndex implements Closeable {
         locations.set(ordinal, 0);
       }
     }
-    startOverlay();
+    startOverlay(new Overlay());
     return lost;
   }
 
   /** Replaces the item's document by an empty one, which {@link #index} then fills. */
   public void startDocument(int ordinal, boolean show) throws IOException {
-    if (segments.getLast().maxDoc() >= MAX_OVERLAY_DOCS) {
+    if (segments.getLast().maxDoc() >= TermTable.MAX_DOCS) {
       drain();
     }
     discard(ordinal);
@@ -169,7 +166,7 @@ public final class TermIndex implements Closeable {
       install(drains.remove());
     }
     Segment full = segments.getLast();
-    startOverlay();
+    startOverlay(((Overlay) full.postings).successor());
     if (full.currentCount() == 0) {
       retire(full);
     } else {
@@ -177,8 +174,8 @@ public final class TermIndex implements Closeable {
     }
   }
 
-  private void startOverlay() {
-    segments.add(new Segment(nextId++, new Overlay(), new int[0]));
+  private void startOverlay(Overlay overlay) {
+    segments.add(new Segment(nextId++, overlay, new int[0]));
   }
 
   /** Takes in the drains and the merge that have ended, and starts a merge if one is due. */
@@ -209,7 +206,7 @@ public final class TermIndex implements Closeable {
   private static int[] ordinals(List<SegmentView> sources) {
     return sources.stream()
         .flatMapToInt(source ->
-            IntStream.range(0, source.docs().length())
+            IntStream.range(0, source.maxDoc())
                 .filter(source.docs()::get)
                 .map(doc -> source.ordinals()[doc]))
         .toArray();

@@ -1,108 +1,184 @@
 package io.freshet.search.index.terms;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
-/** The terms of one field of an overlay. One thread adds, while others look up and list. */
+/**
+ * The terms and postings of one field of an overlay, in two flat arrays that cost the collector
+ * nothing. One thread adds. Others read the documents that were complete when their view was
+ * opened, whose postings never change.
+ *
+ * <p>Each term has a block in the pool: the count of its postings, its {@link TermKeys key}, and
+ * room for a power of two of postings. A full block is copied to one of twice the size, and its
+ * count becomes the complement of the new address. A posting is one int, the doc followed by the
+ * frequency. If the field has positions, a second int names the doc's last occurrence of the term.
+ */
 final class TermTable {
-  /** Unknown to those who write the text, so that they cannot make terms collide. */
-  private static final long SEED = ThreadLocalRandom.current().nextLong();
+  static final int FREQUENCY_BITS = 16;
+  static final int MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1;
+  static final int MAX_DOCS = 1 << (Integer.SIZE - 1 - FREQUENCY_BITS);
+  static final int NO_OCCURRENCE = -1;
+  private static final int FIRST_ROOM = 2;
 
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  /** Ints in a posting. */
+  final int stride;
 
-  private volatile TermPostings[] slots = new TermPostings[64];
-  private TermPostings[] added = new TermPostings[32];
-  private int count;
-  private long bytes;
+  /** Open addressing. A slot is the term's hash followed by its block's address, or 0. */
+  private volatile long[] slots;
 
-  // Sorted only on demand, since most queries look terms up exactly. Guarded by this.
-  private TermPostings[] sorted = {};
+  private volatile int[] pool;
+  private int used = 1;
 
-  /** The terms so far, in the order in which they came. */
-  record Listing(TermPostings[] terms, int count) {}
+  /** The first block of each term, in the order in which the terms came. */
+  private int[] firstBlocks = {};
 
-  TermPostings getOrAdd(byte[] term, int from, int to) {
-    long prefix = TermPostings.prefix(term, from, to);
-    TermPostings[] table = slots;
-    int at = hash(prefix, term, from, to) & (table.length - 1);
-    for (TermPostings held; (held = table[at]) != null; at = (at + 1) & (table.length - 1)) {
-      if (held.is(prefix, term, from, to)) {
-        return held;
-      }
-    }
-    TermPostings fresh = new TermPostings(Arrays.copyOfRange(term, from, to), prefix);
-    table[at] = fresh;
-    added[count++] = fresh;
-    bytes += TermPostings.EMPTY_BYTES + to - from;
-    if (count == added.length) {
-      grow();
-    }
-    return fresh;
+  private int terms;
+  private long postings;
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
+  /** Starts at the size that the same field reached in the previous overlay. */
+  TermTable(boolean positions, @Nullable TermTable previous) {
+    stride = positions ? 2 : 1;
+    slots = new long[previous == null ? 16 : Integer.highestOneBit(previous.terms + 4) * 4];
+    pool = new int[previous == null ? 64 : previous.used + previous.used / 8];
   }
 
-  @Nullable TermPostings find(byte[] term, int from, int to) {
-    long prefix = TermPostings.prefix(term, from, to);
-    TermPostings[] table = slots;
-    int at = hash(prefix, term, from, to) & (table.length - 1);
-    for (TermPostings held; (held = table[at]) != null; at = (at + 1) & (table.length - 1)) {
-      if (held.is(prefix, term, from, to)) {
-        return held;
-      }
-    }
-    return null;
-  }
-
-  private void grow() {
-    added = Arrays.copyOf(added, 2 * count);
-    TermPostings[] grown = new TermPostings[4 * count];
+  /**
+   * Reads what adding these terms will read. The reads of one loop do not depend on each other, so
+   * their cache misses overlap; made one term at a time, they would take most of the time.
+   */
+  void prefetch(int[] hashes, int count) {
+    long[] table = slots;
+    int[] blocks = pool;
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      TermPostings held = added[i];
-      int at = hash(held.prefix, held.term, 0, held.term.length) & (grown.length - 1);
-      while (grown[at] != null) {
-        at = (at + 1) & (grown.length - 1);
+      sum += table[hashes[i] & (table.length - 1)];
+    }
+    for (int i = 0; i < count; i++) {
+      sum += blocks[(int) table[hashes[i] & (table.length - 1)]];
+    }
+    touched = sum;
+  }
+
+  /** Adds an occurrence, and returns the doc's previous one if the field has positions. */
+  int add(int[] keys, int at, int hash, int doc, int occurrence) {
+    long[] table = slots;
+    int slot = slotOf(table, keys, at, hash);
+    int block = (int) table[slot];
+    int count = block == 0 ? 0 : pool[block];
+    int header = 1 + TermKeys.size(keys[at]);
+    int last = block + header + (count - 1) * stride;
+    if (count > 0 && pool[last] >>> FREQUENCY_BITS == doc) {
+      return repeat(pool, last, occurrence);
+    }
+    boolean moves = count == 0 || (count >= FIRST_ROOM && Integer.bitCount(count) == 1);
+    int target = moves ? allocate(header + Math.max(FIRST_ROOM, 2 * count) * stride) : block;
+    int[] blocks = pool;
+    if (count == 0) {
+      System.arraycopy(keys, at, blocks, target + 1, header - 1);
+    } else if (moves) {
+      System.arraycopy(blocks, block, blocks, target, header + count * stride);
+    }
+    int posting = target + header + count * stride;
+    blocks[posting] = (doc << FREQUENCY_BITS) | 1;
+    if (stride == 2) {
+      blocks[posting + 1] = occurrence;
+    }
+    VarHandle.storeStoreFence();
+    blocks[target] = count + 1;
+    postings++;
+    if (moves) {
+      VarHandle.storeStoreFence();
+      table[slot] = ((long) hash << 32) | target;
+      if (count == 0) {
+        listTerm(target);
+      } else {
+        blocks[block] = ~target;
       }
-      grown[at] = held;
     }
-    slots = grown;
+    return NO_OCCURRENCE;
   }
 
-  private static int hash(long prefix, byte[] term, int from, int to) {
-    long hash = mix(prefix ^ SEED);
-    for (int at = from + Long.BYTES; at < to; at += Long.BYTES) {
-      hash = mix(hash ^ TermPostings.prefix(term, at, to));
+  private int repeat(int[] blocks, int posting, int occurrence) {
+    if ((blocks[posting] & MAX_FREQUENCY) < MAX_FREQUENCY) {
+      blocks[posting]++;
     }
-    return (int) hash;
+    if (stride == 1) {
+      return NO_OCCURRENCE;
+    }
+    int previous = blocks[posting + 1];
+    blocks[posting + 1] = occurrence;
+    return previous;
   }
 
-  private static long mix(long value) {
-    return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
+  /** The term's slot, or the free one where it belongs. */
+  private int slotOf(long[] table, int[] keys, int at, int hash) {
+    for (int slot = hash & (table.length - 1); ; slot = (slot + 1) & (table.length - 1)) {
+      long held = table[slot];
+      VarHandle.loadLoadFence();
+      if (held == 0
+          || ((int) (held >>> 32) == hash
+              && TermKeys.compare(pool, (int) held + 1, keys, at) == 0)) {
+        return slot;
+      }
+    }
+  }
+
+  private int allocate(int ints) {
+    if (ints > pool.length - used) {
+      pool = Arrays.copyOf(pool, Math.addExact(used + ints, used / 2));
+    }
+    used += ints;
+    return used - ints;
+  }
+
+  private void listTerm(int block) {
+    firstBlocks = ArrayUtil.grow(firstBlocks, terms + 1);
+    firstBlocks[terms++] = block;
+    if (terms > slots.length / 2) {
+      long[] grown = new long[2 * slots.length];
+      for (long held : slots) {
+        int slot = (int) (held >>> 32) & (grown.length - 1);
+        while (held != 0 && grown[slot] != 0) {
+          slot = (slot + 1) & (grown.length - 1);
+        }
+        grown[slot] |= held;
+      }
+      slots = grown;
+    }
+  }
+
+  /** The address of the term's block, or 0. Any thread may call. */
+  int find(int[] key) {
+    long[] table = slots;
+    long held = table[slotOf(table, key, 0, TermKeys.hash(key, 0))];
+    VarHandle.loadLoadFence();
+    // The writer may have given the free slot to another term meanwhile.
+    return held != 0 && TermKeys.compare(pool, (int) held + 1, key, 0) == 0 ? (int) held : 0;
+  }
+
+  /** Holds every block whose address was read before this call. */
+  int[] pool() {
+    return pool;
+  }
+
+  /** The terms so far: the first {@code count} of these blocks. */
+  record Listing(int[] blocks, int count) {}
+
+  Listing listing() {
+    return new Listing(firstBlocks, terms);
+  }
+
+  long postings() {
+    return postings;
   }
 
   long bytes() {
-    return bytes;
-  }
-
-  Listing listing() {
-    return new Listing(added, count);
-  }
-
-  /** At least the listed terms, in order. */
-  synchronized TermPostings[] sorted(Listing listing) {
-    if (listing.count() > sorted.length) {
-      TermPostings[] fresh = Arrays.copyOfRange(listing.terms(), sorted.length, listing.count());
-      Arrays.sort(fresh);
-      TermPostings[] merged = new TermPostings[listing.count()];
-      int taken = 0;
-      for (int i = 0; i < fresh.length; i++) {
-        int upTo = ~Arrays.binarySearch(sorted, taken, sorted.length, fresh[i]);
-        System.arraycopy(sorted, taken, merged, taken + i, upTo - taken);
-        merged[upTo + i] = fresh[i];
-        taken = upTo;
-      }
-      System.arraycopy(sorted, taken, merged, taken + fresh.length, sorted.length - taken);
-      sorted = merged;
-    }
-    return sorted;
+    return (long) Integer.BYTES * used + 4L * Long.BYTES * terms;
   }
 }

@@ -1,0 +1,43 @@
+package io.freshet.search.index;
+
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Snapshot;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** A condition on an item that depends only on some columns. Equal ones accept the same items. */
+sealed interface ColumnTest {
+  List<Column> columns();
+
+  /** Tests ordinals. */
+  IntPredicate at(Snapshot snapshot);
+
+  record AnyBit(Column masks, long bits) implements ColumnTest {
+    @Override
+    public List<Column> columns() {
+      return List.of(masks);
+    }
+
+    @Override
+    public IntPredicate at(Snapshot snapshot) {
+      Column.Reader reader = masks.at(snapshot);
+      return ordinal -> (reader.get(ordinal) & bits) != 0;
+    }
+  }
+
+  record Range(NumberColumn field, long min, long max) implements ColumnTest {
+    @Override
+    public List<Column> columns() {
+      return field.columns();
+    }
+
+    @Override
+    public IntPredicate at(Snapshot snapshot) {
+      NumberColumn.Reader numbers = field.at(snapshot);
+      return ordinal -> {
+        long value = numbers.get(ordinal);
+        return value >= min && value <= max && numbers.isValue(ordinal, value);
+      };
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.freshet.search.index;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.terms.SegmentView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The docs that pass one shard's most used column tests. Testing a doc reads memory at random,
+ * while a bit set lets Lucene skip. An answer is carried from view to view by testing only the new
+ * docs and the items whose values changed. Any thread may call.
+ */
+final class FilterCache {
+  private static final int MAX_TESTS = 128;
+
+  /** Finding every doc costs about as much as this many queries that test their own. */
+  private static final int USES_BEFORE_FINDING_ALL = 4;
+
+  private final Cache<ColumnTest, Entry> entries =
+      Caffeine.newBuilder().maximumSize(MAX_TESTS).executor(Runnable::run).build();
+
+  /** By leaf, or null if each doc must be tested. The bits of replaced docs mean nothing. */
+  FixedBitSet @Nullable [] docs(ColumnTest test, ColumnarView view) {
+    Answer answer = entries.get(test, _ -> new Entry()).at(test, view);
+    return answer == null ? null : answer.docs();
+  }
+
+  private record Answer(Snapshot snapshot, int[] segmentIds, FixedBitSet[] docs) {
+    @Nullable FixedBitSet of(int segmentId) {
+      int leaf = Ints.indexOf(segmentIds, segmentId);
+      return leaf < 0 ? null : docs[leaf];
+    }
+  }
+
+  private static final class Entry {
+    private @Nullable Answer latest;
+
+    /** For queries that read the cut just before it moved. */
+    private @Nullable Answer previous;
+
+    private int uses;
+
+    synchronized @Nullable Answer at(ColumnTest test, ColumnarView view) {
+      long number = view.snapshot.number();
+      if (latest != null && number <= latest.snapshot().number()) {
+        Answer held = number == latest.snapshot().number() ? latest : previous;
+        return held != null && held.snapshot().number() == number ? held : null;
+      }
+      int[] changed = latest == null ? null : changes(test, latest.snapshot(), view.snapshot);
+      if (changed == null) {
+        latest = null;
+        if (++uses < USES_BEFORE_FINDING_ALL) {
+          return null;
+        }
+        uses = 0;
+      }
+      previous = latest;
+      latest = carry(previous, changed == null ? new int[0] : changed, test, view);
+      return latest;
+    }
+  }
+
+  private static int @Nullable [] changes(ColumnTest test, Snapshot from, Snapshot to) {
+    int[] all = {};
+    for (Column column : test.columns()) {
+      int[] changed = column.changedBetween(from, to);
+      if (changed == null) {
+        return null;
+      }
+      all = Ints.concat(all, changed);
+    }
+    return all;
+  }
+
+  private static Answer carry(
+      @Nullable Answer earlier, int[] changed, ColumnTest test, ColumnarView view) {
+    IntPredicate passes = test.at(view.snapshot);
+    List<SegmentView> segments = view.fields.text();
+    FixedBitSet[] docs = new FixedBitSet[segments.size()];
+    for (int leaf = 0; leaf < docs.length; leaf++) {
+      SegmentView segment = segments.get(leaf);
+      FixedBitSet known = earlier == null ? null : earlier.of(segment.id());
+      boolean isSame = known != null && known.length() == segment.maxDoc() && changed.length == 0;
+      docs[leaf] = isSame ? requireNonNull(known) : extend(known, segment, passes);
+    }
+    for (int ordinal : changed) {
+      view.locate(
+          ordinal,
+          (leaf, doc) -> {
+            if (passes.test(ordinal)) {
+              docs[leaf].set(doc);
+            } else {
+              docs[leaf].clear(doc);
+            }
+          });
+    }
+    return new Answer(view.snapshot, segments.stream().mapToInt(SegmentView::id).toArray(), docs);
+  }
+
+  private static FixedBitSet extend(
+      @Nullable FixedBitSet known, SegmentView segment, IntPredicate passes) {
+    long[] words =
+        Arrays.copyOf(
+            known == null ? new long[0] : known.getBits(),
+            FixedBitSet.bits2words(segment.maxDoc()));
+    int[] ordinals = segment.ordinals();
+    for (int doc = known == null ? 0 : known.length(); doc < segment.maxDoc(); doc++) {
+      words[doc >>> 6] |= (passes.test(ordinals[doc]) ? 1L : 0L) << doc;
+    }
+    return new FixedBitSet(words, segment.maxDoc());
+  }
+}
