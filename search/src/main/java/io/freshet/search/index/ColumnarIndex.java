@@ -2,6 +2,7 @@ package io.freshet.search.index;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
@@ -42,6 +43,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
+  private static final int PREFETCHED_RECORDS = 32;
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
   private final NodeResources node;
@@ -111,12 +113,15 @@ final class ColumnarIndex implements ShardIndex {
         configurationVersion = configuration.version();
       }
       int bytes = 0;
-      for (ItemRecord record : changed) {
-        replace(record);
-        bytes += record.row().bytes().length;
-        if (bytes > BYTES_BETWEEN_UPKEEP) {
-          upkeep();
-          bytes = 0;
+      for (List<ItemRecord> batch : Lists.partition(changed, PREFETCHED_RECORDS)) {
+        records.prefetch(batch);
+        for (ItemRecord record : batch) {
+          replace(record);
+          bytes += record.row().bytes().length;
+          if (bytes > BYTES_BETWEEN_UPKEEP) {
+            upkeep();
+            bytes = 0;
+          }
         }
       }
       changesSinceCheckpoint += changed.size();

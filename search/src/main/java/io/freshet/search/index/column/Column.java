@@ -26,6 +26,11 @@ public final class Column {
     return pages[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
   }
 
+  /** Reads what setting the item's value will read, and returns a sum that means nothing. */
+  public long touch(int ordinal) {
+    return get(ordinal) + owner.stamps()[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+  }
+
   public void set(int ordinal, long value) {
     long[] page = pages[ordinal >>> PAGE_BITS];
     long old = page[ordinal & PAGE_MASK];

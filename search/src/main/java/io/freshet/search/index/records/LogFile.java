@@ -21,6 +21,8 @@ import java.util.zip.CRC32C;
  */
 final class LogFile implements Retired.Stored {
   static final int HEADER_BYTES = 16;
+  private static final int LINE_BYTES = 64;
+  private static final int TOUCHED_LINES = 4;
   private static final int LENGTH = 4;
   private static final int SLOT = 8;
   private static final int ORDINAL = 12;
@@ -58,14 +60,11 @@ final class LogFile implements Retired.Stored {
     return file;
   }
 
-  /** A whole entry, as {@link #append} takes it. */
-  static byte[] entry(int slot, int ordinal, byte[] payload) {
-    byte[] entry = new byte[HEADER_BYTES + payload.length];
+  /** Makes an entry of a payload that has {@link #HEADER_BYTES} of room before it. */
+  static void writeHeader(byte[] entry, int slot, int ordinal) {
     ByteBuffer header = ByteBuffer.wrap(entry).order(ByteOrder.LITTLE_ENDIAN);
     header.putInt(LENGTH, entry.length).putInt(SLOT, slot).putInt(ORDINAL, ordinal);
-    System.arraycopy(payload, 0, entry, HEADER_BYTES, payload.length);
     header.putInt(0, checksum(entry));
-    return entry;
   }
 
   boolean hasRoomFor(int bytes) {
@@ -96,6 +95,17 @@ final class LogFile implements Retired.Stored {
       throw damaged(offset);
     }
     return length;
+  }
+
+  /** Reads a byte from each cache line of a typical head, and returns their sum. */
+  int touch(int offset) {
+    MemorySegment bytes = content;
+    long last = bytes.byteSize() - 1;
+    int sum = 0;
+    for (int line = 0; line < TOUCHED_LINES; line++) {
+      sum += bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, offset + (long) line * LINE_BYTES));
+    }
+    return sum;
   }
 
   int slot(int offset) {

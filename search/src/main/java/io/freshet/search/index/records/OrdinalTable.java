@@ -27,6 +27,12 @@ final class OrdinalTable {
     return null;
   }
 
+  /** Reads the slot at which a search starts. */
+  long touch(int hash) {
+    long[] table = slots;
+    return table[hash & (table.length - 1)];
+  }
+
   void add(int hash, int ordinal) {
     if (++size > slots.length / 4 * 3) {
       long[] grown = new long[2 * slots.length];

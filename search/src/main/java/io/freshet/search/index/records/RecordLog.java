@@ -63,20 +63,37 @@ final class RecordLog implements Closeable {
     this.leastLiveShare = leastLiveShare;
   }
 
-  /** The latest payload, for the writer. */
+  /** The latest entry, for the writer. Its payload follows {@link LogFile#HEADER_BYTES}. */
   byte[] get(int slot, int ordinal) {
-    return payload(addresses[slot].get(ordinal));
+    return entry(addresses[slot].get(ordinal));
   }
 
-  /** The payload at a snapshot, for any thread; null if there was none. */
+  /** The entry at a snapshot, for any thread; null if there was none. */
   byte @Nullable [] get(int slot, int ordinal, Snapshot snapshot) {
     long address = slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
-    return address == 0 ? null : payload(address);
+    return address == 0 ? null : entry(address);
   }
 
-  void put(int slot, int ordinal, byte[] payload) throws IOException {
+  /** Brings the latest entries of these items into the cache, and returns a sum of what it read. */
+  long touch(int slot, int[] ordinals, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += addresses[slot].touch(ordinals[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      long address = addresses[slot].get(ordinals[i]);
+      sum += file(address).touch(offset(address));
+    }
+    return sum;
+  }
+
+  /** Stores a payload that is given in parts. */
+  void put(int slot, int ordinal, byte[] start, byte[] rest) throws IOException {
     addSlots(slot + 1);
-    byte[] entry = LogFile.entry(slot, ordinal, payload);
+    byte[] entry = new byte[LogFile.HEADER_BYTES + start.length + rest.length];
+    System.arraycopy(start, 0, entry, LogFile.HEADER_BYTES, start.length);
+    System.arraycopy(rest, 0, entry, entry.length - rest.length, rest.length);
+    LogFile.writeHeader(entry, slot, ordinal);
     scanCredit += (long) BYTES_SCANNED_PER_BYTE_PUT * entry.length;
     point(slot, ordinal, append(entry));
   }
@@ -87,9 +104,8 @@ final class RecordLog implements Closeable {
     }
   }
 
-  private byte[] payload(long address) {
-    byte[] entry = file(address).read(offset(address));
-    return Arrays.copyOfRange(entry, LogFile.HEADER_BYTES, entry.length);
+  private byte[] entry(long address) {
+    return file(address).read(offset(address));
   }
 
   private void point(int slot, int ordinal, long address) {

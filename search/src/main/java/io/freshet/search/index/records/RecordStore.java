@@ -15,6 +15,7 @@ import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -33,6 +34,7 @@ public final class RecordStore implements Closeable {
       List.of(Visibility.VISIBLE, Visibility.HIDDEN, Visibility.DELETED);
 
   private static final int HEAD_SLOT = 0;
+  private static final byte[] NO_BYTES = {};
 
   private final Workspace space;
   private final Column hashes;
@@ -41,6 +43,10 @@ public final class RecordStore implements Closeable {
   // Heads are small and every change rewrites one, so they get more room and less copying.
   private final RecordLog heads;
   private final RecordLog values;
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   public RecordStore(Workspace space) {
     this.space = space;
@@ -71,6 +77,26 @@ public final class RecordStore implements Closeable {
     return ordinal;
   }
 
+  /**
+   * Brings the heads that some records will replace into the cache. Each step is taken for all of
+   * them in one loop, so that their cache misses overlap.
+   */
+  public void prefetch(List<ItemRecord> records) {
+    long sum = 0;
+    for (ItemRecord record : records) {
+      sum += ordinals.touch(record.id().hash());
+    }
+    int[] found = new int[records.size()];
+    int count = 0;
+    for (ItemRecord record : records) {
+      Integer ordinal = ordinals.find(record.id().hash(), Integer::valueOf);
+      if (ordinal != null) {
+        found[count++] = ordinal;
+      }
+    }
+    touched = sum + heads.touch(HEAD_SLOT, found, count);
+  }
+
   public @Nullable Head find(ItemId id) {
     return ordinals.find(id.hash(), ordinal -> ifOf(id, head(ordinal)));
   }
@@ -95,13 +121,13 @@ public final class RecordStore implements Closeable {
 
   /** The value of one of the item's cells, also if the cell leaves it out. */
   public @Nullable Fields value(int ordinal, Cell cell) {
-    return cell.isLeftOut() ? Fields.wrap(values.get(cell.group(), ordinal)) : cell.fields();
+    return cell.isLeftOut() ? decodeValue(values.get(cell.group(), ordinal)) : cell.fields();
   }
 
   public @Nullable Fields value(int ordinal, int group, Snapshot snapshot) {
     byte[] large = values.get(group, ordinal, snapshot);
     return large != null
-        ? Fields.wrap(large)
+        ? decodeValue(large)
         : head(ordinal, snapshot).record().row().cell(group).fields();
   }
 
@@ -118,7 +144,7 @@ public final class RecordStore implements Closeable {
   /** Stores a cell's value if it is large, and otherwise drops any large one that the group had. */
   public void putValue(int ordinal, Cell cell) throws IOException {
     if (cell.carriesLargeValue()) {
-      values.put(cell.group(), ordinal, requireNonNull(cell.fields()).bytes());
+      values.put(cell.group(), ordinal, NO_BYTES, requireNonNull(cell.fields()).bytes());
     } else {
       values.remove(cell.group(), ordinal);
     }
@@ -127,13 +153,18 @@ public final class RecordStore implements Closeable {
   public void putHead(int ordinal, ItemRecord record) throws IOException {
     byte[] id = record.id().utf8();
     byte[] row = record.row().withoutLargeValues().bytes();
-    ByteWriter head = new ByteWriter(id.length + row.length + 16);
-    head.varint(VISIBILITIES.indexOf(record.visibility())).sized(id).sized(row);
-    heads.put(HEAD_SLOT, ordinal, head.toByteArray());
+    ByteWriter start = new ByteWriter(id.length + 24);
+    start.varint(VISIBILITIES.indexOf(record.visibility())).sized(id).varint(row.length);
+    heads.put(HEAD_SLOT, ordinal, start.toByteArray(), row);
+  }
+
+  private static Fields decodeValue(byte[] entry) {
+    return Fields.wrap(Arrays.copyOfRange(entry, LogFile.HEADER_BYTES, entry.length));
   }
 
   private static Head decode(int ordinal, byte @Nullable [] encoded) {
     ByteReader in = new ByteReader(requireNonNull(encoded, "an item without a head"));
+    in.skip(LogFile.HEADER_BYTES);
     Visibility visibility = VISIBILITIES.get(in.varint32());
     return new Head(
         ordinal, new ItemRecord(ItemId.fromUtf8(in.sized()), visibility, Row.wrap(in.sized())));

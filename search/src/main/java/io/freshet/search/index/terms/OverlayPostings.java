@@ -57,7 +57,7 @@ final class OverlayPostings extends PostingsEnum {
   @Override
   public int freq() {
     int frequency = hasFrequencies ? postings.frequency(index) : 1;
-    if (frequency < TermTable.MAX_FREQUENCY || !hasPositions) {
+    if (frequency < TermTable.COUNT_MASK || !hasPositions) {
       return frequency;
     }
     int counted = 0;

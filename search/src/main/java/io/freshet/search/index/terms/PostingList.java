@@ -8,27 +8,27 @@ record PostingList(int[] pool, int first, int stride, int count) {
   static PostingList of(TermTable table, int block, int maxDoc) {
     int[] pool = table.pool();
     int current = block;
-    int count = pool[current];
-    while (count < 0) {
+    int state = pool[current];
+    while (state < 0) {
       VarHandle.loadLoadFence();
-      current = ~count;
-      count = pool[current];
+      current = ~state;
+      state = pool[current];
     }
     VarHandle.loadLoadFence();
     int first = current + 1 + TermKeys.size(pool[current + 1]);
-    PostingList all = new PostingList(pool, first, table.stride, count);
-    return all.doc(count - 1) < maxDoc
+    PostingList all = new PostingList(pool, first, table.stride, state & TermTable.COUNT_MASK);
+    return state >>> TermTable.COUNT_BITS < maxDoc
         ? all
         : new PostingList(pool, first, table.stride, all.firstAtOrAfter(maxDoc, 0));
   }
 
   int doc(int index) {
-    return pool[first + index * stride] >>> TermTable.FREQUENCY_BITS;
+    return pool[first + index * stride] >>> TermTable.COUNT_BITS;
   }
 
-  /** It stops at {@link TermTable#MAX_FREQUENCY}. */
+  /** It stops at {@link TermTable#COUNT_MASK}. */
   int frequency(int index) {
-    return pool[first + index * stride] & TermTable.MAX_FREQUENCY;
+    return pool[first + index * stride] & TermTable.COUNT_MASK;
   }
 
   int lastOccurrence(int index) {

@@ -10,15 +10,18 @@ import org.jspecify.annotations.Nullable;
  * nothing. One thread adds. Others read the documents that were complete when their view was
  * opened, whose postings never change.
  *
- * <p>Each term has a block in the pool: the count of its postings, its {@link TermKeys key}, and
- * room for a power of two of postings. A full block is copied to one of twice the size, and its
- * count becomes the complement of the new address. A posting is one int, the doc followed by the
- * frequency. If the field has positions, a second int names the doc's last occurrence of the term.
+ * <p>Each term has a block in the pool: one int with its last doc and the count of its postings,
+ * its {@link TermKeys key}, and room for a power of two of postings. A full block is copied to one
+ * of twice the size, and its first int becomes the complement of the new address. A posting is one
+ * int, the doc followed by the frequency. If the field has positions, a second int names the doc's
+ * last occurrence of the term.
  */
 final class TermTable {
-  static final int FREQUENCY_BITS = 16;
-  static final int MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1;
-  static final int MAX_DOCS = 1 << (Integer.SIZE - 1 - FREQUENCY_BITS);
+  /** The low bits of an int whose high bits are a doc. */
+  static final int COUNT_BITS = 16;
+
+  static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+  static final int MAX_DOCS = 1 << (Integer.SIZE - 1 - COUNT_BITS);
   static final int NO_OCCURRENCE = -1;
   private static final int FIRST_ROOM = 2;
 
@@ -29,6 +32,8 @@ final class TermTable {
   private volatile long[] slots;
 
   private volatile int[] pool;
+
+  /** Address 0 stays empty, and stands for a term that is not there. */
   private int used = 1;
 
   /** The first block of each term, in the order in which the terms came. */
@@ -70,10 +75,11 @@ final class TermTable {
     long[] table = slots;
     int slot = slotOf(table, keys, at, hash);
     int block = (int) table[slot];
-    int count = block == 0 ? 0 : pool[block];
+    int state = pool[block];
+    int count = state & COUNT_MASK;
     int header = 1 + TermKeys.size(keys[at]);
     int last = block + header + (count - 1) * stride;
-    if (count > 0 && pool[last] >>> FREQUENCY_BITS == doc) {
+    if (count > 0 && state >>> COUNT_BITS == doc) {
       return repeat(pool, last, occurrence);
     }
     boolean moves = count == 0 || (count >= FIRST_ROOM && Integer.bitCount(count) == 1);
@@ -85,12 +91,12 @@ final class TermTable {
       System.arraycopy(blocks, block, blocks, target, header + count * stride);
     }
     int posting = target + header + count * stride;
-    blocks[posting] = (doc << FREQUENCY_BITS) | 1;
+    blocks[posting] = (doc << COUNT_BITS) | 1;
     if (stride == 2) {
       blocks[posting + 1] = occurrence;
     }
     VarHandle.storeStoreFence();
-    blocks[target] = count + 1;
+    blocks[target] = (doc << COUNT_BITS) | (count + 1);
     postings++;
     if (moves) {
       VarHandle.storeStoreFence();
@@ -105,7 +111,7 @@ final class TermTable {
   }
 
   private int repeat(int[] blocks, int posting, int occurrence) {
-    if ((blocks[posting] & MAX_FREQUENCY) < MAX_FREQUENCY) {
+    if ((blocks[posting] & COUNT_MASK) < COUNT_MASK) {
       blocks[posting]++;
     }
     if (stride == 1) {
