@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -169,8 +169,8 @@ final class Gateways implements AutoCloseable {
   }
 
   private static FreshetException unreachable(URI url, IOException failure) {
-    if (failure instanceof SSLHandshakeException
-        && failure.getCause() instanceof CertificateException) {
+    if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(CertificateException.class::isInstance)) {
       return new FreshetException(
           "untrusted",
           "the certificate of "

@@ -259,7 +259,7 @@ public final class Consensus {
     }
     if (ticks % 100 == 0 && !services.check().hasPassed()) {
       LOG.warn(
-          "Waiting for {} to confirm that this disk is current. If they are gone for good and it is, start a node with an empty folder at each of those addresses",
+          "Waiting for {} to confirm that this disk is current. If they are gone for good and it is, run 'freshet vouch' against this node",
           awaitedWitnesses());
     }
     services.copySource().tick();

@@ -147,6 +147,7 @@ public final class Server implements AutoCloseable {
         own(new Sources(environment, node.staging(), control.metadata(), control.view()));
     return new Backend(
         environment,
+        node.consensus(),
         control.view(),
         control.admin(),
         control.metadata(),

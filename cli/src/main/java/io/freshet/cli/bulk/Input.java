@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -55,7 +56,7 @@ final class Input implements Closeable {
     try {
       Row row = rows == null ? null : rows.next();
       while (row == null && opened < files.size()) {
-        row = openNext().next();
+        row = openNext() ? Objects.requireNonNull(rows).next() : null;
       }
       return row;
     } catch (InvalidInputException | IOException | UncheckedIOException e) {
@@ -80,9 +81,14 @@ final class Input implements Closeable {
     }
   }
 
-  private TypedRows openNext() throws IOException {
+  /** Says whether the file has anything to read. Exports leave empty parts among their others. */
+  private boolean openNext() throws IOException {
     close();
-    rows = TypedRows.open(files.get(opened++), columns, options);
+    Path file = files.get(opened++);
+    if (files.size() > 1 && Files.size(file) == 0) {
+      return false;
+    }
+    rows = TypedRows.open(file, columns, options);
     List<String> missing = rows.missingFields();
     if (!missing.isEmpty() && notedAsMissing.add(missing)) {
       notes.accept(
@@ -91,7 +97,7 @@ final class Input implements Closeable {
               + String.join(", ", missing)
               + ", so its rows leave that empty");
     }
-    return rows;
+    return true;
   }
 
   private static List<Path> list(Path path) throws IOException {

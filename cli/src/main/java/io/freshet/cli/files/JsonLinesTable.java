@@ -27,6 +27,7 @@ final class JsonLinesTable implements Table {
   private final List<String> header = new ArrayList<>();
   private final Map<String, Integer> places = new HashMap<>();
   private long line;
+  private boolean started;
 
   JsonLinesTable(TextFile file) {
     this.file = file;
@@ -41,9 +42,17 @@ final class JsonLinesTable implements Table {
   public @Nullable Row next() throws IOException {
     for (String text = file.text.readLine(); text != null; text = file.text.readLine()) {
       line++;
+      if (!started && text.stripLeading().startsWith("[")) {
+        throw new InvalidInputException(
+            "this is a JSON array, not JSON Lines; convert it with jq -c '.[]'");
+      }
       if (!text.isBlank()) {
+        started = true;
         return parse(text);
       }
+    }
+    if (!started) {
+      throw new InvalidInputException("the file is empty");
     }
     return null;
   }

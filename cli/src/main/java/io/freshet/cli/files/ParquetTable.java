@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
@@ -31,9 +32,17 @@ import tools.jackson.databind.node.ObjectNode;
 final class ParquetTable implements Table {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+  /** Of a column's integers. The reader gives the bits of an unsigned one as a signed one. */
+  private enum Sign {
+    SIGNED,
+    UNSIGNED,
+    MIXED
+  }
+
   private final ParquetFileReader file;
   private final List<String> header;
   private final int[] decoded;
+  private final Sign[] signs;
   private final RowReader rows;
   private long number;
 
@@ -46,6 +55,10 @@ final class ParquetTable implements Table {
           IntStream.range(0, header.size())
               .filter(column -> wanted.test(header.get(column)))
               .toArray();
+      signs =
+          file.getFileSchema().getRootNode().children().stream()
+              .map(ParquetTable::sign)
+              .toArray(Sign[]::new);
       String[] names = IntStream.of(decoded).mapToObj(header::get).toArray(String[]::new);
       rows =
           file.buildRowReader()
@@ -73,7 +86,11 @@ final class ParquetTable implements Table {
       @Nullable JsonNode[] cells = new JsonNode[header.size()];
       for (int column : decoded) {
         Object value = rows.getValue(header.get(column));
-        cells[column] = value == null ? null : toJson(value);
+        // Dataframes write NaN for a missing number.
+        cells[column] =
+            value == null || (value instanceof Number real && Double.isNaN(real.doubleValue()))
+                ? null
+                : toJson(value, signs[column]);
       }
       return new Row(number, cells, null);
     } catch (InvalidInputException e) {
@@ -94,7 +111,7 @@ final class ParquetTable implements Table {
     file.close();
   }
 
-  private static JsonNode toJson(@Nullable Object value) {
+  private static JsonNode toJson(@Nullable Object value, Sign sign) {
     return switch (value) {
       case null -> NODES.nullNode();
       case String text -> NODES.stringNode(text);
@@ -103,28 +120,53 @@ final class ParquetTable implements Table {
       case Double real -> NODES.numberNode(real);
       // Written with its own shortest digits, so that 0.1f arrives as 0.1.
       case Float real -> NODES.numberNode(real);
-      case BigInteger whole -> NODES.numberNode(whole);
-      case Number whole -> NODES.numberNode(whole.longValue());
+
+      case Number whole when whole.longValue() >= 0 || sign == Sign.SIGNED ->
+          NODES.numberNode(whole.longValue());
+      case Integer bits when sign == Sign.UNSIGNED ->
+          NODES.numberNode(Integer.toUnsignedLong(bits));
+      case Long bits when sign == Sign.UNSIGNED ->
+          NODES.numberNode(new BigInteger(Long.toUnsignedString(bits)));
+      case Number _ ->
+          throw new InvalidInputException(
+              "a nested value mixes signed and large unsigned integers");
       case Temporal _, UUID _ -> NODES.stringNode(value.toString());
       case byte[] bytes when Utf8.isWellFormed(bytes) -> NODES.stringNode(new String(bytes, UTF_8));
       case PqList list ->
-          NODES.arrayNode().addAll(list.values().stream().map(ParquetTable::toJson).toList());
+          NODES
+              .arrayNode()
+              .addAll(list.values().stream().map(element -> toJson(element, sign)).toList());
       case PqStruct struct -> {
         ObjectNode object = NODES.objectNode();
         IntStream.range(0, struct.getFieldCount())
             .mapToObj(struct::getFieldName)
-            .forEach(name -> object.set(name, toJson(struct.getValue(name))));
+            .forEach(name -> object.set(name, toJson(struct.getValue(name), sign)));
         yield object;
       }
       case PqMap map -> {
         ObjectNode object = NODES.objectNode();
         map.getEntries()
-            .forEach(entry -> object.set(String.valueOf(entry.getKey()), toJson(entry.getValue())));
+            .forEach(entry ->
+                object.set(String.valueOf(entry.getKey()), toJson(entry.getValue(), sign)));
         yield object;
       }
       default ->
           throw new InvalidInputException(
               "a value is binary, an interval or a variant, which no field can hold");
+    };
+  }
+
+  private static Sign sign(SchemaNode node) {
+    return switch (node) {
+      case SchemaNode.PrimitiveNode leaf ->
+          leaf.logicalType() instanceof LogicalType.IntType type && !type.isSigned()
+              ? Sign.UNSIGNED
+              : Sign.SIGNED;
+      case SchemaNode.GroupNode group ->
+          group.children().stream()
+              .map(ParquetTable::sign)
+              .reduce((one, other) -> one == other ? one : Sign.MIXED)
+              .orElse(Sign.SIGNED);
     };
   }
 

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -105,6 +106,10 @@ public abstract class RemoteCommand implements Subcommand {
   /** Prints one line, which may hold users' text. */
   protected final void say(String line) {
     out().println(TextTable.printable(line));
+  }
+
+  final List<String> urls() {
+    return List.of(urls);
   }
 
   protected final PrintWriter out() {

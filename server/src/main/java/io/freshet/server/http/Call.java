@@ -13,6 +13,8 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -32,7 +34,7 @@ public final class Call {
   private final Context context;
   private final MemoryBudget budget;
   private final Grant grant;
-  private long heldBytes;
+  private final Map<MemoryBudget.Pool, Long> held = new EnumMap<>(MemoryBudget.Pool.class);
 
   Call(RoutingContext routing, Context context, MemoryBudget budget, Grant grant) {
     this.routing = routing;
@@ -105,10 +107,10 @@ public final class Call {
   }
 
   /** Counts memory against the node's budget until the request ends, if there is room. */
-  public boolean tryHold(long bytes, MemoryBudget.Priority priority) {
-    boolean taken = budget.tryTake(bytes, heldBytes, priority);
+  public boolean tryHold(MemoryBudget.Pool pool, long bytes) {
+    boolean taken = budget.tryTake(pool, bytes, held.getOrDefault(pool, 0L));
     if (taken) {
-      heldBytes += bytes;
+      held.merge(pool, bytes, Long::sum);
     }
     return taken;
   }
@@ -119,7 +121,7 @@ public final class Call {
     return stream(
             MAX_JSON_BYTES,
             chunk -> {
-              if (!tryHold(chunk.length, MemoryBudget.Priority.URGENT)) {
+              if (!tryHold(MemoryBudget.Pool.OTHER, chunk.length)) {
                 throw new Refusal(ErrorCode.THROTTLED, "this node is busy; try again shortly");
               }
               body.writeBytes(chunk);
@@ -167,8 +169,8 @@ public final class Call {
   }
 
   void release() {
-    budget.giveBack(heldBytes);
-    heldBytes = 0;
+    held.forEach(budget::giveBack);
+    held.clear();
   }
 
   private static Refusal tooLarge(int maxBytes) {

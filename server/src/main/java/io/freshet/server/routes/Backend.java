@@ -1,5 +1,6 @@
 package io.freshet.server.routes;
 
+import io.freshet.consensus.Consensus;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 /** The parts of a node that routes call. */
 public record Backend(
     Environment environment,
+    Consensus consensus,
     ClusterView view,
     Admin admin,
     Metadata metadata,

@@ -39,7 +39,7 @@ final class ChangeBatch {
   /** What a parsed line and its answer take on the heap, for each byte of an average line. */
   private static final int HEAP_PER_BYTE = 4;
 
-  /** The start of a live request may use the reserve, since takedowns come in small requests. */
+  /** How much of a live request may fall back on the urgent pool. */
   private static final int URGENT_BYTES = 16 << 10;
 
   private static final Map<Outcome, String> LABELS =
@@ -93,15 +93,19 @@ final class ChangeBatch {
   /** Once memory runs out, all later lines are throttled, so one item's changes stay in order. */
   private void accept(byte[] chunk) {
     bytesRead += chunk.length;
-    MemoryBudget.Priority priority =
-        bulk
-            ? MemoryBudget.Priority.BULK
-            : bytesRead <= URGENT_BYTES ? MemoryBudget.Priority.URGENT : MemoryBudget.Priority.LIVE;
-    outOfRoom = outOfRoom || !call.tryHold((long) chunk.length * HEAP_PER_BYTE, priority);
+    outOfRoom = outOfRoom || !tryHold((long) chunk.length * HEAP_PER_BYTE);
     splitter.accept(chunk);
     if (outOfRoom) {
       splitter.dropUnfinished();
     }
+  }
+
+  private boolean tryHold(long bytes) {
+    if (bulk) {
+      return call.tryHold(MemoryBudget.Pool.BULK, bytes);
+    }
+    return call.tryHold(MemoryBudget.Pool.LIVE, bytes)
+        || (bytesRead <= URGENT_BYTES && call.tryHold(MemoryBudget.Pool.URGENT, bytes));
   }
 
   private void add(byte[] bytes, int offset, int length) {

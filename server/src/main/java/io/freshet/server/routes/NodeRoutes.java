@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.io.Resources;
 import io.freshet.model.Fence;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Reply;
@@ -55,6 +56,7 @@ final class NodeRoutes {
                 "/v1/node",
                 _ -> completedFuture(Reply.value(Usage.of(backend.environment().self()))))
             .allow(Permission.MONITOR),
+        Route.post("/v1/node/vouch", _ -> vouch()),
         Route.get(
                 "/metrics",
                 _ ->
@@ -63,6 +65,16 @@ final class NodeRoutes {
                             "text/plain; version=0.0.4; charset=utf-8",
                             () -> meters.scrape().getBytes(UTF_8))))
             .allow(Permission.MONITOR));
+  }
+
+  private CompletableFuture<Reply> vouch() {
+    return Futures.onLoop(
+        backend.environment().loop(),
+        () -> {
+          backend.consensus().vouchForDisk();
+          return completedFuture(
+              Reply.value(Map.of("vouched", backend.environment().self().address())));
+        });
   }
 
   /** The node lives if its loop still takes turns. */

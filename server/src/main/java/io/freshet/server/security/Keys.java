@@ -34,6 +34,9 @@ public final class Keys {
   /** An unknown key may be new, but guessing must not flood the control group with reads. */
   private static final Duration MAX_AGE_FOR_UNKNOWN_KEY = Duration.ofMillis(50);
 
+  /** Longer than a read takes to fail, so that a busy node's requests do not wait for each. */
+  private static final Duration MAX_AGE_IN_OUTAGE = Duration.ofSeconds(30);
+
   private static final String PREFIX = "keys/v1/";
 
   private record Stored(Grant grant, String digest, boolean revoked) {}
@@ -66,8 +69,9 @@ public final class Keys {
     Copy known = copy;
     long age = nanoTime.getAsLong() - known.readAt();
     boolean found = known.byDigest().containsKey(digest);
-    if (age >= (found ? MAX_AGE : MAX_AGE_FOR_UNKNOWN_KEY).toNanos()
-        && (known.reachable() || !found)) {
+    Duration maxAge =
+        !found ? MAX_AGE_FOR_UNKNOWN_KEY : known.reachable() ? MAX_AGE : MAX_AGE_IN_OUTAGE;
+    if (age >= maxAge.toNanos()) {
       return refresh().thenApply(fresh -> find(fresh, digest));
     }
     if (age >= REFRESH_AGE.toNanos()) {

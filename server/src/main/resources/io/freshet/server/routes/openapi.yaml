@@ -405,6 +405,15 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Usage"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/node/vouch:
+    post:
+      operationId: vouchForDisk
+      summary: Takes this node's disk as current, although its witnesses are gone. An old disk may lose writes.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
   /metrics:
     get:
       operationId: getMetrics

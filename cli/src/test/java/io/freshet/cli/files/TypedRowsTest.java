@@ -1,0 +1,261 @@
+package io.freshet.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldType;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TypedRowsTest {
+  @TempDir Path folder;
+  private final FileOptions options = new FileOptions();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,view_count,score\né,1200,0.5\n",
+        "\uFEFFid,view_count,score\r\né,1200,0.5\r\n",
+        "id;view_count;score\né;1.200;0,5",
+        "id\tview_count\tscore\né\t1 200\t.5\n",
+        " ID , View Count ,Score\n é , 1200 , 5e-1\n",
+        "Scores, \"March\n\nid,view_count,score\n\n,,\né,\"1,200\",0.5\n\n",
+        "note,score,id,view_count,\n\"two\nlines\",0.5,é,1200,\n"
+      })
+  void readsEverySpellingOfOneTable(String text) throws IOException {
+    assertThat(read(write("a.csv", text), "view_count:long", "score:double"))
+        .containsExactly("[\"é\", 1200, 0.5]");
+  }
+
+  @Test
+  void readsGzipAndMarkedUtf16() throws IOException {
+    Path file = folder.resolve("a.jsonl.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write("{\"id\":7,\"Score\":0.5,\"other\":{}}\n".getBytes(StandardCharsets.UTF_16));
+    }
+    assertThat(read(file, "score:double")).containsExactly("[\"7\", 0.5]");
+  }
+
+  @Test
+  void otherEncodingIsReportedUntilItIsNamed() throws IOException {
+    Path file =
+        Files.write(folder.resolve("a.csv"), "id,n\né,1\n".getBytes(StandardCharsets.ISO_8859_1));
+    assertThat(read(file, "n:long").getFirst()).startsWith("line 2").contains("--encoding");
+    options.encoding = Charset.forName("windows-1252");
+    assertThat(read(file, "n:long")).containsExactly("[\"é\", 1]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2026-03-15 18:05:09.5+01:00      | 2026-03-15T17:05:09.500Z
+          2026/3/15                        | 2026-03-15T00:00:00Z
+          15.03.2026 18:05                 | 2026-03-15T18:05:00Z
+          3/15/2026 12:05 AM               | 2026-03-15T00:05:00Z
+          15/03/2026                       | 2026-03-15T00:00:00Z
+          15-Mar-26                        | 2026-03-15T00:00:00Z
+          March 15th, 2026                 | 2026-03-15T00:00:00Z
+          Sun, 15 Mar 2026 18:05:09 GMT    | 2026-03-15T18:05:09Z
+          20260315                         | 2026-03-15T00:00:00Z
+          1773597909                       | 2026-03-15T18:05:09Z
+          1773597909000                    | 2026-03-15T18:05:09Z
+          """)
+  void readsTheUsualDates(String cell, String time) throws IOException {
+    assertThat(read(write("a.csv", "id;at\na;" + cell), "at:timestamp"))
+        .containsExactly("[\"a\", \"" + time + "\"]");
+  }
+
+  @Test
+  void timeWithoutZoneIsInTheNamedOne() throws IOException {
+    options.timeZone = ZoneId.of("Europe/Paris");
+    assertThat(read(write("a.csv", "id,at\na,2026-07-01 12:00"), "at:timestamp"))
+        .containsExactly("[\"a\", \"2026-07-01T10:00:00Z\"]");
+  }
+
+  @Test
+  void laterRowSettlesAnEarlierDoubt() throws IOException {
+    assertThat(
+            read(
+                    write("a.csv", "id;at;n\na;01/02/2026;1,234\nb;13/02/2026;0,5"),
+                    "at:timestamp",
+                    "n:double")
+                .getFirst())
+        .isEqualTo("[\"a\", \"2026-02-01T00:00:00Z\", 1.234]");
+  }
+
+  @Test
+  void doubtStopsTheFileAndNamesItsFlag() throws IOException {
+    Path file = write("a.csv", "id;at;n\na;01/02/2026;1,234");
+    assertThatThrownBy(() -> read(file, "at:timestamp"))
+        .hasMessageContainingAll("line 2", "01/02/2026", "--date-order");
+    assertThatThrownBy(() -> read(file, "n:double"))
+        .hasMessageContainingAll("line 2", "1,234", "--decimal");
+    options.dateOrder = FileOptions.DateOrder.MDY;
+    options.decimal = FileOptions.Decimal.POINT;
+    assertThat(read(file, "at:timestamp", "n:double"))
+        .containsExactly("[\"a\", \"2026-01-02T00:00:00Z\", 1234]");
+  }
+
+  @Test
+  void badRowsHaveTheirLineAndTheOthersGoThrough() throws IOException {
+    Path file =
+        write("a.csv", "Title\nid,n,note\na,x,\"two\nlines\"\n\nb,0,5,y\n,1,\nc,2,\nTotal,3,\n");
+    assertThat(read(file, "n:long"))
+        .containsExactly(
+            "line 3: n: expected a number, but found 'x'",
+            "line 6: the row has 4 cells, but the header has 3",
+            "line 7: the row has no id",
+            "[\"c\", 2]",
+            "line 9: the last row looks like a spreadsheet's totals; if it is an item, move it up");
+  }
+
+  @Test
+  void unclosedQuoteDoesNotSwallowRowsSilently() throws IOException {
+    Path file = write("a.csv", "id,t\na,x\nb,\"y\nc,z\n");
+    assertThatThrownBy(() -> read(file, "t:text")).hasMessageContainingAll("line 3", "quotes");
+  }
+
+  @Test
+  void misspeltColumnIsRefusedBecauseItsFieldWouldBeErased() throws IOException {
+    Path file = write("a.csv", "key,titel,n\na,x,1");
+    assertThatThrownBy(() -> read(file, "title:text", "n:long"))
+        .hasMessageContaining("--column id=");
+    options.columns.put("id", "key");
+    assertThatThrownBy(() -> read(file, "title:text", "n:long"))
+        .hasMessageContaining("--column title='titel'");
+    options.columns.put("title", "titel");
+    assertThat(read(file, "title:text", "n:long")).containsExactly("[\"a\", \"x\", 1]");
+  }
+
+  @Test
+  void keyThatFirstAppearsLateInJsonLinesIsNotLost() throws IOException {
+    Path file =
+        write(
+            "a.jsonl",
+            "{\"id\":\"a\",\"n\":1}\n".repeat(Table.SAMPLE_ROWS + 5)
+                + "{\"id\":\"b\",\"tags\":[\"x\"]}");
+    assertThat(read(file, "n:long", "tags:keyword").getLast()).isEqualTo("[\"b\", null, [\"x\"]]");
+  }
+
+  @Test
+  void readsParquetTypes() throws Exception {
+    Path file = resource("types.parquet");
+    String time = "\"2026-03-01T09:30:00Z\"";
+    assertThat(
+            read(file, "millis:timestamp", "micros:timestamp", "nanos:timestamp", "day:timestamp"))
+        .containsExactly(
+            "[\"1\", %1$s, %1$s, %1$s, \"2026-03-01T00:00:00Z\"]".formatted(time),
+            "[\"2\", null, null, null, null]");
+    assertThat(read(file, "price:double", "ratio:double", "count:long", "big:keyword"))
+        .containsExactly(
+            "[\"1\", 12.50, 0.1, 4000000000, \"9223372036854775813\"]",
+            "[\"2\", null, null, null, null]");
+    assertThat(read(file, "tags:keyword", "shape:vector", "extra:json", "kind:keyword"))
+        .containsExactly(
+            "[\"1\", [\"a\",\"b\"], [0.5,1.0], {\"n\":1,\"s\":\"é\"}, \"x\"]",
+            "[\"2\", [], null, null, \"y\"]");
+    assertThat(read(resource("int96.parquet"), "nanos:timestamp").getFirst())
+        .isEqualTo("[\"1\", " + time + "]");
+  }
+
+  @Test
+  void proposesTypesFromASample() throws IOException {
+    Path file =
+        write(
+            "a.csv",
+            "id,Title,creator_id,zip,n,score,ok,at\na,Rye at home,7,01234,3,4.0,yes,2026-03-01\nb,Buns,8,12345,4,5.0,no,2026-03-02");
+    assertThat(Sample.types(file, options))
+        .hasToString(
+            "{Title=TEXT, creator_id=KEYWORD, zip=KEYWORD, n=LONG, score=DOUBLE, ok=BOOLEAN, at=TIMESTAMP}");
+  }
+
+  /** A mangled file gives rows or a refusal; any other exception would reach the user as a bug. */
+  @Test
+  void survivesMangledFiles() throws Exception {
+    Map<String, byte[]> sound =
+        new TreeMap<>(
+            Map.of(
+                "a.csv",
+                    "id;n;at;ok;v\na;1.234,5e1;\"Mar 3, 2026 1:05 PM +01\";yes;[1,2]\nb;-2;13/02/2026 10:00:01.5;0;[3]\n"
+                        .getBytes(UTF_8),
+                "a.jsonl",
+                    "{\"id\":1,\"n\":\"1e3\",\"at\":\"20260301\",\"ok\":true,\"v\":[1e2]}\n{\"id\":\"b\"}\n"
+                        .getBytes(UTF_8)));
+    Random random = new Random(1);
+    int read = 0;
+    for (int round = 0; round < 3000; round++) {
+      for (Map.Entry<String, byte[]> file : sound.entrySet()) {
+        byte[] bytes = file.getValue().clone();
+        for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
+          bytes[random.nextInt(bytes.length)] =
+              random.nextInt(5) == 0
+                  ? (byte) random.nextInt()
+                  : bytes[random.nextInt(bytes.length)];
+        }
+        try {
+          read +=
+              read(
+                      Files.write(folder.resolve(file.getKey()), bytes),
+                      "n:double",
+                      "at:timestamp",
+                      "ok:boolean",
+                      "v:vector")
+                  .size();
+        } catch (InvalidInputException e) {
+          assertThat(e.getMessage()).isNotBlank();
+        }
+      }
+    }
+    assertThat(read).isGreaterThan(3000);
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  private static Path resource(String name) throws Exception {
+    return Path.of(TypedRowsTest.class.getResource(name).toURI());
+  }
+
+  /** Each row's cells, or its problem. Fields are given as {@code name:type}. */
+  private List<String> read(Path file, String... fields) throws IOException {
+    List<Column> columns = new ArrayList<>(List.of(Column.id(options)));
+    for (String field : fields) {
+      String[] parts = field.split(":");
+      columns.add(
+          Column.field(parts[0], FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)), options));
+    }
+    List<String> rows = new ArrayList<>();
+    try (TypedRows in = TypedRows.open(file, columns, options)) {
+      for (Row row = in.next(); row != null; row = in.next()) {
+        rows.add(
+            row.problem() != null
+                ? "line " + row.line() + ": " + row.problem()
+                : Arrays.toString(row.cells()));
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,153 @@
+package io.freshet.testbed.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.networknt.schema.InputFormat;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import io.freshet.cli.Main;
+import io.freshet.model.json.Json;
+import io.freshet.server.routes.Api;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Uses a node as a user does, and holds every HTTP reply against the OpenAPI file. */
+final class Caller {
+  static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog:
+          fields: {title: text}
+        moderation:
+          fields: {state: keyword}
+          hide_when: {state: [taken_down]}
+        quality:
+          fields: {score: double}
+        engagement:
+          versions: staging
+          fields: {views: long}
+      """;
+
+  private static final JsonNode OPEN_API =
+      new YAMLMapper().readTree(Api.class.getResourceAsStream("openapi.yaml"));
+  private static final SchemaRegistry SCHEMAS =
+      SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  record Answer(int status, HttpHeaders headers, String body) {
+    JsonNode json() {
+      return Json.MAPPER.readTree(body);
+    }
+
+    List<JsonNode> lines() {
+      return body.lines().map(Json.MAPPER::readTree).toList();
+    }
+
+    List<String> outcomes() {
+      return lines().stream().map(line -> line.get("outcome").asString()).toList();
+    }
+
+    String token() {
+      return headers.firstValue("Freshet-Token").orElseThrow();
+    }
+  }
+
+  record Run(int exitCode, String out, String err) {}
+
+  private final String url;
+
+  Caller(String url) {
+    this.url = url;
+  }
+
+  static Run freshet(String... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode =
+        Main.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(arguments);
+    return new Run(exitCode, out.toString(), err.toString());
+  }
+
+  static String put(String id, String group, long version, String fields) {
+    return "{'id':'%s','group':'%s','version':%d,'fields':%s}"
+        .formatted(id, group, version, fields);
+  }
+
+  /** Runs a command against this node. */
+  Run command(Object... arguments) {
+    return freshet(
+        Stream.concat(Stream.of(arguments).map(Object::toString), Stream.of("--url", url))
+            .toArray(String[]::new));
+  }
+
+  Answer get(String target) {
+    return send("GET", target, "");
+  }
+
+  Answer write(String... lines) {
+    return send("POST", "/v1/changes", String.join("\n", lines));
+  }
+
+  /** Single quotes in the body stand for double ones. */
+  Answer send(String method, String target, String body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + target))
+            .timeout(Duration.ofMinutes(2))
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    HttpResponse<String> response =
+        HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+    Answer answer = new Answer(response.statusCode(), response.headers(), response.body());
+    check(method, response.uri().getRawPath(), answer);
+    return answer;
+  }
+
+  private static void check(String method, String path, Answer answer) {
+    JsonNode responses =
+        OPEN_API
+            .get("paths")
+            .propertyStream()
+            .filter(entry -> path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+")))
+            .map(entry -> entry.getValue().path(method.toLowerCase(Locale.ROOT)).path("responses"))
+            .findFirst()
+            .orElse(Json.MAPPER.missingNode());
+    JsonNode response =
+        responses.isMissingNode()
+            ? OPEN_API.at("/components/responses/Error")
+            : responses.path(answer.status() == 200 ? "200" : "default");
+    if (response.has("$ref")) {
+      response = OPEN_API.at(response.get("$ref").asString().substring(1));
+    }
+    String type = answer.headers().firstValue("Content-Type").orElseThrow().split(";")[0];
+    assertThat(response.get("content").propertyNames()).contains(type);
+    if (response.get("content").get(type).get("schema") instanceof ObjectNode shape) {
+      var schema =
+          SCHEMAS.getSchema(
+              shape.deepCopy().set("components", OPEN_API.get("components")).toString());
+      answer
+          .body()
+          .lines()
+          .limit(100)
+          .forEach(line -> assertThat(schema.validate(line, InputFormat.JSON)).as(line).isEmpty());
+    }
+  }
+}

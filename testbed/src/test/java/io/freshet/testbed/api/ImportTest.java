@@ -1,0 +1,136 @@
+package io.freshet.testbed.api;
+
+import static io.freshet.testbed.api.Caller.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.json.Json;
+import io.freshet.testbed.api.Caller.Run;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(300)
+class ImportTest {
+  private static LocalCluster cluster;
+  private static Caller node;
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws IOException {
+    cluster =
+        LocalCluster.builder(dir)
+            .nodes(1)
+            .yaml(Caller.YAML)
+            .nodeFlags("--shards=2")
+            .jvmOptions("-Xmx512m")
+            .start();
+    node = new Caller(cluster.url(0));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void rowsAreSearchableOnReturnAndLoseToNewerLiveValues() throws IOException {
+    node.write(put("live", "catalog", 9, "{'title':'newer'}"));
+    Path parts = Files.createDirectory(folder.resolve("parts"));
+    Files.writeString(parts.resolve("a.csv"), "id,v,title\nlive,8,older\nbad,x,y\n");
+    Files.writeString(
+        parts.resolve("b.jsonl"),
+        "{\"id\":\"fresh\",\"v\":[1,2],\"title\":\"loaded\"}\n{\"id\":\"neg\",\"v\":-1}\n");
+    Files.writeString(parts.resolve("_SUCCESS"), "done");
+    Run run = node.command("import", parts, "--group", "catalog", "--version-column", "v");
+    assertThat(run.exitCode()).isEqualTo(1);
+    assertThat(run.out()).contains("4 rows: 1 applied, 2 invalid, 1 superseded");
+    assertThat(run.err())
+        .contains("a.csv: line 3: v: expected a number", "b.jsonl: line 2: \"version\"");
+    assertThat(node.get("/v1/items/fresh").body()).contains("loaded");
+    assertThat(node.get("/v1/items/live").body()).contains("newer");
+  }
+
+  @Test
+  void asOfImportKeepsWritesMadeAfterItsFence() throws IOException {
+    String add = "{'id':'%s','group':'engagement','add':{'views':1},'writer':'w','seq':%d}";
+    node.write(add.formatted("before", 1));
+    String fence = node.command("fence").out().strip();
+    node.write(add.formatted("after", 2));
+    Path file = Files.writeString(folder.resolve("views.csv"), "id,views\nbefore,50\nafter,50\n");
+    assertThat(node.command("import", file, "--group", "engagement", "--as-of", fence).exitCode())
+        .isZero();
+    assertThat(node.get("/v1/staging/before").json().at("/groups/engagement/fields/views").asInt())
+        .isEqualTo(50);
+    assertThat(node.get("/v1/staging/after").json().at("/groups/engagement/fields/views").asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void jobWithoutAnOrderAgainstLiveWritesIsRefused() throws IOException {
+    Path file = Files.writeString(folder.resolve("views.csv"), "id,views\nx,50\n");
+    assertThat(node.command("import", file, "--group", "engagement").err())
+        .contains("exactly one of --version");
+    assertThat(node.command("import", file, "--group", "engagement", "--version", "3").err())
+        .contains("takes --as-of");
+    assertThat(node.command("import", file, "--group", "qualty", "--version", "3").err())
+        .contains("did you mean 'quality'");
+  }
+
+  @Test
+  void cancelledJobStopsAndTheSameCommandFinishesIt() throws Exception {
+    int rows = 300_000;
+    Path file = folder.resolve("many.csv");
+    Files.write(
+        file,
+        Stream.concat(
+                Stream.of("id,title"),
+                IntStream.range(0, rows).mapToObj(row -> "row" + row + ",resumable"))
+            .toList());
+    Supplier<Run> command =
+        () -> node.command("import", file, "--group", "catalog", "--version", "1", "--json");
+    CompletableFuture<Run> first =
+        CompletableFuture.supplyAsync(command, Thread::startVirtualThread);
+    JsonNode job;
+    do {
+      job = node.get("/v1/jobs").json().at("/jobs/0");
+    } while (!job.path("input").asString("").endsWith("many.csv"));
+    assertThat(node.command("jobs", "cancel", job.get("name").asString()).exitCode()).isZero();
+    assertThat(first.join().err()).contains("the job was cancelled");
+    assertThat(node.get("/v1/jobs/" + job.get("name").asString()).json().get("rows").asInt())
+        .isBetween(1, rows - 1);
+
+    Run second = command.get();
+    assertThat(second.err()).contains("Resuming job");
+    assertThat(Json.MAPPER.readTree(second.out()).get("rows").asInt()).isEqualTo(rows);
+    assertThat(
+            node.send("POST", "/v1/search", "{'q':'resumable','count':true,'timeout_ms':30000}")
+                .json()
+                .get("total")
+                .asInt())
+        .isEqualTo(rows);
+  }
+
+  @Test
+  void draftedConfigurationMatchesItsSample() throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("sample.csv"), "ID;Video Title;2nd score\na;Rye at home;0,5\n");
+    Configuration draft = Configuration.parse(Caller.freshet("init", file.toString()).out());
+    assertThat(
+            draft.group("catalog").fields().stream()
+                .map(field -> field.name() + ":" + field.type().label()))
+        .containsExactly("video_title:text", "_2nd_score:double");
+  }
+}

@@ -1,0 +1,199 @@
+package io.freshet.testbed.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.client.Change;
+import io.freshet.client.ClientBuilder;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
+import io.freshet.client.Request;
+import io.freshet.client.Version;
+import io.freshet.client.WriteResult;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.NodeId;
+import io.freshet.server.Server;
+import io.freshet.server.ServerSettings;
+import io.freshet.server.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes with credentials, which speak TLS to each other and to their clients. */
+@Timeout(180)
+class SecureClusterTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final List<Server> SERVERS = new ArrayList<>();
+  private static final List<String> URLS = new ArrayList<>();
+  @TempDir static Path dir;
+  private static FreshetClient admin;
+
+  @BeforeAll
+  static void start() throws IOException {
+    assertThat(
+            Caller.freshet("credentials", "--dir", dir.toString(), "--host", "elsewhere.example")
+                .exitCode())
+        .isZero();
+    assertThat(
+            Caller.freshet("credentials", "--dir", dir.toString(), "--host", "127.0.0.1")
+                .exitCode())
+        .isZero();
+    int[] ports = freePorts(4);
+    List<NodeId> seeds =
+        List.of(new NodeId("127.0.0.1:" + ports[0]), new NodeId("127.0.0.1:" + ports[1]));
+    for (int node = 0; node < 2; node++) {
+      URLS.add("https://127.0.0.1:" + ports[2 + node]);
+      SERVERS.add(
+          Server.start(
+              new ServerSettings(
+                  dir.resolve("data" + node),
+                  seeds.get(node),
+                  new InetSocketAddress(LOOPBACK, ports[node]),
+                  new InetSocketAddress(LOOPBACK, ports[2 + node]),
+                  new NodeSettings(EnumSet.allOf(Role.class), "", URLS.get(node), seeds),
+                  ClusterSettings.of(2).withConfiguration(Configuration.parse(Caller.YAML)),
+                  new NodeCredentials(dir.resolve("node")))));
+    }
+    admin = client(Files.readString(dir.resolve("admin.key")).strip());
+    admin.write(Change.put("banned", "catalog", Version.of(1), Map.of("title", "secret")));
+    admin.awaitSearchable(
+        admin
+            .write(Change.put("banned", "moderation", Version.of(1), Map.of("state", "taken_down")))
+            .token());
+  }
+
+  @AfterAll
+  static void stop() {
+    admin.close();
+    SERVERS.forEach(Server::close);
+  }
+
+  @Test
+  void nodeRefusesToListenBeyondLoopbackWithoutCredentials() {
+    Caller.Run run =
+        Caller.freshet("node", "--data", dir.resolve("open").toString(), "--bind", "0.0.0.0");
+    assertThat(run.exitCode()).isEqualTo(2);
+    assertThat(run.err()).contains("freshet credentials");
+    assertThat(dir.resolve("open")).doesNotExist();
+  }
+
+  @Test
+  void secretFilesAreForTheirOwnerOnly() throws IOException {
+    for (String secret : List.of("ca.key", "admin.key", "node/node.key")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve(secret))))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void callerNeedsTheAuthorityAndAKey() {
+    assertThat(Caller.freshet("status", "--url", URLS.get(0)).err()).contains("--ca");
+    try (FreshetClient anonymous = builder().build();
+        FreshetClient guessing = client("freshet_guess")) {
+      assertRefused(() -> anonymous.search(Map.of()), "unauthenticated");
+      assertRefused(() -> anonymous.call(Request.of("GET", "/metrics")), "unauthenticated");
+      assertRefused(
+          () -> guessing.write(Change.delete("banned", Version.of(9))), "unauthenticated");
+      assertThat(anonymous.call(Request.of("GET", "/health/live")).get("live").asBoolean())
+          .isTrue();
+    }
+  }
+
+  @Test
+  void searchKeySeesNoHiddenItemStagingRowOrFeed() {
+    try (FreshetClient viewer = client(createKey("viewer", "--role", "search"))) {
+      assertThat(viewer.search(Map.of("q", "secret")).hits()).isEmpty();
+      assertThat(viewer.item("banned")).isEmpty();
+      assertRefused(() -> viewer.stagingRow("banned"), "forbidden");
+      assertRefused(() -> viewer.records(null), "forbidden");
+      assertRefused(() -> viewer.write(Change.delete("banned", Version.of(9))), "forbidden");
+      assertRefused(() -> viewer.call(Request.of("GET", "/v1/keys")), "forbidden");
+    }
+  }
+
+  @Test
+  void writeKeyReachesOnlyItsGroups() {
+    try (FreshetClient scorer =
+        client(createKey("scorer", "--role", "write", "--group", "quality"))) {
+      assertThat(
+              scorer
+                  .write(Change.put("banned", "quality", Version.of(1), Map.of("score", 1)))
+                  .outcome())
+          .isEqualTo(WriteResult.Outcome.APPLIED);
+      assertThat(scorer.write(Change.put("banned", "moderation", Version.of(2), Map.of())).reason())
+          .contains("may not write group moderation");
+      assertThat(scorer.write(Change.delete("banned", Version.of(9))).outcome())
+          .isEqualTo(WriteResult.Outcome.INVALID);
+      assertThat(scorer.stagingRow("banned").orElseThrow().groups()).containsOnlyKeys("quality");
+    }
+  }
+
+  @Test
+  void revokedKeyIsRefusedByEveryNodeWithinTwoSeconds() throws InterruptedException {
+    try (FreshetClient leaver = client(createKey("leaver", "--role", "search"))) {
+      URLS.forEach(_ -> leaver.search(Map.of()));
+      admin.call(Request.of("DELETE", "/v1/keys/leaver"));
+      Thread.sleep(2000);
+      URLS.forEach(_ -> assertRefused(() -> leaver.search(Map.of()), "unauthenticated"));
+    }
+  }
+
+  private static String createKey(String... arguments) {
+    Stream<String> flags =
+        Stream.of(
+            "--ca",
+            dir.resolve("ca.pem").toString(),
+            "--key-file",
+            dir.resolve("admin.key").toString());
+    Caller.Run run =
+        new Caller(URLS.get(0))
+            .command(
+                Stream.of(Stream.of("keys", "create"), Stream.of(arguments), flags)
+                    .flatMap(part -> part)
+                    .toArray());
+    assertThat(run.err()).isEmpty();
+    return run.out().strip();
+  }
+
+  private static ClientBuilder builder() {
+    return FreshetClient.builder(URLS.toArray(String[]::new)).trust(dir.resolve("ca.pem"));
+  }
+
+  private static FreshetClient client(String key) {
+    return builder().apiKey(key).build();
+  }
+
+  private static void assertRefused(Runnable call, String code) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(
+            FreshetException.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
+  }
+
+  private static int[] freePorts(int count) throws IOException {
+    List<ServerSocket> held = new ArrayList<>();
+    while (held.size() < count) {
+      held.add(new ServerSocket(0, 1, LOOPBACK));
+    }
+    for (ServerSocket socket : held) {
+      socket.close();
+    }
+    return held.stream().mapToInt(ServerSocket::getLocalPort).toArray();
+  }
+}
