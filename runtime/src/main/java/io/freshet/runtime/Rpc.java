@@ -41,7 +41,8 @@ public interface Rpc {
       Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler);
 
   /**
-   * Fails with {@link UnavailableException}: at the timeout, or at once if the connection breaks.
+   * Fails with {@link UnavailableException}: at the timeout, at once if the connection breaks, or
+   * within about a second if the peer is found not to be working on the call.
    */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       NodeId to, Method<Q, R> method, Q request, Duration timeout);

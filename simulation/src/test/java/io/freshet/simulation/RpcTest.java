@@ -109,6 +109,18 @@ class RpcTest {
   }
 
   @Test
+  void aLostCallFailsLongBeforeItsTimeoutButASlowOneDoesNot() {
+    b.environment().rpc().serve(ECHO, (_, _) -> new CompletableFuture<>());
+    CompletableFuture<StringValue> slow = callB();
+    world.network().block(a.id(), b.id());
+    CompletableFuture<StringValue> lost = callB();
+    world.network().heal();
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(lost).isCompletedExceptionally();
+    assertThat(slow).isNotDone();
+  }
+
+  @Test
   void killingThePeerFailsAWaitingCallAtOnce() {
     b.environment().rpc().serve(ECHO, (_, _) -> new CompletableFuture<>());
     CompletableFuture<StringValue> reply = callB();

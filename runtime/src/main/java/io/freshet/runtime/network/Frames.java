@@ -35,7 +35,12 @@ final class Frames {
 
   /** A kind's code is its place here. */
   private static final List<Header.Kind> KINDS =
-      List.of(Header.Kind.REQUEST, Header.Kind.REPLY, Header.Kind.FAILURE, Header.Kind.SIGNAL);
+      List.of(
+          Header.Kind.REQUEST,
+          Header.Kind.REPLY,
+          Header.Kind.FAILURE,
+          Header.Kind.SIGNAL,
+          Header.Kind.REMINDER);
 
   private Frames() {}
 

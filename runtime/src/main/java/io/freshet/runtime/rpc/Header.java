@@ -12,6 +12,8 @@ public record Header(Kind kind, long call, String name) {
     REQUEST,
     REPLY,
     FAILURE,
-    SIGNAL
+    SIGNAL,
+    /** Asks whether a request is still being worked on. Only "no" is answered, as a failure. */
+    REMINDER
   }
 }

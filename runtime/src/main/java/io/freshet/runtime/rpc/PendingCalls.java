@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class PendingCalls {
   private final Loop loop;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private long lastId;
+  private long lastIdAtSweep;
 
   /** The ids count up from {@code firstId}. */
   PendingCalls(Loop loop, long firstId) {
@@ -58,6 +60,17 @@ final class PendingCalls {
       call.timeout().cancel();
     }
     return call;
+  }
+
+  /** Shows each call that was already waiting at the last sweep. */
+  void sweep(BiConsumer<Long, Call<?>> slow) {
+    for (Map.Entry<Long, Call<?>> entry : calls.entrySet()) {
+      if (entry.getKey() > lastIdAtSweep) {
+        break;
+      }
+      slow.accept(entry.getKey(), entry.getValue());
+    }
+    lastIdAtSweep = lastId;
   }
 
   void fail(long id, String reason) {

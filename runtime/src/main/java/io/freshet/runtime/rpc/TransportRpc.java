@@ -4,6 +4,9 @@ import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.VerifyException;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
@@ -34,6 +37,10 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
 
   private static final Logger LOG = LoggerFactory.getLogger(TransportRpc.class);
 
+  private static final Duration REMINDER_PERIOD = Duration.ofMillis(500);
+
+  private record Caller(NodeId node, long call) {}
+
   private record Service<Q extends MessageLite, R extends MessageLite>(
       Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {}
 
@@ -43,6 +50,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   private final Transport transport;
   private final MeterRegistry meters;
   private final PendingCalls pending;
+  private final Multiset<Caller> unanswered = HashMultiset.create();
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
 
@@ -58,6 +66,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   public static TransportRpc over(Transport transport, Loop loop, MeterRegistry meters) {
     TransportRpc rpc = new TransportRpc(loop, transport, meters);
     transport.deliverTo(rpc);
+    loop.repeat(REMINDER_PERIOD, () -> rpc.pending.sweep(rpc::remind));
     return rpc;
   }
 
@@ -112,6 +121,14 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
         "no connection to " + peer + ": " + reason);
   }
 
+  /** Tells a lost request or reply from a slow one, so that a long timeout is not waited out. */
+  private void remind(long id, PendingCalls.Call<?> call) {
+    if (!call.to().equals(self())) {
+      Header reminder = new Header(Kind.REMINDER, id, call.method().name());
+      transmitOrDrop(call.to(), call.lane(), reminder, Empty.getDefaultInstance());
+    }
+  }
+
   private void onLoop(Runnable task) {
     if (loop.isCurrent()) {
       task.run();
@@ -156,6 +173,12 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
           answer(service, from, lane, header, body);
         }
       }
+      case REMINDER -> {
+        if (!unanswered.contains(new Caller(from, header.call()))) {
+          String problem = "a " + header.name() + " call to " + self() + ", or its reply, was lost";
+          refuse(from, lane, header, new UnavailableException(problem));
+        }
+      }
       case SIGNAL -> {
         Listener<?> listener = listeners.get(header.name());
         if (listener != null) {
@@ -173,6 +196,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
 
   private <Q extends MessageLite, R extends MessageLite> void answer(
       Service<Q, R> service, NodeId from, Lane lane, Header request, Body body) {
+    unanswered.add(new Caller(from, request.call()));
     CompletableFuture<R> answer;
     try {
       answer = service.handler().apply(from, body.as(service.method().request()));
@@ -190,6 +214,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
 
   private void respond(
       NodeId to, Lane lane, Header request, MessageLite reply, @Nullable Throwable failure) {
+    unanswered.remove(new Caller(to, request.call()));
     if (failure == null) {
       transmitOrDrop(to, lane, new Header(Kind.REPLY, request.call(), request.name()), reply);
     } else {

@@ -1,7 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import io.freshet.control.Admin;
-import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.Conditions;
@@ -14,8 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Nemesis {
   private static final int MAX_GAP_MILLIS = 1500;
+
+  /** A volume's snapshot is known to be old only if peers saw its node run on for this long. */
+  private static final Duration UNTIL_A_SNAPSHOT_SHOWS = Duration.ofSeconds(1);
 
   /** What can go wrong. */
   private enum Fault {
@@ -45,6 +45,7 @@ final class Nemesis {
     FULL_DISK,
     EMPTY_DISK,
     OLD_DISK,
+    OLD_FOLDER,
     CORRUPT_DISK,
     DESTROYED_MACHINE,
     CLOCK_JUMP,
@@ -57,13 +58,16 @@ final class Nemesis {
   private final Referee referee;
   private final Cluster cluster;
   private final Health health;
+  private final Operator operator;
   private final RandomGenerator random;
   private final Map<SimulatedNode, DiskImage> copies = new HashMap<>();
+  private final Map<SimulatedNode, DiskImage> snapshots = new HashMap<>();
   private final List<Loop.Timer> planned = new ArrayList<>();
   private boolean diskLost;
   private int addedGroups;
 
-  Nemesis(World world, Referee referee, Cluster cluster, Health health) {
+  Nemesis(World world, Referee referee, Cluster cluster, Health health, Operator operator) {
+    this.operator = operator;
     this.world = world;
     this.referee = referee;
     this.cluster = cluster;
@@ -77,6 +81,10 @@ final class Nemesis {
   void start() {
     List<Fault> kinds = Stream.of(Fault.values()).filter(_ -> random.nextInt(3) == 0).toList();
     diskLost = false;
+    if (kinds.contains(Fault.OLD_DISK)) {
+      cluster.machines().forEach(machine -> snapshots.put(machine, machine.disk().copy()));
+      world.runFor(UNTIL_A_SNAPSHOT_SHOWS);
+    }
     cluster
         .machines()
         .forEach(machine -> later(3000, () -> copies.put(machine, machine.disk().copy())));
@@ -84,7 +92,7 @@ final class Nemesis {
         kinds.isEmpty() ? List.of(Fault.CRASH) : kinds, random.nextInt(300, MAX_GAP_MILLIS));
   }
 
-  /** Ends every fault, and starts every machine that is left. */
+  /** Ends every fault. Machines that are down stay so. */
   void heal() {
     planned.forEach(Loop.Timer::cancel);
     planned.clear();
@@ -93,18 +101,6 @@ final class Nemesis {
     for (SimulatedNode machine : cluster.machines()) {
       machine.disk().heal();
       machine.resume();
-    }
-    restore();
-  }
-
-  /** Starts stopped nodes and ends drains, some of which take effect only after the healing. */
-  void restore() {
-    cluster.machines().forEach(cluster::start);
-    ClusterMap map = cluster.map();
-    if (map != null) {
-      map.nodes().values().stream()
-          .filter(node -> node.draining() && node.alive())
-          .forEach(node -> administer(admin -> admin.undrain(node.id())));
     }
   }
 
@@ -166,7 +162,8 @@ final class Nemesis {
               victim.disk()::heal);
       case FULL_DISK -> forAWhile(victim, victim.disk()::fill, victim.disk()::heal);
       case EMPTY_DISK -> loseDisk(victim, victim.disk()::wipe);
-      case OLD_DISK -> restoreCopy(victim);
+      case OLD_DISK -> restore(victim, snapshots.get(victim), victim.disk()::restore);
+      case OLD_FOLDER -> restore(victim, copies.get(victim), victim.disk()::restoreFiles);
       case CORRUPT_DISK -> corrupt(victim);
       case DESTROYED_MACHINE ->
           hasSpareMachine() ? loseDisk(victim, () -> cluster.destroy(victim)) : null;
@@ -178,8 +175,8 @@ final class Nemesis {
       case DRAIN ->
           forAWhile(
               victim,
-              () -> administer(admin -> admin.drain(victim.id())),
-              () -> administer(admin -> admin.undrain(victim.id())));
+              () -> operator.request(admin -> admin.drain(victim.id())),
+              () -> operator.request(admin -> admin.undrain(victim.id())));
       case NEW_CONFIGURATION -> reconfigure();
       case OTHER_COPIES -> otherCopies();
     };
@@ -197,9 +194,9 @@ final class Nemesis {
     return bringDown(victim, how);
   }
 
-  private @Nullable String restoreCopy(SimulatedNode victim) {
-    DiskImage copy = copies.get(victim);
-    return copy == null ? null : loseDisk(victim, () -> victim.disk().restore(copy));
+  private @Nullable String restore(
+      SimulatedNode victim, @Nullable DiskImage copy, Consumer<DiskImage> how) {
+    return copy == null ? null : loseDisk(victim, () -> how.accept(copy));
   }
 
   private @Nullable String corrupt(SimulatedNode victim) {
@@ -259,25 +256,16 @@ final class Nemesis {
     for (int i = 0; i < addedGroups; i++) {
       yaml.append("  added%d: {fields: {note: text}}\n".formatted(i));
     }
-    administer(admin -> admin.apply(yaml.toString()));
+    operator.request(admin -> admin.apply(yaml.toString()));
     return "with " + addedGroups + " more groups";
   }
 
   private String otherCopies() {
     int search = random.nextInt(1, 5);
     int staging = random.nextBoolean() ? 3 : 5;
-    administer(admin -> admin.setSearchCopies(search));
-    administer(admin -> admin.setStagingCopies(staging));
+    operator.request(admin -> admin.setSearchCopies(search));
+    operator.request(admin -> admin.setStagingCopies(staging));
     return staging + " staging, " + search + " search";
-  }
-
-  /** The cluster may refuse an operator's request, and that is no fault of its own. */
-  private void administer(Function<Admin, CompletableFuture<?>> request) {
-    cluster.ask(
-        cluster.anyMachine(),
-        node -> request.apply(node.control().admin()).handle((_, _) -> true),
-        _ -> {},
-        () -> {});
   }
 
   private String forAWhile(Object victim, Runnable cause, Runnable undo) {

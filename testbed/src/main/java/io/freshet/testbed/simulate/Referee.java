@@ -3,6 +3,8 @@ package io.freshet.testbed.simulate;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.FormatMethod;
+import io.freshet.runtime.rpc.Header;
+import io.freshet.simulation.Network;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,9 +30,21 @@ final class Referee {
     world.afterEachStep(this::throwIfViolated);
     world.onNodeFailure(
         (node, cause) -> fail(Check.NODES_KEEP_RUNNING, node + " stopped: " + cause, cause));
-    world
-        .network()
-        .observe(message -> digest.putLong(world.now().toNanos()).putInt(message.bytes()));
+    world.network().observe(this::sent);
+  }
+
+  private void sent(Network.Message message) {
+    digest.putLong(world.now().toNanos()).putInt(message.bytes());
+    if (LOG.isTraceEnabled()) {
+      Header header = message.header();
+      LOG.trace(
+          "to {}: {} {} #{}, {} bytes",
+          message.to(),
+          header.name(),
+          header.kind(),
+          header.call() % 10_000,
+          message.bytes());
+    }
   }
 
   /** Remembered rather than thrown, since node code around the caller might catch it. */

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,7 +30,6 @@ import picocli.CommandLine.Spec;
     description = "Example: freshet simulate --nodes 5 --seed 7")
 public final class SimulateCommand implements Subcommand {
   private static final int MAX_NODES = 2000;
-  private static final String LOG_LEVEL = "org.slf4j.simpleLogger.log.";
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -58,13 +58,15 @@ public final class SimulateCommand implements Subcommand {
           "Takes a safeguard away, to see a check fail: fsync-before-ack, disk-check, fetch-fence, exact-cut, permanent-tombstones, bulk-precedence or bulk-pacing.")
   private List<String> without = new ArrayList<>();
 
-  @Option(names = "--verbose", description = "Prints the nodes' logs, with simulated times.")
-  private boolean verbose;
+  @Option(
+      names = "--verbose",
+      description =
+          "Prints the nodes' logs, with simulated times. Given twice, also every message.")
+  private boolean[] verbose = {};
 
   @Override
   public Integer call() {
-    System.setProperty(LOG_LEVEL + "io.freshet", verbose ? "info" : "off");
-    System.setProperty(LOG_LEVEL + "io.microraft", "off");
+    configureLogs();
     Scenario chosen = named("scenario", scenario, EnumSet.allOf(Scenario.class));
     if (nodes < chosen.minimumNodes() || nodes > MAX_NODES) {
       throw new InvalidInputException(
@@ -84,8 +86,24 @@ public final class SimulateCommand implements Subcommand {
         : runMany(i -> new Trial(chosen, nodes, seed + i, removed), out);
   }
 
+  /** The thread's name carries the simulated time and the node, in place of the real time. */
+  private void configureLogs() {
+    Map.of(
+            "showDateTime",
+            "false",
+            "showThreadName",
+            "true",
+            "log.io.microraft",
+            "off",
+            "log.io.freshet",
+            verbose.length > 0 ? "info" : "off",
+            "log." + Referee.class.getName(),
+            List.of("off", "info", "trace").get(Math.min(verbose.length, 2)))
+        .forEach((key, value) -> System.setProperty("org.slf4j.simpleLogger." + key, value));
+  }
+
   private int runOne(Trial trial, PrintWriter out) {
-    Report report = new Simulation(trial, verbose).run();
+    Report report = new Simulation(trial, verbose.length > 0).run();
     report.story().forEach(out::println);
     out.printf(
         "%d writes and %d reads in %d simulated seconds, %d steps; digest %s%n",

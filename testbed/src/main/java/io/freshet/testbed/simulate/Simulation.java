@@ -29,6 +29,7 @@ final class Simulation {
 
   private final Trial trial;
   private final Checker checker;
+  private final Operator operator;
 
   Simulation(Trial trial, boolean labelLogs) {
     this.trial = trial;
@@ -42,7 +43,8 @@ final class Simulation {
         new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random()));
     health = new Health(world, cluster);
     clients = new Clients(world, referee, checker, cluster);
-    nemesis = new Nemesis(world, referee, cluster, health);
+    operator = new Operator(cluster);
+    nemesis = new Nemesis(world, referee, cluster, health, operator);
     traffic = new Traffic(world, checker, cluster, clients);
   }
 
@@ -84,11 +86,16 @@ final class Simulation {
   void heal() {
     referee.tell("healing");
     nemesis.heal();
-    await(() -> {
-      nemesis.restore();
-      return health.problem();
-    });
+    await(this::mend);
     referee.tell("the cluster is whole");
+  }
+
+  private Optional<String> mend() {
+    boolean asking = operator.isAsking();
+    operator.mend();
+    return health
+        .problem()
+        .or(() -> Optional.of("an operator's request is open").filter(_ -> asking));
   }
 
   /** For a while, holds every live write to the promised freshness. */
@@ -122,7 +129,7 @@ final class Simulation {
     Fence head =
         this.<Fence>insist((done, failed) ->
             cluster.ask(cluster.anyMachine(), node -> node.staging().fence(), done, failed));
-    await(() -> health.problem().or(() -> health.replicaBehind(head)));
+    await(() -> mend().or(() -> health.replicaBehind(head)));
     this.<Fence>insist((done, failed) ->
         cluster.ask(
             cluster.anyMachine(),

@@ -167,9 +167,10 @@ final class Traffic {
         () -> {});
   }
 
-  private Change asOfRow(ItemHistory item, long fence) {
+  /** A file holds one value for an item, and so do two files that have the same fence. */
+  private static Change asOfRow(ItemHistory item, long fence) {
     item.issued[Schema.LABELS]++;
-    return new Change.AsOf(item.id, Schema.LABELS, fence, Fields.of(++lastSeq));
+    return new Change.AsOf(item.id, Schema.LABELS, fence, Fields.of(Long.MAX_VALUE - fence));
   }
 
   /** Answers a shard's debts as a resolver would, and says whether it surely had none. */

@@ -1,0 +1,57 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.control.Admin;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.ControlStatus;
+import io.freshet.control.NodeInfo;
+import io.freshet.server.Node;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Does what only a person can: starts processes, and takes back what the cluster cannot fulfil. */
+final class Operator {
+  private final Cluster cluster;
+  private int openRequests;
+
+  Operator(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** The cluster may refuse a request, and that is no fault of its own. */
+  void request(Function<Admin, CompletableFuture<?>> request) {
+    openRequests++;
+    cluster.ask(
+        cluster.anyMachine(),
+        node -> request.apply(node.control().admin()).handle((_, _) -> true),
+        _ -> openRequests--,
+        () -> openRequests--);
+  }
+
+  boolean isAsking() {
+    return openRequests > 0;
+  }
+
+  /** Starts stopped nodes, ends drains, and wants no more copies than there are machines left. */
+  void mend() {
+    cluster.machines().forEach(cluster::start);
+    ClusterMap map = cluster.map();
+    Node node = cluster.nodeOn(cluster.machines().getFirst());
+    if (map == null || node == null) {
+      return;
+    }
+    for (NodeInfo member : map.nodes().values()) {
+      if (member.draining() && member.alive()) {
+        request(admin -> admin.undrain(member.id()));
+      }
+    }
+    int left = cluster.machines().size();
+    ControlStatus status = node.control().admin().status();
+    if (left < cluster.shape().nodes() && status.stagingCopies() > left) {
+      request(admin -> admin.setStagingCopies(ClusterSettings.DEFAULT_COPIES));
+    }
+    if (left < cluster.shape().nodes() && status.searchCopies() > left) {
+      request(admin -> admin.setSearchCopies(left));
+    }
+  }
+}
