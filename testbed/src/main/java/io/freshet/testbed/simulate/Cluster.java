@@ -66,6 +66,10 @@ final class Cluster {
         : machines.stream().filter(machine -> !destroyed.contains(machine)).toList();
   }
 
+  boolean isDestroyed(NodeId id) {
+    return destroyed.contains(world.node(id));
+  }
+
   SimulatedNode anyMachine() {
     List<SimulatedNode> all = machines();
     return all.get(world.random().nextInt(all.size()));

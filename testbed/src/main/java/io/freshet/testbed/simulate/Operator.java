@@ -5,7 +5,10 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
+import io.freshet.runtime.NodeId;
 import io.freshet.server.Node;
+import io.freshet.simulation.SimulatedNode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -35,6 +38,7 @@ final class Operator {
   /** Starts stopped nodes, ends drains, and wants no more copies than there are machines left. */
   void mend() {
     cluster.machines().forEach(cluster::start);
+    cluster.machines().forEach(this::vouchIfWitnessesAreGone);
     ClusterMap map = cluster.map();
     Node node = cluster.nodeOn(cluster.machines().getFirst());
     if (map == null || node == null) {
@@ -52,6 +56,15 @@ final class Operator {
     }
     if (left < cluster.shape().nodes() && status.searchCopies() > left) {
       request(admin -> admin.setSearchCopies(left));
+    }
+  }
+
+  /** Only one disk is lost at a time, so if that was the witness's, this one is current. */
+  private void vouchIfWitnessesAreGone(SimulatedNode machine) {
+    Node node = cluster.nodeOn(machine);
+    List<NodeId> awaited = node == null ? List.of() : node.consensus().awaitedWitnesses();
+    if (node != null && !awaited.isEmpty() && awaited.stream().allMatch(cluster::isDestroyed)) {
+      machine.environment().loop().execute(node.consensus()::vouchForDisk);
     }
   }
 }

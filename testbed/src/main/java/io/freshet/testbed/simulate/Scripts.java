@@ -23,6 +23,7 @@ final class Scripts {
   private static final String SNAPSHOT_PAGE = "raft.v1.page";
   private static final int ROUNDS = 2;
   private static final Duration ROUND = Duration.ofSeconds(7);
+  private static final Duration TELLING_GAP = Duration.ofMillis(1500);
   private static final int FLOOD_BATCHES = 12;
   private static final int FLOOD_BATCH_ROWS = 1000;
   private static final Duration FLOOD_INDEX_COST = Duration.ofMillis(1);
@@ -55,17 +56,41 @@ final class Scripts {
     SimulatedNode restored = replicas.get(0);
     SimulatedNode current = replicas.get(1);
     SimulatedNode behind = replicas.get(2);
-    referee.tell("the disk of " + restored + " is copied, and " + behind + " is cut off");
-    world.network().isolate(behind.id());
+    boolean wholeVolume = world.random().nextBoolean();
+    // A volume's snapshot from the moment of the cut-off looks exactly like a power cut.
+    Runnable gap =
+        wholeVolume
+            ? () -> world.runFor(TELLING_GAP)
+            : () -> runForUpTo(world.random().nextBoolean() ? 1 : 2000);
+    boolean cutOffFirst = world.random().nextBoolean();
+    if (cutOffFirst) {
+      cutOff(behind);
+      gap.run();
+    }
+    referee.tell(
+        "the " + (wholeVolume ? "volume" : "data folder") + " of " + restored + " is copied");
     DiskImage copy = restored.disk().copy();
+    if (!cutOffFirst) {
+      gap.run();
+      cutOff(behind);
+    }
     world.runFor(Duration.ofSeconds(4));
-    referee.tell("the copy is restored, " + behind + " is back, and " + current + " is cut off");
-    restored.disk().restore(copy);
+    referee.tell("the copy is restored, and " + behind + " is back");
+    if (wholeVolume) {
+      restored.disk().restore(copy);
+    } else {
+      restored.disk().restoreFiles(copy);
+    }
     world.network().heal();
-    world.network().isolate(current.id());
+    cutOff(current);
     cluster.start(restored);
     world.runFor(Duration.ofSeconds(8));
     simulation.heal();
+  }
+
+  private void cutOff(SimulatedNode machine) {
+    referee.tell(machine + " is cut off");
+    world.network().isolate(machine.id());
   }
 
   void snapshotUnderFire() {

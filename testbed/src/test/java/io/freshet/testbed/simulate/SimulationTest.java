@@ -1,0 +1,66 @@
+package io.freshet.testbed.simulate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.Defence;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SimulationTest {
+  @ParameterizedTest(name = "{0} on {1} nodes")
+  @CsvSource({
+    "RANDOM, 1, 3",
+    "RANDOM, 3, 20",
+    "RANDOM, 5, 15",
+    "RANDOM, 7, 8",
+    "OLD_DISK, 3, 6",
+    "SNAPSHOT, 3, 6",
+    "FLOOD, 3, 1",
+    "FLEET, 12, 1"
+  })
+  void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {
+    assertThat(
+            LongStream.rangeClosed(1, seeds)
+                .parallel()
+                .mapToObj(seed -> new Trial(scenario, nodes, seed).run()))
+        .allSatisfy(report -> {
+          assertThat(report.violation()).as(report.trial().replayCommand()).isNull();
+          assertThat(report.writes()).isGreaterThan(200);
+          assertThat(report.reads()).isGreaterThan(200);
+        });
+  }
+
+  @Test
+  void aSeedReplaysIdenticallyAndAnotherDoesNot() {
+    Set<String> digests = new HashSet<>();
+    for (long seed = 1; seed <= 4; seed++) {
+      Trial trial = new Trial(Scenario.RANDOM, 5, seed);
+      Report first = trial.run();
+      assertThat(trial.run()).isEqualTo(first);
+      digests.add(first.digest());
+    }
+    assertThat(digests).hasSize(4);
+  }
+
+  @ParameterizedTest(name = "without {0}")
+  @CsvSource({
+    "FSYNC_BEFORE_ACK, RANDOM, ACKNOWLEDGED_WRITES_SURVIVE",
+    "DISK_CHECK, OLD_DISK, ACKNOWLEDGED_WRITES_SURVIVE",
+    "FETCH_FENCE, RANDOM, SERVED_EXACTLY_AT_THE_CUT",
+    "EXACT_CUT, RANDOM, SERVED_EXACTLY_AT_THE_CUT",
+    "PERMANENT_TOMBSTONES, RANDOM, DELETED_STAYS_DELETED",
+    "BULK_PRECEDENCE, RANDOM, BULK_NEVER_OVERWRITES",
+    "BULK_PACING, FLOOD, FRESH_WHEN_HEALTHY"
+  })
+  void aMissingDefenceIsCaught(Defence defence, Scenario scenario, Check check) {
+    assertThat(
+            LongStream.rangeClosed(1, 100)
+                .mapToObj(seed -> new Trial(scenario, 3, seed, Set.of(defence)).run().violation())
+                .anyMatch(violation -> violation != null && violation.check() == check))
+        .isTrue();
+  }
+}
