@@ -74,7 +74,7 @@ final class Sketch {
    * @param query rotated, and of length 1
    * @param disagreement scratch space
    */
-  void highestCosines(float[] query, int[] disagreement, float[] cosines) {
+  void highestCosines(float[] query, long[] disagreement, float[] cosines) {
     float[] apart = new float[width];
     for (int i = 0; i < width; i++) {
       apart[i] = query[i] - mean[i];
@@ -91,7 +91,7 @@ final class Sketch {
   }
 
   /** Adds the levels of the components whose signs differ, and returns the sum of all levels. */
-  private int compareWord(int word, float[] apart, float levelsPerUnit, int[] disagreement) {
+  private int compareWord(int word, float[] apart, float levelsPerUnit, long[] disagreement) {
     long sign = 0;
     long ones = 0;
     long twos = 0;
@@ -109,7 +109,7 @@ final class Sketch {
   }
 
   private static void addDisagreement(
-      long[] slots, long sign, long ones, long twos, long fours, int[] sums) {
+      long[] slots, long sign, long ones, long twos, long fours, long[] sums) {
     for (int slot = 0; slot < slots.length; slot++) {
       sums[slot] += weigh(slots[slot] ^ sign, ones, twos, fours);
     }
@@ -126,10 +126,10 @@ final class Sketch {
       float agreeing,
       float perLevel,
       float doubt,
-      int[] disagreement,
+      long[] disagreement,
       float[] cosines) {
-    for (int slot = 0; slot < offsets.length; slot++) {
-      float alongSigns = agreeing - perLevel * disagreement[slot];
+    for (int slot = 0; slot < cosines.length; slot++) {
+      float alongSigns = agreeing - perLevel * (int) disagreement[slot];
       cosines[slot] = base + offsets[slot] + factors[slot] * alongSigns + doubt * deviations[slot];
     }
   }

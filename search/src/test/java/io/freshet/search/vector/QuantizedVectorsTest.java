@@ -80,7 +80,9 @@ class QuantizedVectorsTest {
         churn(index, Shape.UNSTRUCTURED, 3000, 1500);
         views.put(index.openView(), new HashMap<>(model));
       }
-      views.forEach(this::assertHolds);
+      for (Map.Entry<VectorIndex.View, Map<Integer, float[]>> view : views.entrySet()) {
+        assertHolds(view.getKey(), view.getValue());
+      }
     }
   }
 
@@ -141,10 +143,11 @@ class QuantizedVectorsTest {
   }
 
   /** The view lists each item once, and at the angle of the vector that it had then. */
-  private void assertHolds(VectorIndex.View view, Map<Integer, float[]> expected) {
+  private void assertHolds(VectorIndex.View view, Map<Integer, float[]> expected)
+      throws IOException {
     float[] target = Shape.UNSTRUCTURED.draw(random);
     VectorScan scan = new VectorScan(FIELD, target, 10_000);
-    scan.add(0, view, _ -> true);
+    scan.add(0, view, _ -> _ -> true);
     List<VectorScan.Candidate> all = scan.bestFirst();
     assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
         .isEqualTo(expected.keySet().stream().sorted().toList());
@@ -155,9 +158,9 @@ class QuantizedVectorsTest {
   }
 
   private static List<Integer> candidates(
-      VectorIndex.View view, float[] target, int wanted, IntPredicate filter) {
+      VectorIndex.View view, float[] target, int wanted, IntPredicate filter) throws IOException {
     VectorScan scan = new VectorScan(FIELD, target, wanted);
-    scan.add(0, view, filter);
+    scan.add(0, view, _ -> filter);
     return scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
   }
 

@@ -15,6 +15,8 @@ import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ public final class QueryBenchCommand implements Subcommand {
   /** About what a node sees at peak: new views every 25 ms, each with hundreds of changes. */
   private static final Duration VIEW_LIFE = Duration.ofMillis(25);
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int CHANGES_PER_VIEW = 100;
 
   @Option(
@@ -74,7 +77,7 @@ public final class QueryBenchCommand implements Subcommand {
       for (Supplier<ObjectNode> kind : kinds.values()) {
         time(indexes, kind);
       }
-      System.out.printf("%-18s %8s %8s %8s %8s%n", "microseconds", "mean", "p50", "p99", "queries");
+      System.out.printf("%-18s %8s %8s %8s %8s%n", "CPU microseconds", "mean", "p50", "p99", "queries");
       for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
         Histogram micros = time(indexes, kind.getValue());
         System.out.printf(
@@ -95,9 +98,9 @@ public final class QueryBenchCommand implements Subcommand {
       indexes.change(CHANGES_PER_VIEW);
       for (long stale = System.nanoTime() + VIEW_LIFE.toNanos(); System.nanoTime() < stale; ) {
         ObjectNode body = kind.get();
-        long start = System.nanoTime();
+        long start = THREADS.getCurrentThreadCpuTime();
         run(body, indexes.views());
-        micros.recordValue((System.nanoTime() - start) / 1000);
+        micros.recordValue((THREADS.getCurrentThreadCpuTime() - start) / 1000);
       }
     }
     return micros;

@@ -12,6 +12,8 @@ import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.BM25Similarity;
+import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Scores by BM25 from a handful of statistics that can travel in a cursor.
@@ -41,8 +43,8 @@ final class Bm25 extends IndexSearcher {
         });
   }
 
-  static WordStatistics measure(IndexReader reader, Words words, TermLookups lookups)
-      throws IOException {
+  static WordStatistics measure(ShardSet shards, Words words) throws IOException {
+    IndexReader reader = shards.reader();
     WordStatistics.Builder measured =
         WordStatistics.newBuilder().setItems(Math.max(1, reader.maxDoc()));
     for (TextField field : words.getFieldsList()) {
@@ -54,11 +56,18 @@ final class Bm25 extends IndexSearcher {
     for (String term : Cursors.scoredTerms(words)) {
       int most = 1;
       for (TextField field : words.getFieldsList()) {
-        most = Math.max(most, lookups.find(Segment.name(field.getField()), term).docFreq());
+        most = Math.max(most, shards.terms().find(Segment.name(field.getField()), term).docCount());
       }
       measured.addItemsWithTerm(most);
     }
     return measured.build();
+  }
+
+  /** How a term or a phrase scores in a field. */
+  SimScorer formula(TextField field, List<String> phrase) {
+    String name = Segment.name(field.getField());
+    TermStatistics[] rarities = phrase.stream().map(this::rarity).toArray(TermStatistics[]::new);
+    return getSimilarity().scorer(field.getWeight(), collectionStatistics(name), rarities);
   }
 
   @Override
@@ -69,7 +78,11 @@ final class Bm25 extends IndexSearcher {
 
   @Override
   public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq) {
-    long items = statistics.getItemsWithTerm(terms.indexOf(term.text()));
-    return new TermStatistics(term.bytes(), items, items);
+    return rarity(term.text());
+  }
+
+  private TermStatistics rarity(String term) {
+    long items = statistics.getItemsWithTerm(terms.indexOf(term));
+    return new TermStatistics(new BytesRef(term), items, items);
   }
 }

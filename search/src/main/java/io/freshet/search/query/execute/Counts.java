@@ -15,8 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.search.DocIdStream;
-import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.util.FixedBitSet;
 
 /** Counts a query's matches and their facets. It is a pass of its own, so ranking still prunes. */
 public final class Counts {
@@ -44,7 +43,7 @@ public final class Counts {
     return counts.entrySet().stream().collect(Comparators.least(most, order));
   }
 
-  LeafCollector in(Segment segment) throws IOException {
+  MatchCollector in(Segment segment) throws IOException {
     MatchCollector[] facets = new MatchCollector[tallies.size()];
     for (int i = 0; i < facets.length; i++) {
       facets[i] = tallies.get(i).in(segment);
@@ -59,11 +58,10 @@ public final class Counts {
       }
 
       @Override
-      public void collect(DocIdStream docs) throws IOException {
-        if (facets.length == 0) {
-          total += docs.count();
-        } else {
-          docs.forEach(this::collect);
+      public void collect(FixedBitSet window, int base) throws IOException {
+        total += window.cardinality();
+        for (MatchCollector facet : facets) {
+          facet.collect(window, base);
         }
       }
     };

@@ -4,16 +4,21 @@ import io.freshet.search.query.wire.Clause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.ConstantScoreScorer;
+import org.apache.lucene.search.DocIdSet;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.util.AttributeSource;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
@@ -48,43 +53,50 @@ final class LooseWord {
     return terms.getByteRunnable().run(bytes.bytes, bytes.offset, bytes.length);
   }
 
-  Query in(String field) {
-    return new InField(field, terms);
+  /** The docs that hold any such term in the field. Each earns the same score. */
+  Part in(String field, float score) {
+    return new Part() {
+      // Matching and scoring both ask for a segment, one right after the other.
+      private int lastSegment = -1;
+      private @Nullable DocIdSet lastDocs;
+
+      @Override
+      public @Nullable ScorerSupplier matches(Segment segment) throws IOException {
+        if (segment.inAll().ord != lastSegment) {
+          lastSegment = segment.inAll().ord;
+          lastDocs = holders(segment.inAll().reader(), field);
+        }
+        return lastDocs == null ? null : scoring(lastDocs.iterator(), score);
+      }
+    };
   }
 
-  private static final class InField extends MultiTermQuery {
-    private final CompiledAutomaton terms;
+  private static ScorerSupplier scoring(DocIdSetIterator docs, float score) {
+    return new ScorerSupplier() {
+      @Override
+      public Scorer get(long leadCost) {
+        return new ConstantScoreScorer(score, ScoreMode.COMPLETE, docs);
+      }
 
-    InField(String field, CompiledAutomaton terms) {
-      super(field, CONSTANT_SCORE_BLENDED_REWRITE);
-      this.terms = terms;
-    }
+      @Override
+      public long cost() {
+        return docs.cost();
+      }
+    };
+  }
 
-    @Override
-    protected TermsEnum getTermsEnum(Terms dictionary, AttributeSource unused) throws IOException {
-      return terms.getTermsEnum(dictionary);
+  private @Nullable DocIdSet holders(LeafReader leaf, String field) throws IOException {
+    Terms dictionary = leaf.terms(field);
+    TermsEnum accepted = dictionary == null ? TermsEnum.EMPTY : terms.getTermsEnum(dictionary);
+    if (accepted.next() == null) {
+      return null;
     }
-
-    @Override
-    public void visit(QueryVisitor visitor) {
-      visitor.visitLeaf(this);
-    }
-
-    @Override
-    public String toString(String defaultField) {
-      return "loose word in " + field;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof InField query
-          && field.equals(query.field)
-          && terms.equals(query.terms);
-    }
-
-    @Override
-    public int hashCode() {
-      return field.hashCode();
-    }
+    DocIdSetBuilder docs = new DocIdSetBuilder(leaf.maxDoc());
+    PostingsEnum postings = null;
+    do {
+      postings = accepted.postings(postings, PostingsEnum.NONE);
+      docs.add(postings);
+    } while (accepted.next() != null);
+    return docs.build();
   }
 }

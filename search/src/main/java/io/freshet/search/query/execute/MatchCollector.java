@@ -1,11 +1,20 @@
 package io.freshet.search.query.execute;
 
-import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.Scorable;
+import java.io.IOException;
+import org.apache.lucene.util.FixedBitSet;
 
-/** A collector that has no use for scores. */
+/** Takes one segment's matches, in rising order. */
 @FunctionalInterface
-interface MatchCollector extends LeafCollector {
-  @Override
-  default void setScorer(Scorable scorer) {}
+interface MatchCollector {
+  void collect(int doc) throws IOException;
+
+  /** Takes the docs {@code base} plus each set bit. */
+  default void collect(FixedBitSet window, int base) throws IOException {
+    long[] words = window.getBits();
+    for (int i = 0; i < words.length; i++) {
+      for (long word = words[i]; word != 0; word &= word - 1) {
+        collect(base + i * Long.SIZE + Long.numberOfTrailingZeros(word));
+      }
+    }
+  }
 }

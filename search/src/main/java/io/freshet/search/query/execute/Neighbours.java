@@ -11,23 +11,22 @@ import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.VectorScan;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
-import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
 final class Neighbours {
   private final ShardSet shards;
+  private final Matcher filter;
   private final Deadline deadline;
   private final FieldRef field;
   private final float[] target;
   private final int depth;
 
-  Neighbours(Search search, ShardSet shards, Deadline deadline) {
+  Neighbours(Search search, ShardSet shards, Matcher filter, Deadline deadline) {
+    this.filter = filter;
     this.shards = shards;
     this.deadline = deadline;
     this.field = Segment.ref(search.getVector().getField());
@@ -35,18 +34,13 @@ final class Neighbours {
     this.depth = search.getDepth();
   }
 
-  List<RankedItem> find(@Nullable Weight filter) throws IOException {
-    Map<Integer, FixedBitSet> matches = filter == null ? null : matches(filter);
+  List<RankedItem> find() throws IOException {
     VectorScan scan = new VectorScan(field, target, depth);
     shards
         .views()
         .forEach((shard, view) -> {
           deadline.check();
-          if (matches == null) {
-            scan.add(shard, view.vectors(), ordinal -> view.doc(ordinal) >= 0);
-          } else if (matches.containsKey(shard)) {
-            scan.add(shard, view.vectors(), accepting(view, matches.get(shard)));
-          }
+          scan.add(shard, view.vectors(), ordinals -> sift(shard, view, ordinals));
         });
     TopHits top = new TopHits(depth, PageCursor.getDefaultInstance());
     for (VectorScan.Candidate candidate : scan.bestFirst()) {
@@ -67,26 +61,24 @@ final class Neighbours {
     return top.inOrder();
   }
 
-  private static IntPredicate accepting(SearchView view, FixedBitSet docs) {
-    return ordinal -> {
+  /** Which of these items are visible and pass the filter. */
+  private IntPredicate sift(int shard, SearchView view, int[] ordinals) throws IOException {
+    FixedBitSet visible = new FixedBitSet(view.reader().maxDoc());
+    for (int ordinal : ordinals) {
       int doc = view.doc(ordinal);
-      return doc >= 0 && docs.get(doc);
-    };
-  }
-
-  /** By shard, the docs of its view that pass the filter. */
-  private Map<Integer, FixedBitSet> matches(Weight filter) throws IOException {
-    Map<Integer, FixedBitSet> matches = new HashMap<>();
-    shards.collect(
-        filter,
-        segment -> {
-          FixedBitSet docs =
-              matches.computeIfAbsent(
-                  segment.shard(), _ -> new FixedBitSet(segment.view().reader().maxDoc()));
-          int base = segment.inView().docBase;
-          return (MatchCollector) doc -> docs.set(base + doc);
-        });
-    return matches;
+      if (doc >= 0) {
+        visible.set(doc);
+      }
+    }
+    BitSet accepted = new BitSet();
+    for (Segment segment : shards.segments()) {
+      if (segment.shard() == shard) {
+        FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
+        FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
+        filter.searchAmong(segment, own, doc -> accepted.set(segment.ordinal(doc)));
+      }
+    }
+    return accepted::get;
   }
 
   /** In doubles, since the squares of very small or very large floats leave their range. */

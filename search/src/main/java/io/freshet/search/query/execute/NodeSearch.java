@@ -3,21 +3,18 @@ package io.freshet.search.query.execute;
 import com.google.common.collect.Maps;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.query.execute.Condition.Way;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SortKey;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Weight;
 
 /**
  * One search over the shards that a node was asked for. It ranks and counts; it reads no record.
@@ -27,7 +24,7 @@ public final class NodeSearch {
   private final Words words;
   private final Deadline deadline;
   private final Boosts boosts;
-  private final Scope all;
+  private final ShardSet all;
 
   /**
    * @param views by shard; the caller holds them until the answer is made
@@ -38,7 +35,7 @@ public final class NodeSearch {
     this.words = search.getWords();
     this.deadline = deadline;
     this.boosts = new Boosts(search.getBoostsList());
-    this.all = scope(Maps.transformValues(views, SearchView.class::cast));
+    this.all = new ShardSet(Maps.transformValues(views, SearchView.class::cast));
   }
 
   public void answer(QueryReply.Builder reply) throws IOException {
@@ -46,14 +43,11 @@ public final class NodeSearch {
       rank(reply);
     }
     if (search.getDepth() > 0 && search.hasVector()) {
-      boolean restricted = search.hasFilter() || words.getUnwantedCount() > 0;
-      Weight filter =
-          restricted ? all.shards.matcher(restrict(MatchAllDocsQuery.INSTANCE, all)) : null;
-      reply.addAllNeighbours(new Neighbours(search, all.shards, deadline).find(filter));
+      reply.addAllNeighbours(new Neighbours(search, all, matcher(all, List.of()), deadline).find());
     }
     if (search.getCount() || search.getFacetsCount() > 0) {
       Counts counts = new Counts(search.getFacetsList());
-      all.shards.collect(all.shards.matcher(matches(all)), counts::in);
+      unscoredMatcher().search(all.segments(), counts::in);
       counts.addTo(reply);
     }
   }
@@ -62,65 +56,66 @@ public final class NodeSearch {
     TopHits top = new TopHits(search.getDepth(), search.getAfter());
     List<SortKey> sort = search.getSortList();
     if (!sort.isEmpty() && sort.stream().noneMatch(key -> key.getKind() == SortKey.Kind.SCORE)) {
-      all.shards.collect(
-          all.shards.matcher(matches(all)),
-          segment -> new SortCollector(segment, top, sort, boosts));
+      unscoredMatcher().search(all.segments(), segment -> sorter(segment, top, List.of()));
     } else {
-      SortedMap<Integer, SearchView> unseen = new TreeMap<>(all.shards.views());
+      SortedMap<Integer, SearchView> unseen = new TreeMap<>(all.views());
       for (WordStatistics earlier : search.getAfter().getStatisticsList()) {
         SortedMap<Integer, SearchView> seen =
             new TreeMap<>(Maps.filterKeys(unseen, earlier.getShardsList()::contains));
         unseen.keySet().removeAll(seen.keySet());
         if (!seen.isEmpty()) {
-          reply.addStatistics(score(scopeOfSome(seen), earlier, top));
+          reply.addStatistics(score(some(seen), earlier, top));
         }
       }
       if (!unseen.isEmpty()) {
-        Scope scope = scopeOfSome(unseen);
-        reply.addStatistics(
-            score(scope, Bm25.measure(scope.shards.reader(), words, scope.lookups), top));
+        ShardSet shards = some(unseen);
+        reply.addStatistics(score(shards, Bm25.measure(shards, words), top));
       }
     }
     reply.addAllHits(top.inOrder());
   }
 
   /** Ranks some shards with these statistics, and gives them back under those shards' numbers. */
-  private WordStatistics score(Scope scope, WordStatistics statistics, TopHits top)
+  private WordStatistics score(ShardSet shards, WordStatistics statistics, TopHits top)
       throws IOException {
-    Bm25 searcher = new Bm25(scope.shards.reader(), words, statistics);
-    List<SortKey> sort = search.getSortList();
-    ScoreMode mode = sort.isEmpty() ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE;
-    scope.shards.collect(
-        searcher.createWeight(searcher.rewrite(matches(scope)), mode, 1),
-        segment ->
-            sort.isEmpty()
-                ? new ScoreCollector(segment, top, boosts)
-                : new SortCollector(segment, top, sort, boosts));
-    return statistics.toBuilder().clearShards().addAllShards(scope.shards.views().keySet()).build();
-  }
-
-  private Query matches(Scope scope) throws IOException {
-    return restrict(new WordQueries(words, scope.lookups).wanted(), scope);
-  }
-
-  private Query restrict(Query scored, Scope scope) throws IOException {
-    BooleanQuery.Builder query = new BooleanQuery.Builder().add(scored, Occur.MUST);
-    new FilterQueries(scope.shards.anyView()).require(search.getFilter(), query);
-    if (words.getUnwantedCount() > 0) {
-      query.add(new WordQueries(words, scope.lookups).unwanted(), Occur.MUST_NOT);
+    List<Condition> wanted =
+        new WordConditions(words, shards).wanted(new Bm25(shards.reader(), words, statistics));
+    List<Way> scored =
+        wanted.stream()
+            .flatMap(condition -> condition.ways().stream())
+            .filter(way -> way.scored() != null)
+            .sorted(Comparator.comparingDouble(Way::ceiling).reversed())
+            .toList();
+    Matcher matcher = matcher(shards, wanted);
+    if (search.getSortCount() == 0) {
+      matcher.search(
+          shards.segments(),
+          segment -> new ScoreCollector(segment, top, new WordScores(segment, scored), boosts),
+          () -> ScoreCollector.leastUseful(top, boosts.ceiling()));
+    } else {
+      matcher.search(shards.segments(), segment -> sorter(segment, top, scored));
     }
-    return query.build();
+    return statistics.toBuilder().clearShards().addAllShards(shards.views().keySet()).build();
   }
 
-  /** Some shards, with the terms already found in them. */
-  private record Scope(ShardSet shards, TermLookups lookups) {}
-
-  private Scope scopeOfSome(SortedMap<Integer, SearchView> some) throws IOException {
-    return some.size() == all.shards.views().size() ? all : scope(some);
+  private SortCollector sorter(Segment segment, TopHits top, List<Way> scored) throws IOException {
+    return new SortCollector(
+        segment, top, search.getSortList(), new WordScores(segment, scored), boosts);
   }
 
-  private Scope scope(SortedMap<Integer, SearchView> views) throws IOException {
-    ShardSet shards = new ShardSet(views, deadline);
-    return new Scope(shards, new TermLookups(shards.reader()));
+  private Matcher unscoredMatcher() throws IOException {
+    return matcher(all, new WordConditions(words, all).wanted(null));
+  }
+
+  /** Matches what meets these conditions and the filter, and has no unwanted word. */
+  private Matcher matcher(ShardSet shards, List<Condition> wanted) throws IOException {
+    List<Condition> conditions = new ArrayList<>(wanted);
+    conditions.addAll(new FilterConditions(shards).of(search.getFilter()));
+    conditions.add(new WordConditions(words, shards).unwanted());
+    return new Matcher(conditions, deadline);
+  }
+
+  private ShardSet some(SortedMap<Integer, SearchView> views) throws IOException {
+    return views.size() == all.views().size() ? all : new ShardSet(views);
   }
 }

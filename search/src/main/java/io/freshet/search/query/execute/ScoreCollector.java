@@ -5,59 +5,41 @@ import static com.google.common.base.Verify.verify;
 import io.freshet.search.index.IndexFields;
 import java.io.IOException;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.Scorable;
 
-/** Ranks one segment's matches by boosted score, and tells Lucene which scores cannot win. */
-final class ScoreCollector implements LeafCollector {
+/** Ranks one segment's matches by boosted score. It stops scoring a doc that can no longer win. */
+final class ScoreCollector implements MatchCollector {
+  /** A tie may still win by its id, so every bound leaves this much room for rounding. */
+  private static final float SLACK = 0.9999f;
+
   private final Segment segment;
   private final TopHits top;
+  private final WordScores words;
   private final Boosts.Factors factors;
-  private final float ceiling;
   private final NumericDocValues hashes;
 
-  @SuppressWarnings("NullAway.Init") // Lucene sets it before it collects.
-  private Scorable scorer;
-
-  private float leastUseful;
-
-  ScoreCollector(Segment segment, TopHits top, Boosts boosts) throws IOException {
+  ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts) throws IOException {
     this.segment = segment;
     this.top = top;
+    this.words = words;
     this.factors = boosts.in(segment);
-    this.ceiling = boosts.ceiling();
     this.hashes = segment.numbers(IndexFields.ID_HASH);
   }
 
-  @Override
-  public void setScorer(Scorable next) throws IOException {
-    scorer = next;
-    raiseThreshold();
+  /** What words must score for a hit with this boost to get in. */
+  static float leastUseful(TopHits top, float factor) {
+    return top.worstScore() * SLACK / factor;
   }
 
   @Override
   public void collect(int doc) throws IOException {
-    float words = scorer.score();
-    if (words < leastUseful) {
-      return;
-    }
-    float score = words * factors.of(doc);
-    if (score < top.worstScore()) {
-      return;
-    }
-    verify(hashes.advanceExact(doc));
-    int hash = (int) hashes.longValue();
-    if (top.admits(TopHits.leadOf(score, hash))) {
-      top.offerScored(score, hash, segment.shard(), segment.view(), segment.ordinal(doc));
-      raiseThreshold();
-    }
-  }
-
-  private void raiseThreshold() throws IOException {
-    // A tie may still win by its id, and two steps down cover the rounding of / and *.
-    leastUseful = Math.nextDown(Math.nextDown(top.worstScore() / ceiling));
-    if (leastUseful > 0) {
-      scorer.setMinCompetitiveScore(leastUseful);
+    float factor = factors.of(doc);
+    float score = words.of(doc, leastUseful(top, factor)) * factor;
+    if (score >= top.worstScore()) {
+      verify(hashes.advanceExact(doc));
+      int hash = (int) hashes.longValue();
+      if (top.admits(TopHits.leadOf(score, hash))) {
+        top.offerScored(score, hash, segment.shard(), segment.view(), segment.ordinal(doc));
+      }
     }
   }
 }

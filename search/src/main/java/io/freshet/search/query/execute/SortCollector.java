@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.Scorable;
 import org.apache.lucene.util.NumericUtils;
 
 /**
@@ -22,7 +20,7 @@ import org.apache.lucene.util.NumericUtils;
  * should, so a gateway can merge them and a cursor can name one without knowing their types. An
  * item without a value comes last in either direction.
  */
-final class SortCollector implements LeafCollector {
+final class SortCollector implements MatchCollector {
   private static final int PRESENT = 0;
   private static final int ABSENT = 1;
   private static final long LAST_LEAD = -1;
@@ -47,13 +45,13 @@ final class SortCollector implements LeafCollector {
   private final NumericDocValues hashes;
   private final ByteArrayOutputStream key = new ByteArrayOutputStream();
 
-  @SuppressWarnings("NullAway.Init") // Lucene sets it before it collects.
-  private Scorable scorer;
+  private final WordScores words;
 
   private float score;
 
-  SortCollector(Segment segment, TopHits top, List<SortKey> sort, Boosts boosts)
+  SortCollector(Segment segment, TopHits top, List<SortKey> sort, WordScores words, Boosts boosts)
       throws IOException {
+    this.words = words;
     this.segment = segment;
     this.top = top;
     this.factors = boosts.in(segment);
@@ -71,11 +69,6 @@ final class SortCollector implements LeafCollector {
                 throw new IllegalArgumentException("a sort key of a newer release");
           };
     }
-  }
-
-  @Override
-  public void setScorer(Scorable next) {
-    scorer = next;
   }
 
   @Override
@@ -125,7 +118,7 @@ final class SortCollector implements LeafCollector {
 
     @Override
     public boolean advance(int doc) throws IOException {
-      score = scorer.score() * factors.of(doc);
+      score = words.of(doc, 0) * factors.of(doc);
       return true;
     }
 

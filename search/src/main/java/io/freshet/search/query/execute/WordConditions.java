@@ -1,0 +1,119 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.query.execute.Condition.Use;
+import io.freshet.search.query.execute.Condition.Way;
+import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.TextField;
+import io.freshet.search.query.wire.Words;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a search's words into conditions. A clause may be met in any searched field, and scores the
+ * sum of its fields' weighted scores.
+ */
+final class WordConditions {
+  /**
+   * What a completion or a near spelling earns, times the field's weight. The word itself earns
+   * this too, on top of its BM25. Since it is constant, every such term can match, not only the
+   * most frequent few, which would differ between replicas.
+   */
+  private static final float LOOSE_MATCH_SCORE = 0.5f;
+
+  private final Words words;
+  private final ShardSet shards;
+
+  WordConditions(Words words, ShardSet shards) {
+    this.words = words;
+    this.shards = shards;
+  }
+
+  /**
+   * @param scoring null if no score will be read
+   */
+  List<Condition> wanted(@Nullable Bm25 scoring) throws IOException {
+    List<Clause> clauses = words.getWantedList();
+    if (words.getAny() && clauses.size() > 1) {
+      return List.of(new Condition(ways(clauses, scoring), Use.REQUIRED));
+    }
+    List<Condition> conditions = new ArrayList<>();
+    for (Clause clause : clauses) {
+      boolean phrase = clause.getTermsCount() > 1;
+      conditions.add(
+          new Condition(ways(List.of(clause), scoring), phrase ? Use.REQUIRED_LAST : Use.REQUIRED));
+      for (String term : phrase ? clause.getTermsList() : List.<String>of()) {
+        conditions.add(inSomePhraseField(term));
+      }
+    }
+    return conditions;
+  }
+
+  Condition unwanted() throws IOException {
+    return new Condition(ways(words.getUnwantedList(), null), Use.EXCLUDED);
+  }
+
+  /** A phrase implies this for each of its terms, and it is far cheaper to test. */
+  private Condition inSomePhraseField(String term) throws IOException {
+    List<Way> ways = new ArrayList<>();
+    for (TextField field : words.getFieldsList()) {
+      if (field.getPhrases()) {
+        ways.add(term(term, field, null));
+      }
+    }
+    return new Condition(ways, Use.REQUIRED);
+  }
+
+  private List<Way> ways(List<Clause> clauses, @Nullable Bm25 scoring) throws IOException {
+    List<Way> ways = new ArrayList<>();
+    for (Clause clause : clauses) {
+      List<LooseWord> loose = LooseWord.of(clause);
+      for (TextField field : words.getFieldsList()) {
+        if (clause.getTermsCount() == 1) {
+          ways.add(term(clause.getTerms(0), field, scoring));
+        } else if (field.getPhrases()) {
+          ways.add(phrase(clause, field, scoring));
+        }
+        for (LooseWord word : loose) {
+          float score = field.getWeight() * LOOSE_MATCH_SCORE;
+          Part part = word.in(Segment.name(field.getField()), score);
+          ways.add(scoring == null ? Way.plain(part) : new Way(part, part, score));
+        }
+      }
+    }
+    return ways;
+  }
+
+  private Way term(String text, TextField field, @Nullable Bm25 scoring) throws IOException {
+    TermLookups.Found found = shards.terms().find(Segment.name(field.getField()), text);
+    if (scoring == null) {
+      return Way.plain(found.part(null));
+    }
+    SimScorer formula = scoring.formula(field, List.of(text));
+    return new Way(found.part(null), found.part(formula), ceiling(formula));
+  }
+
+  private Way phrase(Clause clause, TextField field, @Nullable Bm25 scoring) throws IOException {
+    PhraseQuery.Builder builder = new PhraseQuery.Builder();
+    for (int i = 0; i < clause.getTermsCount(); i++) {
+      builder.add(
+          new Term(Segment.name(field.getField()), clause.getTerms(i)), clause.getPositions(i));
+    }
+    Part unscored = shards.part(builder.build());
+    if (scoring == null) {
+      return Way.plain(unscored);
+    }
+    Part scored =
+        Part.of(scoring.createWeight(builder.build(), ScoreMode.COMPLETE, field.getWeight()));
+    return new Way(unscored, scored, ceiling(scoring.formula(field, clause.getTermsList())));
+  }
+
+  private static float ceiling(SimScorer formula) {
+    return formula.score(Float.MAX_VALUE, 1);
+  }
+}
