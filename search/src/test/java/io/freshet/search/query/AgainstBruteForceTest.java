@@ -19,28 +19,60 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Random searches over churned data, through every node of a cluster, against the plain meaning.
  */
+@ParameterizedClass
+@EnumSource
 class AgainstBruteForceTest {
   private static final long SEED = Long.getLong("seed", 1);
-  private static final int SEARCHES = Integer.getInteger("searches", 250);
+  private static final int EFFORT = Integer.getInteger("effort", 1);
   private static TestCluster cluster;
 
-  private final RandomSearches random = new RandomSearches(SEED);
+  /** Small shards on several nodes, and one shard with far more docs than a matcher's window. */
+  enum Layout {
+    SPREAD(3, 4, 2, 1500, 150),
+    LARGE(1, 1, 1, 20_000, 20);
 
-  @BeforeAll
-  static void churn(@TempDir Path folder) {
-    cluster = new TestCluster(SEED, folder, 3, 4, 2);
-    RandomSearches changes = new RandomSearches(SEED);
-    for (int size : new int[] {2000, 1500, 300, 300, 40, 10, 3}) {
+    final int nodes;
+    final int shards;
+    final int copies;
+    final int items;
+    final int searches;
+
+    Layout(int nodes, int shards, int copies, int items, int searches) {
+      this.nodes = nodes;
+      this.shards = shards;
+      this.copies = copies;
+      this.items = items;
+      this.searches = searches;
+    }
+  }
+
+  private final RandomSearches random;
+  private final int searches;
+
+  AgainstBruteForceTest(Layout layout) {
+    random = new RandomSearches(SEED, layout.items);
+    searches = EFFORT * layout.searches;
+  }
+
+  @BeforeParameterizedClassInvocation
+  static void churn(Layout layout, @TempDir Path folder) {
+    cluster =
+        new TestCluster(
+            SEED, folder.resolve(layout.name()), layout.nodes, layout.shards, layout.copies);
+    RandomSearches changes = new RandomSearches(SEED, layout.items);
+    for (int size : new int[] {layout.items, layout.items, 300, 300, 40, 10, 3}) {
       List<ItemRecord> changed = new ArrayList<>();
       for (int i = 0; i < size; i++) {
         changed.add(changes.change(cluster));
@@ -50,7 +82,7 @@ class AgainstBruteForceTest {
     }
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void close() {
     cluster.close();
   }
@@ -58,8 +90,9 @@ class AgainstBruteForceTest {
   @Test
   void cursorPagesListEveryMatchOnceInOrderWithItsScore() throws IOException {
     int withSeveralPages = 0;
-    for (int i = 0; i < SEARCHES; i++) {
+    for (int i = 0; i < searches; i++) {
       ObjectNode request = random.request();
+      request.putArray("fields");
       BruteForce meaning = new BruteForce(request);
       List<ItemRecord> expected = matches(meaning);
       JsonNode first = search(request.put("limit", 1));
@@ -83,7 +116,7 @@ class AgainstBruteForceTest {
       }
       withSeveralPages += hits.size() > 6 ? 1 : 0;
     }
-    assertThat(withSeveralPages).isGreaterThan(SEARCHES / 3);
+    assertThat(withSeveralPages).isGreaterThan(searches / 3);
   }
 
   private static void checkScores(
@@ -106,7 +139,7 @@ class AgainstBruteForceTest {
 
   @Test
   void anOffsetSkipsExactlySoManyHits() {
-    for (int i = 0; i < SEARCHES / 5; i++) {
+    for (int i = 0; i < searches / 5; i++) {
       ObjectNode request = random.request().put("offset", 7).put("limit", 5);
       request.putArray("sort").add("counts.views:desc");
       BruteForce meaning = new BruteForce(request);
@@ -118,7 +151,7 @@ class AgainstBruteForceTest {
 
   @Test
   void countsAndFacetsCoverEveryMatch() {
-    for (int i = 0; i < SEARCHES / 2; i++) {
+    for (int i = 0; i < searches / 2; i++) {
       ObjectNode request = random.request().put("count", true).put("limit", i % 3);
       request.set(
           "facets",
@@ -147,7 +180,7 @@ class AgainstBruteForceTest {
 
   @Test
   void aVectorSearchGivesTheNearestItemsThatPassItsFilter() {
-    for (int i = 0; i < SEARCHES / 2; i++) {
+    for (int i = 0; i < searches / 2; i++) {
       float[] target = random.vector();
       ObjectNode request = Json.MAPPER.createObjectNode().put("limit", 20);
       request

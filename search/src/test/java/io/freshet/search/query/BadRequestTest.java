@@ -97,8 +97,8 @@ class BadRequestTest {
   @Test
   void aMangledRequestIsEitherAnsweredOrRefused(@TempDir Path folder) {
     long seed = Long.getLong("seed", 1);
-    int rounds = 20 * Integer.getInteger("searches", 250);
-    RandomSearches random = new RandomSearches(seed);
+    int rounds = 4000 * Integer.getInteger("effort", 1);
+    RandomSearches random = new RandomSearches(seed, 1500);
     try (TestCluster cluster = new TestCluster(seed, folder, 1, 2, 1)) {
       cluster.commit(Stream.generate(() -> random.change(cluster)).limit(100).toList());
       int refused = 0;

@@ -26,12 +26,13 @@ final class RandomSearches {
           "tags.tags");
   private static final List<String> KEYWORDS =
       List.of("", "a", "a\0", "ab", "longer than eight", "longer than eighty", "é", "\uffee", "😀");
-  static final int ITEMS = 1500;
 
   private final Random random;
+  private final int items;
   private final List<String> vocabulary;
 
-  RandomSearches(long seed) {
+  RandomSearches(long seed, int items) {
+    this.items = items;
     random = new Random(seed);
     vocabulary =
         Stream.generate(() ->
@@ -163,7 +164,7 @@ final class RandomSearches {
   }
 
   private String id() {
-    return "item" + random.nextInt(ITEMS);
+    return "item" + random.nextInt(items);
   }
 
   private String words(int count) {
