@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final int TICKS_BETWEEN_CALLS = 4;
-  private static final int TICKS_BETWEEN_PLANS = 10;
 
   private final Environment env;
   private final Replica<ControlMachine, Reply> replica;
@@ -39,6 +38,8 @@ final class Controller {
   private final Loop.Timer ticker;
   private ByteString configuration = ByteString.EMPTY;
   private Collection<String> sources = List.of();
+  private GroupMembers controllers = GroupMembers.getDefaultInstance();
+  private long plannedVersion;
   private long ticks;
   private boolean hasNews = true;
   private boolean planning;
@@ -122,19 +123,24 @@ final class Controller {
       // This also keeps a wiped seed from founding a cluster of its own.
       tell(roster.silent(), List.of());
     }
-    if (hasNews || ticks % TICKS_BETWEEN_PLANS == 0) {
+    // A plan takes tens of milliseconds in a large fleet, so an idle leader makes none.
+    if (hasNews
+        || !controllers.equals(Layout.report(replica.members()))
+        || machine.layout().version() != plannedVersion) {
       plan();
     }
   }
 
   private void plan() {
     if (planning || stopped) {
+      hasNews = true;
       return;
     }
     hasNews = false;
     Layout layout = machine.layout();
     epochEnder.follow(layout.epochs());
-    GroupMembers controllers = Layout.report(replica.members());
+    plannedVersion = layout.version();
+    controllers = Layout.report(replica.members());
     Delta delta =
         Planner.plan(
             layout,

@@ -72,19 +72,27 @@ final class Roster {
     return contact.alive != wasAlive || !beat.equals(before);
   }
 
-  /** Lets a tick pass, and says whether a node died in it. */
+  /**
+   * Lets a tick pass, and says whether any node became dead, steady, lost or due to be forgotten.
+   */
   boolean tick(Layout layout) {
     now++;
     setPatience(layout);
-    boolean died = false;
+    long grace = grace(layout);
+    boolean changed = false;
     for (Contact contact : contacts.values()) {
       long limit = now < contact.lenientUntil ? 2 * patience : patience;
       if (contact.alive && now - contact.heardAt > limit) {
         contact.alive = false;
-        died = true;
+        changed = true;
       }
+      long silence = now - contact.heardAt;
+      changed |=
+          contact.alive
+              ? now - contact.aliveSince == STEADY_TICKS
+              : silence == grace || silence == GRACES_UNTIL_FORGOTTEN * grace + 1;
     }
-    return died;
+    return changed;
   }
 
   /** The nodes that have missed beats, and so may not know who leads. */
