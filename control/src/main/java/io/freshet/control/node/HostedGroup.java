@@ -8,6 +8,7 @@ import io.freshet.control.wire.Copies;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /** Keeps this node's replica of one Raft group in step with the layout. */
 final class HostedGroup<M extends StateMachine<R>, R> {
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
 
   private final Environment env;
   private final Consensus consensus;
@@ -114,7 +117,8 @@ final class HostedGroup<M extends StateMachine<R>, R> {
       held = false;
       follow(copies, founders);
     } else {
-      LOG.warn("cannot remove {}, and will try again at the next change", name, failure);
+      LOG.warn("cannot remove {}, and will try again", name, failure);
+      env.loop().schedule(RETRY_PAUSE, () -> follow(copies, founders));
     }
   }
 }
