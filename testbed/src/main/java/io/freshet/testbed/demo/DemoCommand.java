@@ -37,6 +37,11 @@ public final class DemoCommand implements Subcommand {
   @Option(names = "--seconds", description = "Stops after so much live traffic.")
   private int seconds = Integer.MAX_VALUE;
 
+  @Option(
+      names = "--real-sources",
+      description = "Feeds the cluster from PostgreSQL, whose server must be installed, and Kafka.")
+  private boolean realSources;
+
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
@@ -57,7 +62,7 @@ public final class DemoCommand implements Subcommand {
   }
 
   private Feed feed() {
-    return new WorkloadFeed();
+    return realSources ? new RealSourcesFeed() : new WorkloadFeed();
   }
 
   private static void suggest(Feed feed, LocalCluster cluster, PrintWriter out) {

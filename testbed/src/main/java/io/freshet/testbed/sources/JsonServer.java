@@ -4,8 +4,10 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -46,8 +48,13 @@ public final class JsonServer implements AutoCloseable {
   }
 
   private void answer(HttpServerRequest request, Buffer body) {
-    JsonNode json = JsonMapper.shared().readTree(body.getBytes());
-    Reply reply = handler.apply(new Request(request.uri(), request::getHeader, json));
+    Reply reply;
+    try {
+      JsonNode json = JsonMapper.shared().readTree(body.getBytes());
+      reply = handler.apply(new Request(request.uri(), request::getHeader, json));
+    } catch (JacksonException e) {
+      reply = new Reply(400, Map.of("error", String.valueOf(e.getOriginalMessage())));
+    }
     request
         .response()
         .setStatusCode(reply.status())

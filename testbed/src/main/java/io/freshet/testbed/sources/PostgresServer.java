@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /** A PostgreSQL server of the machine's own installation, set up for logical replication. */
 public final class PostgresServer implements AutoCloseable {
-  public static final String USER = "quillmarket";
+  public static final String DATABASE = "postgres";
+  private static final String USER = "quillmarket";
 
   /** The server refuses to run as root. */
   private static final String UNPRIVILEGED = "nobody";
@@ -81,7 +82,7 @@ public final class PostgresServer implements AutoCloseable {
             "-D",
             "data",
             "-d",
-            url("postgres"),
+            url(DATABASE),
             "--write-recovery-conf",
             "--checkpoint=fast",
             "--no-sync"));
@@ -147,7 +148,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private boolean answers() {
-    try (Connection _ = connect("postgres")) {
+    try (Connection _ = connect(DATABASE)) {
       return true;
     } catch (SQLException e) {
       return false;

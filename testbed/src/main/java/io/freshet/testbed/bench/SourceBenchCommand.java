@@ -1,0 +1,129 @@
+package io.freshet.testbed.bench;
+
+import io.freshet.cli.Subcommand;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.InvalidInputException;
+import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Tasks;
+import io.freshet.testbed.sources.ConnectorTimer;
+import io.freshet.testbed.sources.RealSources;
+import io.freshet.testbed.sources.SourceProbes;
+import io.freshet.testbed.sources.SourceTraffic;
+import io.freshet.testbed.workload.Catalogue;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code freshet bench-sources}. */
+@Command(
+    name = "bench-sources",
+    header = "Times the way from real PostgreSQL and Kafka servers to search, or each connector.",
+    description = "Example: freshet bench-sources --rate 4444 --seconds 60")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+public final class SourceBenchCommand implements Subcommand {
+  private static final int PROBES_A_SECOND = 10;
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--connectors",
+      paramLabel = "CHANGES",
+      description = "Times each connector alone, on a backlog of this size. No cluster is started.")
+  private @Nullable Integer backlog;
+
+  @Option(names = "--items", description = "Items to load (default: ${DEFAULT-VALUE}).")
+  private int items = 20_000;
+
+  @Option(names = "--rate", description = "Live changes a second (default: ${DEFAULT-VALUE}).")
+  private int rate = 4444;
+
+  @Option(names = "--warm-up", description = "Seconds before timing (default: ${DEFAULT-VALUE}).")
+  private int warmUp = 30;
+
+  @Option(names = "--seconds", description = "How long to time (default: ${DEFAULT-VALUE}).")
+  private int seconds = 60;
+
+  @Option(names = "--seed", description = "The workload's seed (default: ${DEFAULT-VALUE}).")
+  private long seed = 1;
+
+  @Mixin private LocalOptions local;
+
+  @Override
+  public Integer call() throws IOException {
+    if (items < 1
+        || rate < 1
+        || seconds < 1
+        || warmUp < 0
+        || (backlog != null && backlog < 10_000)) {
+      throw new InvalidInputException(
+          "--items, --rate and --seconds must be above 0, and --connectors at least 10000");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    try (Scratch scratch = local.scratch()) {
+      if (backlog != null) {
+        ConnectorTimer timer = new ConnectorTimer(backlog, scratch.path());
+        timer.postgres().forEach(timed -> print(timed, out));
+        timer.kafka().forEach(timed -> print(timed, out));
+      } else {
+        timeFreshness(local.builder(scratch, out::println), out);
+      }
+    }
+    return 0;
+  }
+
+  private void timeFreshness(LocalCluster.Builder builder, PrintWriter out) throws IOException {
+    try (RealSources sources = new RealSources(new Catalogue(seed));
+        LocalCluster cluster = builder.yaml(sources.yaml()).start();
+        Http http = new Http(cluster.urls(), Duration.ofSeconds(10))) {
+      SourceTraffic traffic = new SourceTraffic(sources, http, items);
+      SourceProbes probes = new SourceProbes(sources, http, PROBES_A_SECOND);
+      traffic.load();
+      traffic.awaitEqual(PATIENCE);
+      out.printf("%,d items are searchable%n", items);
+      AtomicBoolean stop = new AtomicBoolean();
+      try (Tasks tasks = new Tasks()) {
+        tasks.start(() -> {
+          long began = System.nanoTime();
+          long written = traffic.run(rate, stop::get);
+          out.printf(
+              "%,.0f changes a second were written%n", written * 1e9 / (System.nanoTime() - began));
+        });
+        try {
+          probes.run(Duration.ofSeconds(warmUp));
+          SourceProbes.Times times = probes.run(Duration.ofSeconds(seconds));
+          print("UPDATE in PostgreSQL", times.updates(), out);
+          print("takedown through Kafka", times.takedowns(), out);
+        } finally {
+          stop.set(true);
+        }
+      }
+      traffic.awaitEqual(PATIENCE);
+      out.println("the index equals the sources");
+    }
+  }
+
+  private static void print(ConnectorTimer.Rate timed, PrintWriter out) {
+    out.printf(
+        "%-40s %,9d changes/s %6.1f us of CPU each%n",
+        timed.connector(), timed.changesPerSecond(), timed.cpuMicros());
+  }
+
+  private static void print(String what, Histogram micros, PrintWriter out) {
+    out.printf(
+        "%-24s %,d probes, searchable after p50 %,d ms, p99 %,d ms, max %,d ms%n",
+        what,
+        micros.getTotalCount(),
+        micros.getValueAtPercentile(50) / 1000,
+        micros.getValueAtPercentile(99) / 1000,
+        micros.getMaxValue() / 1000);
+  }
+}
