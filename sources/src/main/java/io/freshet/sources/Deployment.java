@@ -129,7 +129,7 @@ final class Deployment implements Running {
                 lookup,
                 lookup.activity())));
     derivers.forEach((group, deriver) -> {
-      for (Resolver.Lane lane : Resolver.Lane.values()) {
+      for (Resolver.Lane lane : List.of(Resolver.Lane.LIVE, Resolver.Lane.BULK)) {
         Resolver.Scope scope = new Resolver.Scope(group, shard, lane);
         work.add(new Resolver(context, scope, deriver.payer(lane), deriver.activity()));
       }

@@ -78,6 +78,7 @@ final class LogReader {
       }
       long read = System.nanoTime();
       sink.flush();
+      session.outbid(sink);
       // With a backlog, reading for as long as a flush takes keeps a slow staging from halving us.
       batchNanos = Math.clamp(System.nanoTime() - read, SHORTEST_BATCH_NANOS, LONGEST_BATCH_NANOS);
       stream.setFlushedLSN(LogSequenceNumber.valueOf(committed));

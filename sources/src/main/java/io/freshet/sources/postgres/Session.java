@@ -1,10 +1,13 @@
 package io.freshet.sources.postgres;
 
 import io.freshet.model.Change;
+import io.freshet.model.Version;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Budget;
 import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.sql.Database;
+import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
@@ -58,7 +61,21 @@ final class Session {
 
   /** Whether every row that staging holds for the tables is from this epoch, and so current. */
   boolean holdsOnlyThisEpoch() {
-    return snapshotDone || epoch.number() == 1;
+    return snapshotDone;
+  }
+
+  /**
+   * Gives the epoch up if its changes lose to versions from elsewhere, such as an earlier import.
+   * They would lose for ever, and in silence, so the next epoch starts above them.
+   */
+  void outbid(Sink sink) throws InterruptedException {
+    Version rival = sink.highestRival();
+    if (rival != null && rival.part(0) > epoch.number()) {
+      update(now -> now.in(Epoch.Phase.VOID, ""));
+      connector.slots.skipEpochsThrough(rival.part(0));
+      throw new UnavailableException(
+          "staging holds version " + rival + " from another writer, so a higher epoch begins");
+    }
   }
 
   /** Waits until the user has resumed the source. */
@@ -98,6 +115,7 @@ final class Session {
               .formatted(truncated.name());
       update(now -> now.in(Epoch.Phase.TRUNCATED, note));
     } finally {
+      watermark.end();
       connector.stop(helpers);
     }
   }
@@ -116,7 +134,7 @@ final class Session {
         started.add(
             new Resolver(
                 context,
-                new Resolver.Scope(table.group().id(), shard, Resolver.Lane.LIVE),
+                new Resolver.Scope(table.group().id(), shard, Resolver.Lane.RARE),
                 claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
                 activity));
       }
@@ -131,11 +149,11 @@ final class Session {
    */
   private void watch(Connection replication, int reader) throws SQLException, InterruptedException {
     try (Connection connection = connect()) {
-      while (holdsSlot(connection, reader)
+      while (update(now -> now.acknowledgedTo(watermark.acknowledged())).phase() != Epoch.Phase.VOID
+          && holdsSlot(connection, reader)
           && connector.source.catalog(connection).fingerprint().equals(fingerprint)) {
         Watermark.mark(connection);
         Thread.sleep(HEARTBEAT);
-        update(now -> now.acknowledgedTo(watermark.acknowledged()));
       }
     } catch (SQLException e) {
       activity.problem(e);

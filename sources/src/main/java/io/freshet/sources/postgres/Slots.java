@@ -29,14 +29,15 @@ final class Slots {
   private static final String SLOT_IS_WHOLE =
       "select wal_status is distinct from 'lost' from pg_replication_slots where slot_name = ?";
 
-  private final Metadata metadata;
+  private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
   private final String source;
   private final String prefix;
 
   Slots(Context context, String source) {
     this.source = source;
-    metadata = context.metadata();
+    Metadata metadata = context.metadata();
+    lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
     stored = new Stored<>(metadata, "sources/postgres/" + source, Epoch.class);
     prefix =
         "%s_%08x_"
@@ -50,7 +51,7 @@ final class Slots {
   /** A name for the source that needs no quotes, and leaves room for a suffix. */
   static String sqlName(String source) {
     String plain = source.toLowerCase(Locale.ROOT).replace('-', '_');
-    return "freshet_" + plain.substring(0, Math.min(plain.length(), 32));
+    return "freshet_" + plain.substring(0, Math.min(plain.length(), 26));
   }
 
   static long position(String text) {
@@ -106,6 +107,12 @@ final class Slots {
     return begin(replication, origin);
   }
 
+  /** Goes well past a rival's version, since the rows that follow may hold somewhat higher ones. */
+  void skipEpochsThrough(long rival) throws InterruptedException {
+    long floor = rival + Math.min(rival, (Long.MAX_VALUE - rival) / 2);
+    lastEpoch.update(last -> last == null ? floor : Math.max(last, floor));
+  }
+
   /** Drops every slot of the source, so that the server keeps no log for it. */
   void retire(Connection connection) throws SQLException, InterruptedException {
     dropBefore(connection, Long.MAX_VALUE);
@@ -114,9 +121,7 @@ final class Slots {
 
   private Epoch begin(Connection replication, String origin)
       throws SQLException, InterruptedException {
-    long number =
-        new Stored<>(metadata, "sources/last-epoch", Long.class)
-            .update(last -> last == null ? 1 : last + 1);
+    long number = lastEpoch.update(last -> last == null ? 1 : last + 1);
     Epoch unborn = Epoch.unborn(number, origin);
     stored.update(old -> old != null && old.number() > number ? old : unborn);
     dropBefore(replication, number);

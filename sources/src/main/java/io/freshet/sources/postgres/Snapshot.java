@@ -99,6 +99,7 @@ final class Snapshot {
         row.stage(sink, version, version);
       }
       sink.flush();
+      session.outbid(sink);
       after = rows.getLast().idText();
       limit = Math.clamp(CHUNK_CHARS * rows.size() / chars(rows), 1, LARGEST_CHUNK);
       if (System.nanoTime() - savedAt > CHECKPOINT_GAP_NANOS) {

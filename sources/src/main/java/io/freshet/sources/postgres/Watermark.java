@@ -9,6 +9,7 @@ import java.util.Set;
 /** How far staging has acknowledged the change log, and the way to wait for it. */
 final class Watermark {
   private long acknowledged;
+  private boolean ended;
 
   synchronized long acknowledged() {
     return acknowledged;
@@ -16,6 +17,12 @@ final class Watermark {
 
   synchronized void advance(long position) {
     acknowledged = position;
+    notifyAll();
+  }
+
+  /** Fails whoever waits, since the stream has stopped. */
+  synchronized void end() {
+    ended = true;
     notifyAll();
   }
 
@@ -34,6 +41,9 @@ final class Watermark {
     long position = mark(connection);
     synchronized (this) {
       while (acknowledged < position) {
+        if (ended) {
+          throw new SQLException("the stream has ended");
+        }
         wait();
       }
     }

@@ -39,6 +39,8 @@ public final class Resolver implements Running {
   /** Which debts a resolver pays, and how eagerly. */
   public enum Lane {
     LIVE(4096, Duration.ofMillis(500)),
+    /** Live debts that only this node makes, so that it hardly needs to look for them. */
+    RARE(1024, Duration.ofSeconds(10)),
     BULK(1024, Duration.ofSeconds(1));
 
     private final int maxInFlight;
@@ -84,7 +86,7 @@ public final class Resolver implements Running {
     this.activity = activity;
     room = new Semaphore(scope.lane().maxInFlight);
     wakeUps =
-        scope.lane() == Lane.LIVE
+        scope.lane() != Lane.BULK
             ? context.wakeUps().bell(scope.group(), scope.shard())
             : new Semaphore(0);
     writes = new Endpoint<>("staging", this::write, new Endpoint.Limits(PAGE, 2), Budget.UNLIMITED);

@@ -41,6 +41,7 @@ public final class Sink {
   private final Map<Event, Rejection> rejections = new LinkedHashMap<>();
   private final Set<Key> rejectedWithoutVersion = new HashSet<>();
   private long bytes;
+  private @Nullable Version highestRival;
 
   public Sink(Context context, Origin origin, Activity activity) {
     this.context = context;
@@ -88,8 +89,9 @@ public final class Sink {
     flushIfFull();
   }
 
-  public boolean isEmpty() {
-    return entries.isEmpty() && rejections.isEmpty();
+  /** The highest version that any change has lost to. */
+  public @Nullable Version highestRival() {
+    return highestRival;
   }
 
   /** Returns once everything added is durable, in staging or as a dead letter. */
@@ -103,6 +105,10 @@ public final class Sink {
       if (result.outcome().isFailure()) {
         Change change = entry.change();
         withheld.add(new Change.Announce(change.id(), change.group(), entry.version()));
+      }
+      Version held = result.version();
+      if (result.outcome() == Outcome.SUPERSEDED && held != null && held.isAfter(highestRival)) {
+        highestRival = held;
       }
       String reason = reasonToKeep(entry, result);
       if (reason != null) {

@@ -3,15 +3,21 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
+import io.freshet.staging.Origin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PostgresSnapshotTest extends PostgresFixture {
@@ -116,6 +122,20 @@ class PostgresSnapshotTest extends PostgresFixture {
     startWithSnapshotHeld();
     sql("update videos set name = 'live'");
     expectLongRow("a", "live");
+  }
+
+  @Test
+  void tableTakesOverFromAnEarlierImportWithHigherVersions() {
+    sql("insert into videos values ('a', 'from the table')");
+    List<Change> imported =
+        Stream.of("a", "only imported")
+            .<Change>map(
+                id -> new Change.Put(ItemId.of(id), 0, Version.of(20260301), Fields.of("imported")))
+            .toList();
+    rig.staging.write(rig.node.configuration(), Origin.bulk("import"), imported);
+    startStreaming();
+    expectTitle("a", "from the table");
+    expectTitle("only imported", "imported");
   }
 
   @Test

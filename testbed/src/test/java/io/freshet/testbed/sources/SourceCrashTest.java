@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -22,7 +23,8 @@ class SourceCrashTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration OUTAGE = Duration.ofSeconds(2);
 
-  @TempDir Path folder;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
 
   @Test
   void indexEqualsTheSourcesAfterEachProcessIsKilledInMidStream() throws IOException {
