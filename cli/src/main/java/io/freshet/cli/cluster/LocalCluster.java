@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
@@ -59,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
     private int fallbackPort;
     private String yaml = Quillmarket.yaml();
     private final List<String> nodeFlags = new ArrayList<>();
+    private final ListMultimap<Integer, String> ownFlags = ArrayListMultimap.create();
     private final List<String> jvmOptions = new ArrayList<>();
     private List<String> cpus = List.of();
     private String classPath = System.getProperty("java.class.path");
@@ -98,6 +101,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Adds flags of the {@code node} command. */
     public Builder nodeFlags(String... more) {
       nodeFlags.addAll(List.of(more));
+      return this;
+    }
+
+    /** Adds flags for one node alone, such as its roles. The folder does not remember them. */
+    public Builder flagsOf(int node, String... more) {
+      ownFlags.putAll(node, List.of(more));
       return this;
     }
 
@@ -357,6 +366,7 @@ public final class LocalCluster implements AutoCloseable {
             .mapToObj(ports::peer)
             .collect(Collectors.joining(",", "--seeds=", "")));
     arguments.addAll(flags);
+    arguments.addAll(settings.ownFlags.get(node));
     return arguments;
   }
 

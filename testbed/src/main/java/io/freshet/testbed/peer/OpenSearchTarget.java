@@ -56,7 +56,7 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
         (ObjectNode) JsonMapper.shared().readTree(OpenSearchCluster.resource("index.json"));
     index
         .withObjectProperty("settings")
-        .put("number_of_shards", Integer.getInteger("shards", 3))
+        .put("number_of_shards", http.nodes())
         .put("number_of_replicas", Math.min(2, http.nodes() - 1))
         .put("replication.type", replication.name())
         .put("refresh_interval", -1);
@@ -64,9 +64,7 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
   }
 
   public void finishLoading() {
-    put(
-        "/items/_settings",
-        "{\"refresh_interval\": \"" + System.getProperty("refresh", "1s") + "\"}");
+    put("/items/_settings", "{\"refresh_interval\": \"1s\"}");
     post("/items/_refresh");
   }
 
@@ -132,12 +130,11 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
     };
   }
 
+  /** Hits hold the whole document, which OpenSearch returns faster than a part of it. */
   @Override
   public Http.Reply search(int node, Search search) {
     ObjectNode body = visible(Search.PAGE);
-    if (Boolean.getBoolean("trim")) {
-      body.putArray("_source").add("catalog");
-    }
+
     filter(body).putObject("term").put("catalog.category", search.category());
     if (search.longestSeconds() != null) {
       filter(body)
@@ -146,25 +143,14 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
           .put("lte", search.longestSeconds());
     }
     ObjectNode words = search.sorted() ? filter(body) : body.withObject("/query/bool/must");
-    ObjectNode match =
-        words.putObject(Boolean.getBoolean("combined") ? "combined_fields" : "multi_match");
+    ObjectNode match = words.putObject("multi_match").put("type", "cross_fields");
     match
         .put("query", String.join(" ", search.words()))
         .put("operator", "and")
         .putPOJO("fields", TEXT_FIELDS);
-    if (!Boolean.getBoolean("combined")) {
-      match.put("type", "cross_fields");
-    }
+
     if (search.sorted()) {
       body.putArray("sort").addObject().put("engagement.views", "desc");
-    } else if (Boolean.getBoolean("function")) {
-      JsonNode inner = body.get("query");
-      ObjectNode function = body.putObject("query").putObject("function_score").set("query", inner);
-      function
-          .putObject("field_value_factor")
-          .put("field", "quality.score")
-          .put("modifier", "ln2p")
-          .put("missing", 0);
     } else {
       // Unlike function_score, a rank feature lets Lucene skip what cannot make the top ten.
       body.withObject("/query/bool/should/rank_feature")

@@ -51,7 +51,8 @@ record OpenSearchWrites(Catalogue catalogue) {
     out.writeStartObject().writeNumberProperty("v", write.version());
     if (write.kind() == Write.Kind.DELETE) {
       out.writeBooleanProperty("delete", true);
-    } else if (write.group() == Group.EMBEDDING && !Boolean.getBoolean("floats")) {
+    } else if (write.group() == Group.EMBEDDING) {
+      // Each update parses and rewrites the whole document, and 128 numbers would be most of that.
       float[] vector =
           (float[]) catalogue.values(write.item(), write.group(), write.version()).getFirst();
       ByteBuffer bytes = ByteBuffer.allocate(vector.length * Float.BYTES);

@@ -43,7 +43,8 @@ class ScenariosTest {
 
   @Test
   void withoutBulkPrecedenceTheCheckerSeesBulkOverNewerValues() {
-    JsonNode result = bench("--scenario hot-items --scale 0.1 --no-defence");
+    JsonNode result =
+        bench("--scenario hot-items --scale 0.1 --no-defence --nodes 1 --patience 10");
 
     assertThat(failedChecks(result)).contains("final_state_is_acknowledged");
     assertThat(result.at("/checks/final_state_is_acknowledged/failed").asLong())
