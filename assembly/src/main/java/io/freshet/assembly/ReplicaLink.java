@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * else by a scan, and nobody waits for it.
  */
 final class ReplicaLink {
-  private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(20);
+  /** Short, since the link stands still until a lost message times out. Large generations get more. */
+private static final Duration PUBLISH_TIMEOUT = Duration.ofMillis(1500);
+private static final long BYTES_PER_EXTRA_MILLISECOND = 300;
+
   private static final Duration OVERDUE = Duration.ofMillis(800);
   private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
@@ -85,8 +88,7 @@ final class ReplicaLink {
   boolean follows(long front) {
     return promised >= front
         && inFlight.size() < MAX_IN_FLIGHT
-        && inFlight.stream().mapToLong(Sent::bytes).sum() < MAX_BYTES_IN_FLIGHT;
-  }
+        && bytesInFlight() < MAX_BYTES_IN_FLIGHT; }
 
   /** Whether it follows and answers in good time, so that it is worth waiting for. */
   boolean isPrompt(long front) {
@@ -179,10 +181,11 @@ final class ReplicaLink {
     Sent sent =
         new Sent(++sentCount, lastSentNanos, publication.getGeneration().getRecords().size());
     inFlight.add(sent);
+Duration timeout = PUBLISH_TIMEOUT.plusMillis(bytesInFlight() / BYTES_PER_EXTRA_MILLISECOND);
     Futures.guard(
         env.loop(),
         env.rpc()
-            .call(node, method, publication, PUBLISH_TIMEOUT)
+            .call(node, method, publication, timeout)
             .handle((reply, failure) -> {
               inFlight.remove(sent);
               if (sent.number() > answeredNumber) {
@@ -203,7 +206,9 @@ final class ReplicaLink {
             }));
   }
 
-  private void pause() {
+  private long bytesInFlight() { return inFlight.stream().mapToLong(Sent::bytes).sum(); }
+
+private void pause() {
     pausedUntilNanos = env.loop().nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
   }
 }
