@@ -119,6 +119,10 @@ final class Admission {
     return taken;
   }
 
+  long liveBytes() {
+    return urgent.bytes + live.values().stream().mapToLong(lane -> lane.bytes).sum();
+  }
+
   boolean hasBulkWaiting() {
     return !bulk.writes.isEmpty() || !fanOut.writes.isEmpty();
   }

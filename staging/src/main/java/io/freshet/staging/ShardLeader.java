@@ -39,12 +39,14 @@ final class ShardLeader {
   private final Shard shard;
   private final Admission admission;
   private final Pacer pacer;
+  private final CommitGap gap;
   private final LinkWork links;
   private final long headWhenElected;
   private final long electedAtNanos;
   private long released;
   private long noticedAtNanos;
   private boolean proposing;
+  private boolean wakeSet;
   private boolean resigned;
 
   ShardLeader(
@@ -62,6 +64,7 @@ final class ShardLeader {
     this.shard = shard;
     this.admission = new Admission(Math.max(1 << 16, env.heapBytes() / HEAP_BYTES_PER_LANE_BYTE));
     this.electedAtNanos = env.loop().nanoTime();
+    this.gap = new CommitGap(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
@@ -165,7 +168,7 @@ final class ShardLeader {
   }
 
   private void proposeNext() {
-    if (proposing || resigned || !leads(replica)) {
+    if (proposing || resigned || !leads(replica) || waitsForGap()) {
       return;
     }
     boolean open =
@@ -183,6 +186,7 @@ final class ShardLeader {
     }
     writes.forEach(write -> entry.addBatches(write.batch()));
     proposing = true;
+    gap.proposed(writes, env.loop().nanoTime());
     long before = shard.sequence();
     Futures.guard(
         env.loop(),
@@ -200,6 +204,25 @@ final class ShardLeader {
               }
               return true;
             }));
+  }
+
+  private boolean waitsForGap() {
+    long waiting = admission.liveBytes();
+    long remaining =
+        waiting == 0 && !admission.hasBulkWaiting()
+            ? 0
+            : gap.remainingNanos(waiting, env.loop().nanoTime());
+    if (remaining > 0 && !wakeSet) {
+      wakeSet = true;
+      env.loop()
+          .schedule(
+              Duration.ofNanos(remaining),
+              () -> {
+                wakeSet = false;
+                proposeNext();
+              });
+    }
+    return remaining > 0;
   }
 
   private void acknowledge(List<Admission.Write> writes, List<ByteString> decisions, long applied) {
