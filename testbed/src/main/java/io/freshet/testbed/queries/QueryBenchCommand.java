@@ -77,7 +77,8 @@ public final class QueryBenchCommand implements Subcommand {
       for (Supplier<ObjectNode> kind : kinds.values()) {
         time(indexes, kind);
       }
-      System.out.printf("%-18s %8s %8s %8s %8s%n", "CPU microseconds", "mean", "p50", "p99", "queries");
+      System.out.printf(
+          "%-18s %8s %8s %8s %8s%n", "CPU microseconds", "mean", "p50", "p99", "queries");
       for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
         Histogram micros = time(indexes, kind.getValue());
         System.out.printf(
