@@ -37,7 +37,32 @@ of 50 simulated ones, in which b and the restored c elected a leader:
 Inside the window, b and c hold exactly what a power cut would have left them. No protocol can
 refuse the one and recover from the other, and a power cut that kills one machine is far likelier. But
 a copy made file by file changes the files' `ctime`. Such a folder needs all its witnesses, which
-closes the second row at no cost to honest restarts. The first row remains, and is documented.
+closes the second row at no cost to honest restarts.
+
+**Then safety won the first row too.** The whole-system simulator's `old-disk` scenario takes a block
+snapshot in the instant that b is cut off, and lost acknowledged writes or read backwards in 30 of 30
+seeds. The first reaction was to move the scenario outside the documented window. That was the wrong
+way round, and was undone. Both rules were built:
+
+| Rule for a start | `old-disk` seeds that held | Two nodes of three stop together, one returns |
+|---|---|---|
+| Any one witness (commit ec8c836) | 0 of 30 | Serves at once |
+| Enough witnesses to meet every majority (kept) | 100 of 100 | Waits for the other, an empty node at its address, or `freshet vouch` |
+
+A wait is visible and has a way out; a lost write has neither. Peers that had already fallen behind
+are still not waited for, or one dead machine would block every restart until an operator came.
+
+**The position.** The count alone is too coarse. Seed 166 of the random scenario restored a folder
+that had been copied less than 200 ms earlier. Every witness confirmed it, since the count had not
+moved, but writes had been acknowledged in between and were lost. The stamp now also carries the
+number of the last fsynced batch of entries. It costs no extra record, and like the count it stands
+still until the check has passed.
+
+**The witness's log.** Witnesses save stamps only five times a second, so one that crashes right
+after the writes forgets them too. An existing test showed that as soon as the timing shifted. The
+entries themselves are fsynced, so a verdict now names where the witness's logs end, and the starting
+node backs no shorter log. The first version wedged a group: a learner held an entry that its leader
+had never synced, and a learner cannot be elected. So only voters' logs count, and only for 30 s.
 
 ## Details that matter
 

@@ -1,6 +1,7 @@
 package io.freshet.consensus;
 
 import io.freshet.consensus.wire.DiskState;
+import io.freshet.consensus.wire.LogEnd;
 import io.freshet.consensus.wire.PeerState;
 import io.freshet.consensus.wire.Stamp;
 import io.freshet.consensus.wire.Verdict;
@@ -13,28 +14,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether this node's disk is an old copy, and witnesses the disks of its peers.
  *
- * <p>A disk has an identity and a count that rises five times a second, and is shown only once it
- * is fsynced. Peers keep the highest that they have seen. So a process that starts from a count
- * below one that was seen has lost writes, and no honest restart ever looks like that.
+ * <p>A disk has an identity, a count that rises five times a second, and a position that rises with
+ * each batch of entries. Both are shown only once fsynced, and peers keep the highest that they
+ * have seen. So a process that starts below either has lost writes, and no honest restart looks
+ * like that.
  *
- * <p>A peer that had already lost touch cannot tell. The disk therefore records how far each peer
- * had followed it, and a start needs the word of one that was keeping up. The count stands still
+ * <p>A peer that has lost touch cannot tell. So a start waits until the peers that have not
+ * answered are too few to have made a majority with this disk in any group. The stamp stands still
  * until then, so an old disk cannot outgrow the evidence.
  *
- * <p>One word is too little if that witness lost touch just as the copy was taken, which it cannot
- * tell from a power cut. So a folder that is known to be a copy needs the word of them all.
+ * <p>A peer that the disk knows to have fallen behind is not waited for, or one dead machine would
+ * block every restart. A folder that is known to be a copy gets no such allowance.
  */
 final class DiskCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
 
   /** A witness was keeping up if it was at most this many counts behind the best one. */
   private static final int SLACK = 4;
+
+  /** For so many counts a witness's longer log bars other candidates. It may be gone for good. */
+  private static final int COUNTS_OF_DEFERENCE = 150;
 
   private static final int DISKS_KEPT_FOR_A_PEER = 4;
 
@@ -43,8 +49,8 @@ final class DiskCheck {
   private final long birthmark;
   private final TreeMap<NodeId, PeerState.Builder> peers = new TreeMap<>();
 
-  /** While checking: the witnesses that have said they saw nothing later. */
-  private final Set<NodeId> vouched = new HashSet<>();
+  /** While checking: the peers that have said they know of nothing later. */
+  private final Set<NodeId> answered = new HashSet<>();
 
   private Map<NodeId, Stamp> witnessed = Map.of();
   private Stamp stamp;
@@ -72,6 +78,7 @@ final class DiskCheck {
         .setRun(Ids.fresh(env.loop()))
         .setStart(count)
         .setCount(count)
+        .setStartPosition(log.position())
         .build();
   }
 
@@ -86,7 +93,7 @@ final class DiskCheck {
   }
 
   Stamp stamp() {
-    return stamp;
+    return stamp.toBuilder().setPosition(log.position()).build();
   }
 
   /** A peer's latest stamp that this disk is sure to remember. */
@@ -109,6 +116,9 @@ final class DiskCheck {
       peers.computeIfAbsent(peer, _ -> PeerState.newBuilder().setAddress(peer.address()));
     }
     decide();
+    if (stamp.getCount() - stamp.getStart() > COUNTS_OF_DEFERENCE) {
+      log.groups().forEach(StoredGroup::forgetWitnessedEnd);
+    }
     if (passed && log.isDurable(lastWrite)) {
       persist(stamp.getCount() + 1);
     }
@@ -151,9 +161,13 @@ final class DiskCheck {
       }
       boolean sameRun = known.getRun() == shown.getRun();
       verdict.setCount(known.getCount());
-      verdict.setOld(
-          !sameRun && known.getCount() > shown.getStart() && env.has(Defence.DISK_CHECK));
-      if (verdict.getOld() || (sameRun && known.getCount() >= shown.getCount())) {
+      boolean later =
+          known.getCount() > shown.getStart() || known.getPosition() > shown.getStartPosition();
+      verdict.setOld(!sameRun && later && env.has(Defence.DISK_CHECK));
+      if (verdict.getOld()
+          || (sameRun
+              && known.getCount() >= shown.getCount()
+              && known.getPosition() >= shown.getPosition())) {
         return verdict.build();
       }
       peer.removeSeen(i);
@@ -163,6 +177,14 @@ final class DiskCheck {
       peer.removeSeen(0);
     }
     return verdict.build();
+  }
+
+  /** Where this node's logs end, in the groups that it shares with a peer and could lead. */
+  List<LogEnd> endsSharedWith(NodeId peer) {
+    return log.groups().stream()
+        .filter(group -> group.isVoter(env.self()) && group.nodes().anyMatch(peer::equals))
+        .map(StoredGroup::end)
+        .toList();
   }
 
   /** Notes which of this disk's stamps a peer is sure to remember. */
@@ -186,16 +208,15 @@ final class DiskCheck {
           verdict.getCount());
       return true;
     }
-    PeerState.Builder peer = peers.get(from);
-    if (!passed && peer != null) {
-      if (verdict.getCount() >= peer.getConfirmed()) {
-        vouched.add(from);
-      } else {
-        // It has lost what it knew, so waiting for it is of no use.
-        peer.setConfirmed(0);
-      }
-      decide();
+    if (!passed) {
+      log.groups()
+          .forEach(group ->
+              verdict.getEndsList().stream()
+                  .filter(end -> end.getGroup().equals(group.name()))
+                  .forEach(group::witnessed));
     }
+    answered.add(from);
+    decide();
     return false;
   }
 
@@ -203,12 +224,22 @@ final class DiskCheck {
     passed = passed || !env.has(Defence.DISK_CHECK) || awaited().isEmpty();
   }
 
-  /** The witnesses whose word could still help this disk to pass. */
+  /** The silent peers that may hold, with this disk alone, writes that it has forgotten. */
   List<NodeId> awaited() {
-    List<NodeId> witnesses = witnesses();
-    List<NodeId> silent = witnesses.stream().filter(peer -> !vouched.contains(peer)).toList();
+    if (passed) {
+      return List.of();
+    }
     boolean copied = log.disk().getBirthmark() != birthmark;
-    return passed || (!copied && silent.size() < witnesses.size()) ? List.of() : silent;
+    Predicate<NodeId> suspect = copied ? _ -> true : witnesses()::contains;
+    Predicate<NodeId> silent =
+        suspect.and(node -> !node.equals(env.self()) && !answered.contains(node));
+    return log.groups().stream()
+        .filter(group -> group.isMajority(silent.or(env.self()::equals)))
+        .flatMap(StoredGroup::nodes)
+        .filter(silent)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The peers that were keeping up with this disk. */

@@ -69,7 +69,8 @@ final class Links {
   private void receive(NodeId from, Envelope envelope, Receiver receiver) {
     Verdict verdict = check.witness(from, envelope.getStamp());
     if (verdict.getOld() || envelope.getChecking()) {
-      env.rpc().send(from, VERDICT, verdict);
+      env.rpc()
+          .send(from, VERDICT, verdict.toBuilder().addAllEnds(check.endsSharedWith(from)).build());
     }
     if (verdict.getOld() || !check.hasPassed()) {
       return;

@@ -109,7 +109,15 @@ final class RaftTransport implements Transport {
       }
       default -> {}
     }
-    sendAfter(batch, target, out.build());
+    GroupMessage built = out.build();
+    if (!isBarredCandidacy(built)) {
+      sendAfter(batch, target, built);
+    }
+  }
+
+  private boolean isBarredCandidacy(GroupMessage message) {
+    return (message.hasPreVote() && !stored.mayBack(message.getPreVote()))
+        || (message.hasVote() && !stored.mayBack(message.getVote()));
   }
 
   private GroupMessage.Builder addressed(RaftEndpoint target, int term) {
@@ -152,6 +160,9 @@ final class RaftTransport implements Transport {
    * Handles a message, and returns whether it shows that this replica needs a copy of the store.
    */
   boolean receive(Member sender, GroupMessage in) {
+    if (isBarredCandidacy(in)) {
+      return false;
+    }
     RaftNodeImpl raft = node.get();
     boolean thisTerm = in.getTerm() == raft.state().term();
     switch (in.getKindCase()) {

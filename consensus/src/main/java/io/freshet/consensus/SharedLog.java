@@ -51,6 +51,7 @@ final class SharedLog {
   private long openBytes;
   private long latest;
   private long durable;
+  private long position;
   private final TreeMap<Long, List<Runnable>> waiters = new TreeMap<>();
   private boolean writing;
   private boolean failing;
@@ -70,15 +71,28 @@ final class SharedLog {
     }
     damaged |= !groups.values().stream().allMatch(StoredGroup::hasAllEntries);
     durable = latest;
+    position = Math.max(position, disk.getPosition());
   }
 
   private void replay(Frame frame) {
     if (frame.number() > latest) {
       damaged |= latest != 0 && frame.number() != latest + 1;
       latest = frame.number();
+      notePosition(frame);
 
       frame.batch().getRecordsList().forEach(record -> apply(record, frame.segment()));
     }
+  }
+
+  private void notePosition(Frame durableFrame) {
+    if (durableFrame.batch().getRecordsList().stream().anyMatch(LogRecord::hasEntries)) {
+      position = durableFrame.number();
+    }
+  }
+
+  /** The number of the last fsynced batch that holds entries. A restart never lowers it. */
+  long position() {
+    return position;
   }
 
   private void apply(LogRecord record, Segment segment) {
@@ -118,7 +132,7 @@ final class SharedLog {
   }
 
   long write(DiskState.Builder state) {
-    return write(LogRecord.newBuilder().setDisk(state).build());
+    return write(LogRecord.newBuilder().setDisk(state.setPosition(position)).build());
   }
 
   private long write(LogRecord record) {
@@ -139,7 +153,7 @@ final class SharedLog {
       long number = segments.isEmpty() ? 1 : segments.getLast().number() + 1;
       segments.add(new Segment(number, Ids.fresh(env.loop())));
       segmentBytes = 0;
-      batch.addRecords(LogRecord.newBuilder().setDisk(disk));
+      batch.addRecords(LogRecord.newBuilder().setDisk(disk.toBuilder().setPosition(position)));
       groups.values().forEach(g -> batch.addRecords(LogRecord.newBuilder().setState(g.edit())));
     }
     if (!writing) {
@@ -185,7 +199,7 @@ final class SharedLog {
     Outcomes.handle(
         env.loop(),
         written,
-        free -> synced(frame.number(), free),
+        free -> synced(frame, free),
         failure -> {
           if (!failing) {
             LOG.error("Cannot write the log, and will keep trying: {}", failure.getMessage());
@@ -195,7 +209,9 @@ final class SharedLog {
         });
   }
 
-  private void synced(long batch, long free) {
+  private void synced(Frame frame, long free) {
+    long batch = frame.number();
+    notePosition(frame);
     fsyncs.increment();
     durable = batch;
     freeBytes = free;

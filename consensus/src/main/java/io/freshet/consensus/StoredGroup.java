@@ -1,13 +1,18 @@
 package io.freshet.consensus;
 
+import io.freshet.consensus.wire.Candidacy;
 import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.Endpoint;
 import io.freshet.consensus.wire.Entries;
 import io.freshet.consensus.wire.Entry;
 import io.freshet.consensus.wire.GroupState;
+import io.freshet.consensus.wire.LogEnd;
 import io.freshet.consensus.wire.Membership;
 import io.freshet.runtime.NodeId;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -17,7 +22,11 @@ import java.util.stream.Stream;
 final class StoredGroup {
   private GroupState state;
   private long lastIndex;
+  private int lastEntryTerm;
   private long commit;
+
+  /** The furthest that a peer's log was seen to reach when this node started. */
+  private LogEnd witnessedEnd = LogEnd.getDefaultInstance();
 
   /** The entries that the machine has yet to apply: after recovery, all past the checkpoint. */
   private final TreeMap<Long, Entry> unapplied = new TreeMap<>();
@@ -48,6 +57,7 @@ final class StoredGroup {
     }
     for (Entry entry : record.getEntriesList()) {
       lastIndex = entry.getIndex();
+      lastEntryTerm = entry.getTerm();
       unapplied.put(lastIndex, entry);
       if (entry.hasChange()) {
         memberships.put(lastIndex, entry.getChange().getResult());
@@ -115,9 +125,59 @@ final class StoredGroup {
 
   /** The nodes of the latest membership, committed or not. */
   Stream<NodeId> nodes() {
-    Membership latest =
-        memberships.isEmpty() ? checkpoint().getMembers() : memberships.lastEntry().getValue();
+    Membership latest = latestMembership();
     return Stream.concat(latest.getVotersList().stream(), latest.getLearnersList().stream())
         .map(endpoint -> new NodeId(endpoint.getAddress()));
+  }
+
+  LogEnd end() {
+    return LogEnd.newBuilder()
+        .setGroup(name())
+        .setHistory(state.getHistory())
+        .setIndex(lastIndex)
+        .setTerm(lastIndex == checkpoint().getIndex() ? checkpoint().getTerm() : lastEntryTerm)
+        .build();
+  }
+
+  boolean isVoter(NodeId self) {
+    return latestMembership()
+        .getVotersList()
+        .contains(new Member(self, state.getIncarnation()).toWire());
+  }
+
+  void forgetWitnessedEnd() {
+    witnessedEnd = LogEnd.getDefaultInstance();
+  }
+
+  void witnessed(LogEnd end) {
+    if (end.getHistory() == state.getHistory()
+        && reachesWitnessedEnd(end.getTerm(), end.getIndex())) {
+      witnessedEnd = end;
+    }
+  }
+
+  /**
+   * Whether this replica may back a candidate, itself included. A stamp can miss the last writes of
+   * an old disk; a log that a witness showed cannot.
+   */
+  boolean mayBack(Candidacy candidate) {
+    return reachesWitnessedEnd(candidate.getLastTerm(), candidate.getLastIndex());
+  }
+
+  private boolean reachesWitnessedEnd(int term, long index) {
+    return witnessedEnd.getHistory() != state.getHistory()
+        || term > witnessedEnd.getTerm()
+        || (term == witnessedEnd.getTerm() && index >= witnessedEnd.getIndex());
+  }
+
+  /** Whether these nodes could have acknowledged an entry among themselves. */
+  boolean isMajority(Predicate<NodeId> among) {
+    List<Endpoint> voters = latestMembership().getVotersList();
+    return 2 * voters.stream().filter(voter -> among.test(new NodeId(voter.getAddress()))).count()
+        > voters.size();
+  }
+
+  private Membership latestMembership() {
+    return memberships.isEmpty() ? checkpoint().getMembers() : memberships.lastEntry().getValue();
   }
 }

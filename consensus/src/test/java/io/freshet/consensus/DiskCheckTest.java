@@ -62,6 +62,28 @@ class DiskCheckTest {
   }
 
   @Test
+  void norDoesItIfThatReplicaFellSilentAtTheMomentOfTheCopy() {
+    restoreBehindTheWrites(cluster.node(c).disk().copy());
+    assertThat(electsALeader()).isFalse();
+    assertThat(cluster.consensus(c).awaitedWitnesses()).containsExactly(a);
+    cluster.start(a);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void copyThatIsOnlyAFewWritesOldIsNoticed() {
+    cluster.node(b).crash();
+    cluster.write(1);
+    DiskImage copy = cluster.node(c).disk().copy();
+    cluster.write(3);
+    cluster.node(c).disk().restore(copy);
+    cluster.start(b);
+    cluster.start(c);
+    cluster.assertConverges();
+    assertThat(cluster.count(c, "copies")).isEqualTo(1);
+  }
+
+  @Test
   void norDoCopiedFilesEvenIfThatReplicaFellSilentAtTheMomentOfTheCopy() {
     DiskImage copy = cluster.node(c).disk().copy();
     restoreBehindTheWrites(copy);
@@ -132,13 +154,14 @@ class DiskCheckTest {
   }
 
   @Test
-  void anyTwoNodesComeBackAfterAPowerCut() {
+  void afterAPowerCutTwoNodesOfThreeWaitForTheThird() {
     for (NodeId absent : cluster.founders) {
       cluster.world.runFor(ofSeconds(2));
       cluster.founders.forEach(id -> cluster.node(id).crash());
       cluster.founders.stream().filter(id -> !id.equals(absent)).forEach(cluster::start);
-      cluster.write(1);
+      assertThat(electsALeader()).isFalse();
       cluster.start(absent);
+      cluster.write(1);
     }
     cluster.assertConverges();
   }
@@ -177,6 +200,7 @@ class DiskCheckTest {
     cluster.start(b);
     cluster.start(c);
     assertThat(electsALeader()).isFalse();
+    cluster.consensus(b).vouchForDisk();
     cluster.consensus(c).vouchForDisk();
     cluster.write(1);
     assertThat(cluster.violations).isEmpty();

@@ -131,6 +131,7 @@ class ReplicationTest {
     cluster.node(lost).crash();
     world.runFor(ofSeconds(2));
     cluster.start(other);
+    cluster.consensus(other).vouchForDisk();
     world.network().heal();
     assertThat(cluster.leader()).isEqualTo(longest);
   }

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Nemesis {
   private static final int MAX_GAP_MILLIS = 1500;
 
-  /** A volume's snapshot is known to be old only if peers saw its node run on for this long. */
-  private static final Duration UNTIL_A_SNAPSHOT_SHOWS = Duration.ofSeconds(1);
-
   /** What can go wrong. */
   private enum Fault {
     CRASH,
@@ -61,7 +58,6 @@ final class Nemesis {
   private final Operator operator;
   private final RandomGenerator random;
   private final Map<SimulatedNode, DiskImage> copies = new HashMap<>();
-  private final Map<SimulatedNode, DiskImage> snapshots = new HashMap<>();
   private final List<Loop.Timer> planned = new ArrayList<>();
   private boolean diskLost;
   private int addedGroups;
@@ -81,10 +77,6 @@ final class Nemesis {
   void start() {
     List<Fault> kinds = Stream.of(Fault.values()).filter(_ -> random.nextInt(3) == 0).toList();
     diskLost = false;
-    if (kinds.contains(Fault.OLD_DISK)) {
-      cluster.machines().forEach(machine -> snapshots.put(machine, machine.disk().copy()));
-      world.runFor(UNTIL_A_SNAPSHOT_SHOWS);
-    }
     cluster
         .machines()
         .forEach(machine -> later(3000, () -> copies.put(machine, machine.disk().copy())));
@@ -162,8 +154,8 @@ final class Nemesis {
               victim.disk()::heal);
       case FULL_DISK -> forAWhile(victim, victim.disk()::fill, victim.disk()::heal);
       case EMPTY_DISK -> loseDisk(victim, victim.disk()::wipe);
-      case OLD_DISK -> restore(victim, snapshots.get(victim), victim.disk()::restore);
-      case OLD_FOLDER -> restore(victim, copies.get(victim), victim.disk()::restoreFiles);
+      case OLD_DISK -> restore(victim, victim.disk()::restore);
+      case OLD_FOLDER -> restore(victim, victim.disk()::restoreFiles);
       case CORRUPT_DISK -> corrupt(victim);
       case DESTROYED_MACHINE ->
           hasSpareMachine() ? loseDisk(victim, () -> cluster.destroy(victim)) : null;
@@ -194,8 +186,8 @@ final class Nemesis {
     return bringDown(victim, how);
   }
 
-  private @Nullable String restore(
-      SimulatedNode victim, @Nullable DiskImage copy, Consumer<DiskImage> how) {
+  private @Nullable String restore(SimulatedNode victim, Consumer<DiskImage> how) {
+    DiskImage copy = copies.get(victim);
     return copy == null ? null : loseDisk(victim, () -> how.accept(copy));
   }
 

@@ -7,25 +7,27 @@ import io.freshet.runtime.rpc.Header;
 import io.freshet.simulation.Network;
 import io.freshet.simulation.World;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a run's story and its first violation, which ends the run after the present step. */
+/**
+ * Tells a run's story, and keeps its first violation, which ends the run after the present step.
+ */
 final class Referee {
   private static final Logger LOG = LoggerFactory.getLogger(Referee.class);
 
   private final World world;
-  private final List<String> story = new ArrayList<>();
+  private final Consumer<String> narrator;
   private final Hasher digest = Hashing.murmur3_128().newHasher();
   private @Nullable Violation violation;
 
-  Referee(World world) {
+  Referee(World world, Consumer<String> narrator) {
+    this.narrator = narrator;
     this.world = world;
     world.afterEachStep(this::throwIfViolated);
     world.onNodeFailure(
@@ -77,12 +79,7 @@ final class Referee {
 
   /** Notes a fault or a phase. */
   void tell(String event) {
-    story.add(clock() + "  " + event);
-    LOG.info(event);
-  }
-
-  List<String> story() {
-    return story;
+    narrator.accept(clock() + "  " + event);
   }
 
   /** A hash of the time and size of every message, which differs if two runs differ at all. */

@@ -1,13 +1,11 @@
 package io.freshet.testbed.simulate;
 
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a run went.
  *
- * @param story its phases and faults, each with its time
  * @param digest equal for two runs only if they sent the same messages at the same times
  * @param violation the first check that did not hold, if any
  */
@@ -17,6 +15,5 @@ public record Report(
     long steps,
     long writes,
     long reads,
-    List<String> story,
     String digest,
     @Nullable Violation violation) {}

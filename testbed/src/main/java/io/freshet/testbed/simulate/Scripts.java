@@ -23,7 +23,6 @@ final class Scripts {
   private static final String SNAPSHOT_PAGE = "raft.v1.page";
   private static final int ROUNDS = 2;
   private static final Duration ROUND = Duration.ofSeconds(7);
-  private static final Duration TELLING_GAP = Duration.ofMillis(1500);
   private static final int FLOOD_BATCHES = 12;
   private static final int FLOOD_BATCH_ROWS = 1000;
   private static final Duration FLOOD_INDEX_COST = Duration.ofMillis(1);
@@ -57,21 +56,18 @@ final class Scripts {
     SimulatedNode current = replicas.get(1);
     SimulatedNode behind = replicas.get(2);
     boolean wholeVolume = world.random().nextBoolean();
-    // A volume's snapshot from the moment of the cut-off looks exactly like a power cut.
-    Runnable gap =
-        wholeVolume
-            ? () -> world.runFor(TELLING_GAP)
-            : () -> runForUpTo(world.random().nextBoolean() ? 1 : 2000);
+    // Half of the time, the copy and the cut-off come in the same instant.
+    int gapMillis = world.random().nextBoolean() ? 0 : world.random().nextInt(2000);
     boolean cutOffFirst = world.random().nextBoolean();
     if (cutOffFirst) {
       cutOff(behind);
-      gap.run();
+      world.runFor(Duration.ofMillis(gapMillis));
     }
     referee.tell(
         "the " + (wholeVolume ? "volume" : "data folder") + " of " + restored + " is copied");
     DiskImage copy = restored.disk().copy();
     if (!cutOffFirst) {
-      gap.run();
+      world.runFor(Duration.ofMillis(gapMillis));
       cutOff(behind);
     }
     world.runFor(Duration.ofSeconds(4));

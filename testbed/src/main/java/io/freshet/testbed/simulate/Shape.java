@@ -20,6 +20,8 @@ record Shape(
     boolean splitRoles,
     long heapBytes,
     Duration replaceAfter) {
+  private static final int MAX_DRAWN_SHARDS = 40;
+
   static final long TINY_HEAP = 256 << 10;
   static final long AMPLE_HEAP = 64 << 20;
 
@@ -27,7 +29,7 @@ record Shape(
     boolean split = nodes >= 6 && random.nextInt(3) == 0;
     return new Shape(
         nodes,
-        Math.max(nodes / 4, random.nextInt(1, 4)),
+        Math.clamp(nodes / 4, random.nextInt(1, 4), MAX_DRAWN_SHARDS),
         nodes >= 5 && !split && random.nextInt(4) == 0 ? 5 : 3,
         random.nextInt(4) == 0 ? random.nextInt(1, 3) : 3,
         split,

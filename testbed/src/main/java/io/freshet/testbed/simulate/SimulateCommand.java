@@ -98,13 +98,16 @@ public final class SimulateCommand implements Subcommand {
             "log.io.freshet",
             verbose.length > 0 ? "info" : "off",
             "log." + Referee.class.getName(),
-            List.of("off", "info", "trace").get(Math.min(verbose.length, 2)))
+            verbose.length > 1 ? "trace" : "off")
         .forEach((key, value) -> System.setProperty("org.slf4j.simpleLogger." + key, value));
   }
 
   private int runOne(Trial trial, PrintWriter out) {
-    Report report = new Simulation(trial, verbose.length > 0).run();
-    report.story().forEach(out::println);
+    Simulation simulation = new Simulation(trial, out::println);
+    if (verbose.length > 0) {
+      simulation.world.labelLogs();
+    }
+    Report report = simulation.run();
     out.printf(
         "%d writes and %d reads in %d simulated seconds, %d steps; digest %s%n",
         report.writes(),

@@ -31,13 +31,12 @@ final class Simulation {
   private final Checker checker;
   private final Operator operator;
 
-  Simulation(Trial trial, boolean labelLogs) {
+  /** The narrator hears each phase and fault, with its time. */
+  Simulation(Trial trial, Consumer<String> narrator) {
     this.trial = trial;
     world = new World(trial.seed(), trial.defences());
-    if (labelLogs) {
-      world.labelLogs();
-    }
-    referee = new Referee(world);
+
+    referee = new Referee(world, narrator);
     checker = new Checker(referee);
     cluster =
         new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random()));
@@ -67,7 +66,6 @@ final class Simulation {
         world.steps(),
         clients.writes(),
         clients.reads(),
-        referee.story(),
         referee.finishDigest(),
         violation);
   }

@@ -17,7 +17,7 @@ public record Trial(Scenario scenario, int nodes, long seed, Set<Defence> withou
   }
 
   public Report run() {
-    return new Simulation(this, false).run();
+    return new Simulation(this, _ -> {}).run();
   }
 
   Set<Defence> defences() {
