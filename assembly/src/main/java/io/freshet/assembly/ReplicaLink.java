@@ -24,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  * else by a scan, and nobody waits for it.
  */
 final class ReplicaLink {
-  /** Short, since the link stands still until a lost message times out. Large generations get more. */
-private static final Duration PUBLISH_TIMEOUT = Duration.ofMillis(1500);
-private static final long BYTES_PER_EXTRA_MILLISECOND = 300;
+  /**
+   * Short, since the link stands still until a lost message times out. Large generations get more.
+   */
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final long BYTES_PER_EXTRA_MILLISECOND = 300;
 
   private static final Duration OVERDUE = Duration.ofMillis(800);
   private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
@@ -88,7 +91,8 @@ private static final long BYTES_PER_EXTRA_MILLISECOND = 300;
   boolean follows(long front) {
     return promised >= front
         && inFlight.size() < MAX_IN_FLIGHT
-        && bytesInFlight() < MAX_BYTES_IN_FLIGHT; }
+        && bytesInFlight() < MAX_BYTES_IN_FLIGHT;
+  }
 
   /** Whether it follows and answers in good time, so that it is worth waiting for. */
   boolean isPrompt(long front) {
@@ -181,7 +185,7 @@ private static final long BYTES_PER_EXTRA_MILLISECOND = 300;
     Sent sent =
         new Sent(++sentCount, lastSentNanos, publication.getGeneration().getRecords().size());
     inFlight.add(sent);
-Duration timeout = PUBLISH_TIMEOUT.plusMillis(bytesInFlight() / BYTES_PER_EXTRA_MILLISECOND);
+    Duration timeout = PUBLISH_TIMEOUT.plusMillis(bytesInFlight() / BYTES_PER_EXTRA_MILLISECOND);
     Futures.guard(
         env.loop(),
         env.rpc()
@@ -206,9 +210,11 @@ Duration timeout = PUBLISH_TIMEOUT.plusMillis(bytesInFlight() / BYTES_PER_EXTRA_
             }));
   }
 
-  private long bytesInFlight() { return inFlight.stream().mapToLong(Sent::bytes).sum(); }
+  private long bytesInFlight() {
+    return inFlight.stream().mapToLong(Sent::bytes).sum();
+  }
 
-private void pause() {
+  private void pause() {
     pausedUntilNanos = env.loop().nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
   }
 }
