@@ -40,6 +40,10 @@ record ClusterFile(int format, int port, int seeds, List<String> flags, List<Nod
     }
   }
 
+  static void delete(Path dir) throws IOException {
+    Files.deleteIfExists(dir.resolve(NAME));
+  }
+
   void write(Path dir) throws IOException {
     Path next = dir.resolve(NAME + ".next");
     JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(next, this);

@@ -14,12 +14,14 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.Main;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.sources.Sources;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +95,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The first configuration. By default it is {@link Quillmarket}'s. */
     public Builder yaml(String text) {
-      Configuration.parse(text);
+      Sources.validate(Configuration.parse(text));
       yaml = text;
       return this;
     }
@@ -182,6 +184,11 @@ public final class LocalCluster implements AutoCloseable {
       ports = port == 0 && settings.port == null ? Ports.free(size) : new Ports(port);
       seeds = Math.min(3, size);
       flags = List.copyOf(settings.nodeFlags);
+      // It may hold the sources' passwords.
+      Files.deleteIfExists(dir.resolve(CONFIG));
+      Files.createFile(
+          dir.resolve(CONFIG),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.writeString(dir.resolve(CONFIG), settings.yaml);
       return;
     }
@@ -254,6 +261,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void restart(int node) throws IOException {
     kill(node);
+    ports.awaitFree(node);
     launch(node);
   }
 
@@ -302,13 +310,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void startMissing() throws IOException {
+    boolean isNew = processes.isEmpty();
     List<Integer> missing = IntStream.range(0, size).filter(n -> !isRunning(n)).boxed().toList();
-    for (int node : missing) {
-      Optional<Integer> taken = ports.taken(node);
-      if (taken.isPresent()) {
-        throw new CommandException("port " + taken.get() + " is in use by another program");
-      }
-    }
+    missing.forEach(ports::awaitFree);
     try (InputStream options = Resources.getResource(getClass(), OPTIONS).openStream()) {
       Files.copy(options, dir.resolve(OPTIONS), REPLACE_EXISTING);
     }
@@ -322,6 +326,10 @@ public final class LocalCluster implements AutoCloseable {
       awaitServing();
     } catch (IOException | RuntimeException e) {
       missing.stream().filter(processes::containsKey).forEach(this::kill);
+      if (isNew) {
+        // Or the next try would inherit the flags and configuration that did not work.
+        ClusterFile.delete(dir);
+      }
       throw e;
     }
   }

@@ -5,6 +5,7 @@ import io.freshet.model.InvalidInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 /** A local cluster's ports: HTTP from {@code first}, and node-to-node traffic from 500 above. */
 public record Ports(int first) {
   static final int MAX_NODES = 500;
+  private static final Duration RELEASE_LIMIT = Duration.ofSeconds(5);
 
   public Ports {
     if (first < 1 || first > 65_536 - 2 * MAX_NODES) {
@@ -46,8 +48,22 @@ public record Ports(int first) {
     return "127.0.0.1:" + peerPort(node);
   }
 
+  /**
+   * Waits a little, since a node that was just killed holds its ports until its memory is freed.
+   */
+  void awaitFree(int node) {
+    long deadline = System.nanoTime() + RELEASE_LIMIT.toNanos();
+    for (Optional<Integer> port = taken(node); port.isPresent(); port = taken(node)) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new CommandException(
+            "port " + port.get() + " is in use by another program; choose another --port");
+      }
+      LocalCluster.sleep(Duration.ofMillis(50));
+    }
+  }
+
   /** One of the node's ports that some process listens on. */
-  Optional<Integer> taken(int node) {
+  private Optional<Integer> taken(int node) {
     return Stream.of(httpPort(node), peerPort(node)).filter(Ports::isTaken).findFirst();
   }
 

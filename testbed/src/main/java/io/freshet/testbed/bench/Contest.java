@@ -121,7 +121,6 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
     Measurement best =
         RateSearch.highest(
             flatOut.perSecond(Measurement.CHANGES),
-            3,
             rate -> run(name, Phase.of(mix, rate, SHORT_WARM_UP, eachTry), false));
     return best == null || brief
         ? best

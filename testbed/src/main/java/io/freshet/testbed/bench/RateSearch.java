@@ -16,6 +16,7 @@ public final class RateSearch {
   private static final double FIRST_TRY = 0.85;
   private static final double STEP_UP = 1.15;
   private static final double STEP_DOWN = 0.7;
+  private static final double CLOSE_ENOUGH = 1.13;
   private static final int MOST_TRIES = 8;
 
   private RateSearch() {}
@@ -29,17 +30,17 @@ public final class RateSearch {
   }
 
   /**
-   * Closes in from the rate that the cluster takes when driven flat out.
+   * Closes in from the rate that the cluster takes when driven flat out, until a rate that held and
+   * one that did not are about a tenth apart.
    *
-   * @param tries how many rates to try; more are tried while none has held
    * @return the phase of the highest rate that held, or null
    */
-  static @Nullable Measurement highest(double flatOut, int tries, DoubleFunction<Measurement> run) {
+  static @Nullable Measurement highest(double flatOut, DoubleFunction<Measurement> run) {
     Measurement best = null;
     double held = 0;
     double failed = Double.POSITIVE_INFINITY;
     double rate = FIRST_TRY * flatOut;
-    for (int tried = 0; tried < (best == null ? MOST_TRIES : tries); tried++) {
+    for (int tried = 0; tried < MOST_TRIES && failed > CLOSE_ENOUGH * held; tried++) {
       Measurement phase = run.apply(rate);
       if (isWithinLimits(phase)) {
         best = phase;

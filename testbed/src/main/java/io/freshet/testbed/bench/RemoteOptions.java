@@ -3,6 +3,8 @@ package io.freshet.testbed.bench;
 import com.google.common.net.HostAndPort;
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.load.Http;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,13 +18,18 @@ final class RemoteOptions {
       names = "--url",
       split = ",",
       description =
-          "The nodes of a running cluster to load, in place of a new one. CPU is counted for these."
-              + " The key, if one is needed, is read from FRESHET_KEY.")
+          "The nodes of a running cluster to load, in place of a new one. CPU is counted for these.")
   List<String> urls = List.of();
 
   @Option(
+      names = "--key-file",
+      description = "Holds an admin key (default: the key in FRESHET_API_KEY).")
+  @Nullable Path keyFile;
+
+  @Option(
       names = "--ca",
-      description = "A PEM file of the authority that signed the nodes' certificates.")
+      defaultValue = "${env:FRESHET_CA}",
+      description = "The cluster's ca.pem (default: FRESHET_CA).")
   @Nullable Path authority;
 
   @Option(
@@ -56,7 +63,7 @@ final class RemoteOptions {
     return !urls.isEmpty();
   }
 
-  Http connect(Duration timeout) {
+  Http connect(Duration timeout) throws IOException {
     for (String url : urls) {
       if (!url.matches("https?://[^/]+/?")) {
         throw new InvalidInputException(
@@ -64,7 +71,9 @@ final class RemoteOptions {
       }
     }
     List<String> bare = urls.stream().map(url -> url.replaceAll("/$", "")).toList();
-    return new Http(bare, authority, System.getenv("FRESHET_KEY"), timeout);
+    String key =
+        keyFile != null ? Files.readString(keyFile).strip() : System.getenv("FRESHET_API_KEY");
+    return new Http(bare, authority, key, timeout);
   }
 
   /** Where the stand-in for the moderation service listens; null if no node could reach it. */

@@ -88,5 +88,6 @@ class LocalClusterTest {
 
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.err()).contains("node 0 has stopped", "--no-such-flag");
+    assertThat(dir.resolve("cluster.json")).doesNotExist();
   }
 }

@@ -23,14 +23,14 @@ class RateSearchTest {
 
   @Test
   void closesInOnTheRateThatTheWorstSourceHolds() {
-    Measurement best = RateSearch.highest(100_000, 6, rate -> run(rate, 50_000));
+    Measurement best = RateSearch.highest(100_000, rate -> run(rate, 50_000));
 
-    assertThat(best.perSecond(Measurement.CHANGES)).isBetween(47_000.0, 50_000.0);
+    assertThat(best.perSecond(Measurement.CHANGES)).isBetween(44_000.0, 50_000.0);
   }
 
   @Test
   void givesNoFigureIfNoRateHolds() {
-    assertThat(RateSearch.highest(100_000, 3, rate -> run(rate, 0))).isNull();
+    assertThat(RateSearch.highest(100_000, rate -> run(rate, 0))).isNull();
   }
 
   @Test
