@@ -33,6 +33,10 @@ public final class ByteReader {
     return position;
   }
 
+  public void seek(int to) {
+    position = to;
+  }
+
   public long varint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {

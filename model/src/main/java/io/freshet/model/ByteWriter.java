@@ -53,6 +53,16 @@ public final class ByteWriter {
     return size;
   }
 
+  /** Starts again. Do not use it on a writer that has given a {@link #toByteString}. */
+  public ByteWriter clear() {
+    size = 0;
+    return this;
+  }
+
+  public void copyTo(byte[] target, int at) {
+    System.arraycopy(bytes, 0, target, at, size);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }

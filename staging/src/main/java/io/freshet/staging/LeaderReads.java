@@ -101,12 +101,11 @@ final class LeaderReads {
             request.getBulk(),
             optionalId(request.getId()),
             request.getLimit())) {
-      Row row = shard.rows.get(id);
-      requireNonNull(row.cell(request.getGroup()).owed()).writeTo(out.sized(id.utf8()));
+      Rows.Held held = shard.rows.get(id);
+      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(id.utf8()));
       out.varint(input < 0 ? 0 : 1);
       if (input >= 0) {
-        Fields carried = row.cell(input).fields();
-        out.sized((carried != null ? carried : shard.rows.largeValue(id, input)).bytes());
+        out.sized(held.row.cell(input).valueOrEmpty(held).bytes());
       }
       if (out.size() > MAX_REPLY_BYTES) {
         break;
@@ -128,19 +127,18 @@ final class LeaderReads {
   }
 
   static ReadReply notices(Shard shard, ReadRequest request) {
-    NoticeRing ring = shard.notices;
-    if (request.getAfter() < ring.tail()) {
+    if (request.getAfter() < shard.changes.tail()) {
       return reply(shard).setTooOld(true).build();
     }
     ByteWriter out = new ByteWriter(256);
     int room = request.getLimit();
     for (long sequence = request.getAfter() + 1;
-        sequence <= ring.head() && room > 0 && out.size() < MAX_REPLY_BYTES;
+        sequence <= shard.sequence() && room > 0 && out.size() < MAX_REPLY_BYTES;
         sequence++) {
-      ItemId id = ring.item(sequence);
-      if (id != null) {
-        requireNonNull(ring.version(sequence))
-            .writeTo(out.varint(sequence).sized(id.utf8()).varint(ring.group(sequence)));
+      ChangeLog.Entry change = shard.changes.entry(sequence);
+      ItemId id = change.id();
+      if (id != null && !Parents.isParent(id)) {
+        change.version().writeTo(out.varint(sequence).sized(id.utf8()).varint(change.group()));
         room--;
       }
     }

@@ -37,12 +37,12 @@ final class LinkApplier {
   private void inherit(Inheritance answer) {
     GroupSpec group = groupOf(answer.getValue());
     if (group != null) {
-      RowCache.Slot slot = shard.rows.slot(id(answer.getItem()));
+      Rows.Held held = shard.rows.get(id(answer.getItem()));
       Version owed = Version.readFrom(new ByteReader(answer.getOwed()));
       commit(
-          slot,
+          held,
           LinkRules.answered(
-              slot.row(), group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
+              held.row, group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
     }
   }
 
@@ -58,16 +58,16 @@ final class LinkApplier {
             spread.getAfter().isEmpty() ? null : id(spread.getAfter()),
             spread.getLimit());
     for (ItemId item : items) {
-      RowCache.Slot slot = shard.rows.slot(item);
-      commit(slot, LinkRules.spread(slot.row(), group, parent, shard.sequence() + 1));
+      Rows.Held held = shard.rows.get(item);
+      commit(held, LinkRules.spread(held.row, group, parent, shard.sequence() + 1));
     }
     return items.size() < spread.getLimit() ? new byte[0] : items.getLast().utf8();
   }
 
-  private void commit(RowCache.Slot slot, @Nullable Cell cell) {
+  private void commit(Rows.Held held, @Nullable Cell cell) {
     if (cell != null) {
       shard.commit(
-          slot, slot.row().with(cell), cell.group(), requireNonNull(cell.latest()), nowNanos);
+          held, held.row.with(cell), cell.group(), requireNonNull(cell.latest()), nowNanos);
     }
   }
 

@@ -79,12 +79,12 @@ final class LinkResolver {
     pass.after = items.size() == BATCH ? items.getLast() : null;
     List<Debt> debts = new ArrayList<>();
     for (ItemId item : items) {
-      Row row = shard.rows.get(item);
+      Rows.Held held = shard.rows.get(item);
       debts.add(
           new Debt(
               item,
-              requireNonNull(row.cell(group.id()).owed()),
-              requireNonNull(Parents.of(row, group, input -> shard.rows.largeValue(item, input)))));
+              requireNonNull(held.row.cell(group.id()).owed()),
+              requireNonNull(Parents.of(held.row, group, held))));
     }
     if (!debts.isEmpty()) {
       run(

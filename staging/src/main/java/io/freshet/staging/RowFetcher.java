@@ -14,15 +14,13 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.wire.FetchReply;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 
 /** Reads the rows that changed after a sequence, as one fenced snapshot. */
 final class RowFetcher {
-  private static final int MAX_NOTICES = 65_536;
+
   private static final int MAX_ROWS_SEEN_BY_A_PAGE = 100_000;
   private static final long HEAP_BYTES_PER_REPLY_BYTE = 128;
 
@@ -33,7 +31,7 @@ final class RowFetcher {
   RowFetcher(Environment env) {
     this.env = env;
     this.scanner = env.workers().serial("staging-scan");
-    this.maxReplyBytes = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_REPLY_BYTE, 1024, 8 << 20);
+    this.maxReplyBytes = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_REPLY_BYTE, 1024, 16 << 20);
   }
 
   /** Follows the notices. It runs in one task of the loop, so every row is as of one sequence. */
@@ -42,20 +40,18 @@ final class RowFetcher {
         FetchReply.newBuilder()
             .setAsOf(shard.sequence())
             .setConfiguration(shard.configurationVersion());
-    if (after < shard.notices.tail()) {
+    if (after < shard.changes.tail()) {
       return reply.setTooOld(true).build();
     }
-    long last = Math.min(shard.sequence(), after + MAX_NOTICES);
-    int expected = Math.clamp(last - after, 1, 8192);
+    long through = shard.changes.spanning(after, maxReplyBytes);
     int[] hiding = hidingGroups(shard);
-    Set<ItemId> seen = HashSet.newHashSet(expected);
-    ByteWriter out = new ByteWriter(300 * expected);
-    long through = after;
-    while (through < last && out.size() < maxReplyBytes) {
-      ItemId id = shard.notices.item(++through);
-      if (id != null && seen.add(id)) {
-        write(
-            out, id, shard.rows.get(id), after, hiding, group -> shard.rows.largeValue(id, group));
+    ByteWriter out = new ByteWriter(Math.clamp(300 * (through - after), 64, maxReplyBytes));
+    for (long sequence = after + 1; sequence <= through; sequence++) {
+      ChangeLog.Entry change = shard.changes.entry(sequence);
+      ItemId id = change.isLastThrough(through) ? change.id() : null;
+      if (id != null && !Parents.isParent(id)) {
+        Rows.Held held = shard.rows.get(id, change);
+        write(out, id, held.row, after, hiding, held);
       }
     }
     return reply.setThrough(through).setRows(out.toByteString()).build();
@@ -90,12 +86,11 @@ final class RowFetcher {
       long after,
       int[] hiding,
       IntFunction<Fields> largeValues) {
-    Row row = held.withoutLargeValuesThrough(after).withValuesAfter(after, largeValues);
+    Row row = held.withValuesAfter(after, largeValues);
     for (int group : hiding) {
       Cell cell = row.cell(group);
       if (cell.isLeftOut()) {
-        Fields unstored = held.cell(group).fields();
-        row = row.with(cell.withFields(unstored != null ? unstored : largeValues.apply(group)));
+        row = row.with(cell.withFields(largeValues.apply(group)));
       }
     }
     out.sized(id.utf8()).sized(row.bytes());
@@ -131,7 +126,7 @@ final class RowFetcher {
     }
 
     private boolean visit(KeyValueStore.Snapshot snapshot, byte[] key, Row row) {
-      if (room == 0 || seen++ == MAX_ROWS_SEEN_BY_A_PAGE || out.size() > maxReplyBytes / 4) {
+      if (room == 0 || seen++ == MAX_ROWS_SEEN_BY_A_PAGE || out.size() > maxReplyBytes / 8) {
         reply.setNext(ByteString.copyFrom(RowKeys.idOfRow(key).utf8()));
         return false;
       }

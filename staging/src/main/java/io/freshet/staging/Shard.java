@@ -10,7 +10,6 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +44,10 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   static final byte[] STATE_KEY = {'s'};
 
-  private static final long HEAP_BYTES_PER_NOTICE = 8192;
+  private static final int CHANGES_WARMED_AT_ONCE = 64;
 
-  final RowCache rows;
-  final NoticeRing notices;
+  final Rows rows;
+  final ChangeLog changes;
   final DebtIndex debts;
   final LinkIndex links;
   final KeyValueStore store;
@@ -78,13 +76,12 @@ final class Shard implements StateMachine<List<ByteString>> {
     if (!state.getConfiguration().isEmpty()) {
       adopt(Configuration.decode(state.getConfiguration()));
     }
-    this.rows = new RowCache(store, state.getSequence());
+    this.changes = new ChangeLog(state.getSequence(), env.heapBytes());
+    this.rows = new Rows(store, changes, env.loop().random());
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys);
     this.links = new LinkIndex(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
-    int capacity = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_NOTICE, 64, 1 << 19);
-    this.notices = new NoticeRing(Integer.highestOneBit(capacity), state.getSequence());
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
   }
 
@@ -102,7 +99,7 @@ final class Shard implements StateMachine<List<ByteString>> {
   }
 
   long sequence() {
-    return notices.head();
+    return changes.head();
   }
 
   long items() {
@@ -127,7 +124,7 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   /** The row with every value; {@link Row#EMPTY} if there is none. */
   Row wholeRow(ItemId id) {
-    return rows.get(id).withValuesAfter(-1, group -> rows.largeValue(id, group));
+    return rows.get(id).whole();
   }
 
   /** Whether rows change faster than the store takes them, so that writers must wait. */
@@ -140,6 +137,7 @@ final class Shard implements StateMachine<List<ByteString>> {
   public List<ByteString> apply(long index, ByteString encoded) {
     LogEntry entry = parse(encoded);
     long now = env.loop().nanoTime();
+    long budget = cacheBytes.getAsLong();
     if (!entry.getConfiguration().isEmpty()) {
       configure(Configuration.decode(entry.getConfiguration()), now);
     }
@@ -147,7 +145,15 @@ final class Shard implements StateMachine<List<ByteString>> {
     for (Batch batch : entry.getBatchesList()) {
       ByteWriter out = new ByteWriter(8 * batch.getCount());
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-        ChangeCodec.write(out, apply(ChangeCodec.read(in), batch.getBulk(), now));
+        List<Change> next = new ArrayList<>(CHANGES_WARMED_AT_ONCE);
+        while (in.hasMore() && next.size() < CHANGES_WARMED_AT_ONCE) {
+          next.add(ChangeCodec.read(in));
+        }
+        rows.warm(next);
+        for (Change change : next) {
+          ChangeCodec.write(out, apply(change, batch.getBulk(), now));
+        }
+        rows.shrinkTo(budget);
       }
       if (batch.hasLinks()) {
         new LinkApplier(this, now).apply(batch.getLinks(), out);
@@ -155,13 +161,10 @@ final class Shard implements StateMachine<List<ByteString>> {
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
-    long budget = cacheBytes.getAsLong();
     if (rows.changedBytes() > budget / 4) {
       writeBack.request();
     }
-    if (writeBack.isIdle()) {
-      rows.shrinkTo(budget);
-    }
+
     return decisions;
   }
 
@@ -182,7 +185,8 @@ final class Shard implements StateMachine<List<ByteString>> {
       linkedGroups.stream()
           .filter(group -> sequence() > 0 && !known.contains(group.id()))
           .forEach(group -> links.needsBackfill(group.id()));
-      notices.add(null, -1, null, now);
+      changes.append(
+          new byte[0], Row.EMPTY, next.owner(), Version.of(next.version()), List.of(), null, now);
     }
   }
 
@@ -194,9 +198,8 @@ final class Shard implements StateMachine<List<ByteString>> {
   private Decision apply(Change change, boolean bulk, long now) {
     Configuration current =
         requireNonNull(configuration, "a leader logs the configuration before any change");
-    RowCache.Slot slot = rows.slot(change.id());
-    Row row =
-        slot.row().isDeleted() && !env.has(Defence.PERMANENT_TOMBSTONES) ? Row.EMPTY : slot.row();
+    Rows.Held held = rows.get(change.id());
+    Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
     WriterWindows.Standing standing =
         once == null ? WriterWindows.Standing.NEW : writers.standing(once);
@@ -214,14 +217,11 @@ final class Shard implements StateMachine<List<ByteString>> {
         bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
             ? row.with(Cell.absent(change.group()))
             : row;
-    Decision decision =
-        new WriteRules(
-                current, seen, group -> rows.largeValue(slot.id, group), bulk, sequence() + 1)
-            .decide(change);
+    Decision decision = new WriteRules(current, seen, held, bulk, sequence() + 1).decide(change);
     Row changed = decision.row();
     if (changed != null) {
-      indexLinks(slot.id, row, changed);
-      commit(slot, changed, change.group(), requireNonNull(decision.version()), now);
+      indexLinks(held, changed);
+      commit(held, changed, change.group(), requireNonNull(decision.version()), now);
       if (once != null) {
         writers.markApplied(once);
       }
@@ -229,47 +229,45 @@ final class Shard implements StateMachine<List<ByteString>> {
     return decision;
   }
 
-  /**
-   * Gives a row's change the next sequence and its notice. A parent is never served, so it has no
-   * notice.
-   */
-  void commit(RowCache.Slot slot, Row changed, int group, Version version, long now) {
-    index(requireNonNull(configuration), slot.id, slot.row(), changed, now);
-    rows.set(slot, changed);
-    notices.add(Parents.isParent(slot.id) ? null : slot.id, group, version, now);
+  /** Gives a row's change the next sequence and its notice. */
+  void commit(Rows.Held before, Row after, int group, Version version, long now) {
+    List<Cell> touched = after.cellsChangedAfter(sequence());
+    if (after.isDeleted()) {
+      before.row.cells().forEach(cell -> index(before.id, cell, Cell.absent(cell.group()), now));
+    }
+    for (Cell cell : touched) {
+      index(before.id, before.row.cell(cell.group()), cell, now);
+    }
+    rows.set(before, after, touched, group, version, now);
   }
 
-  private void indexLinks(ItemId id, Row before, Row after) {
-    if (Parents.isParent(id)) {
-      links.parentChanged(id, after.sequence());
+  private void indexLinks(Rows.Held before, Row after) {
+    if (Parents.isParent(before.id)) {
+      links.parentChanged(before.id, after.sequence());
       return;
     }
     for (GroupSpec linked : linkedGroups) {
       if (after.isDeleted() || after.cell(linked.id()).changedAt() == after.sequence()) {
-        IntFunction<Fields> largeValues = group -> rows.largeValue(id, group);
         links.move(
-            id, Parents.of(before, linked, largeValues), Parents.of(after, linked, largeValues));
+            before.id, Parents.of(before.row, linked, before), Parents.of(after, linked, before));
       }
     }
   }
 
-  /** Keeps the debts, the large values and the count of items in step with one row's change. */
-  private void index(Configuration current, ItemId id, Row before, Row after, long now) {
-    for (Cell changed : after.isDeleted() ? before.cells() : after.cellsChangedAfter(sequence())) {
-      int group = changed.group();
-      Cell was = before.cell(group);
-      Cell is = after.isDeleted() ? Cell.absent(group) : changed;
-      if ((was.owed() != null || is.owed() != null) && !Parents.isParent(id)) {
-        GroupSpec spec = current.group(group);
-        debts.update(
-            id, was, is, spec != null && (spec.derive() != null || spec.link() != null), now);
-      }
-      if (isLarge(was) && !isLarge(is)) {
-        sideKeys.remove(RowKeys.largeValue(id, group));
-      }
-      if (group == current.owner()) {
-        items += (is.version() == null ? 0 : 1) - (was.version() == null ? 0 : 1);
-      }
+  /** Keeps the debts, the large values and the count of items in step with one cell's change. */
+  private void index(ItemId id, Cell was, Cell is, long now) {
+    Configuration current = requireNonNull(configuration);
+    int group = is.group();
+    if ((was.owed() != null || is.owed() != null) && !Parents.isParent(id)) {
+      GroupSpec spec = current.group(group);
+      debts.update(
+          id, was, is, spec != null && (spec.derive() != null || spec.link() != null), now);
+    }
+    if (isLarge(was) && !isLarge(is)) {
+      sideKeys.remove(RowKeys.largeValue(id, group));
+    }
+    if (group == current.owner()) {
+      items += (is.version() == null ? 0 : 1) - (was.version() == null ? 0 : 1);
     }
   }
 
@@ -303,7 +301,7 @@ final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
-    RowCache.Outgoing outgoing = rows.takeChanged(sequence());
+    Rows.Outgoing outgoing = rows.takeChanged();
     return new WriteBack.Changes(
         () -> {
           List<KeyValueStore.Write> batch = new ArrayList<>(first);

@@ -129,24 +129,24 @@ final class ShardLeader {
             .setItems(shard.items())
             .setConfiguration(shard.configurationVersion());
     Map<Integer, Long> unserved = new HashMap<>();
-    for (long sequence = Math.max(released, shard.notices.tail()) + 1;
+    for (long sequence = Math.max(released, shard.changes.tail()) + 1;
         sequence <= shard.sequence();
         sequence++) {
       unserved.putIfAbsent(
-          shard.notices.group(sequence), now - shard.notices.appliedAtNanos(sequence));
+          shard.changes.entry(sequence).group(), now - shard.changes.appliedAtNanos(sequence));
     }
     for (LinkIndex.Unspread oldest :
         shard.linkedGroups().isEmpty()
             ? List.<LinkIndex.Unspread>of()
             : shard.links.unspread(ParentSpreader.MAX_OPEN)) {
       long since =
-          oldest.sequence() > shard.notices.tail()
-              ? shard.notices.appliedAtNanos(oldest.sequence())
+          oldest.sequence() > shard.changes.tail()
+              ? shard.changes.appliedAtNanos(oldest.sequence())
               : electedAtNanos;
       unserved.merge(Parents.groupOf(oldest.parent()), now - since, Math::max);
     }
-    // Unreleased changes that the ring does not hold could be of any group.
-    long unknown = released < shard.notices.tail() ? Math.max(lagNanos(), now - electedAtNanos) : 0;
+    // Unreleased changes that the log of changes does not hold could be of any group.
+    long unknown = released < shard.changes.tail() ? Math.max(lagNanos(), now - electedAtNanos) : 0;
     for (GroupSpec group : shard.groups()) {
       standing
           .putUnservedNanos(group.id(), Math.max(unknown, unserved.getOrDefault(group.id(), 0L)))
@@ -164,7 +164,7 @@ final class ShardLeader {
   private long lagNanos() {
     return paced() >= shard.sequence()
         ? 0
-        : env.loop().nanoTime() - shard.notices.appliedAtNanos(paced() + 1);
+        : env.loop().nanoTime() - shard.changes.appliedAtNanos(paced() + 1);
   }
 
   private void proposeNext() {

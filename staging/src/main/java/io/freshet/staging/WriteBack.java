@@ -46,10 +46,6 @@ final class WriteBack {
     this.source = source;
   }
 
-  boolean isIdle() {
-    return running == null;
-  }
-
   /**
    * Completes once everything applied before this call is in the store, or fails if the store
    * refuses.
