@@ -52,17 +52,16 @@ class LinkedGroupsTest {
   }
 
   private static List<Staging.Item> items(StagingCluster cluster) {
-List<Staging.Item> items = new ArrayList<>();
-for (int shard = 0; shard < 3; shard++) {
-  ItemId from = null;
-  do {
-    Staging.Page page = cluster.world.await(cluster.staging().scan(shard, 0, from, 100_000));
-    items.addAll(page.items());
-    from = page.next();
-  } while (from != null);
-}
-return items;
-
+    List<Staging.Item> items = new ArrayList<>();
+    for (int shard = 0; shard < 3; shard++) {
+      ItemId from = null;
+      do {
+        Staging.Page page = cluster.world.await(cluster.staging().scan(shard, 0, from, 100_000));
+        items.addAll(page.items());
+        from = page.next();
+      } while (from != null);
+    }
+    return items;
   }
 
   private static List<Cell> creatorCells(StagingCluster cluster) {
