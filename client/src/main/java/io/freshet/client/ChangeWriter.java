@@ -169,6 +169,7 @@ public final class ChangeWriter implements AutoCloseable {
         batch.forEach(waiting -> waiting.result().completeExceptionally(e));
       }
       room.release(changes.stream().mapToInt(ChangeWriter::weight).sum());
+      // Ends the wait of a flush, whose mark is always last. A change has its result by now.
       batch.getLast().result().cancel(false);
     }
   }

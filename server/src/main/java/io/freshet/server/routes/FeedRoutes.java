@@ -9,6 +9,8 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
@@ -16,12 +18,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** The feed, for users' own derivers and sinks. */
 final class FeedRoutes {
+  private static final int MAX_READERS = 256;
   private static final int MAX_NOTICES = 10_000;
   private static final int MAX_RECORDS = 1_000;
   private static final int MAX_WAIT_MILLIS = 30_000;
@@ -29,6 +33,7 @@ final class FeedRoutes {
 
   private final Backend backend;
   private final Feed feed;
+  private final Semaphore readers = new Semaphore(MAX_READERS);
 
   FeedRoutes(Backend backend) {
     this.backend = backend;
@@ -77,7 +82,12 @@ final class FeedRoutes {
     FeedCursor cursor = FeedCursor.parse(call.parameter("cursor"));
     int limit = call.number("limit", MAX_RECORDS, 1, maxLimit);
     long wait = TimeUnit.MILLISECONDS.toNanos(call.number("wait_ms", 0, 0, MAX_WAIT_MILLIS));
-    return poll(cursor, limit, backend.environment().loop().nanoTime() + wait);
+    if (!readers.tryAcquire()) {
+      throw new Refusal(
+          ErrorCode.THROTTLED, "this node has " + MAX_READERS + " readers of the feed already");
+    }
+    return poll(cursor, limit, backend.environment().loop().nanoTime() + wait)
+        .whenComplete((_, _) -> readers.release());
   }
 
   private CompletableFuture<Feed.Page> poll(FeedCursor cursor, int limit, long deadline) {
