@@ -1,9 +1,10 @@
 package io.freshet.search.query.execute;
 
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.query.wire.Boost;
-import java.io.IOException;
-import java.util.List;
 import org.apache.lucene.index.NumericDocValues;
 
 /**
@@ -11,21 +12,21 @@ import org.apache.lucene.index.NumericDocValues;
  * score less than the threshold over that ceiling can be skipped unseen.
  */
 final class Boosts {
+  /** No double is stored as this, and as a long it lies below any {@code min} that is accepted. */
+  private static final long ABSENT = Long.MIN_VALUE;
+
   /** Reads one segment, in rising doc order. */
   interface Factors {
-    float of(int doc) throws IOException;
+    void read(int[] docs, int count, float[] factors) throws IOException;
   }
 
-  private final Boost[] boosts;
+  private final List<Boost> boosts;
+  private final long[] values = new long[MatchCollector.BATCH];
   private final float ceiling;
 
   Boosts(List<Boost> boosts) {
-    this.boosts = boosts.toArray(Boost[]::new);
-    double most = 1;
-    for (Boost boost : boosts) {
-      most += boost.getWeight();
-    }
-    this.ceiling = (float) most;
+    this.boosts = boosts;
+    this.ceiling = (float) (1 + boosts.stream().mapToDouble(Boost::getWeight).sum());
   }
 
   float ceiling() {
@@ -33,19 +34,25 @@ final class Boosts {
   }
 
   Factors in(Segment segment) throws IOException {
-    NumericDocValues[] columns = new NumericDocValues[boosts.length];
-    for (int i = 0; i < boosts.length; i++) {
-      columns[i] = segment.numbers(Segment.name(boosts[i].getField()));
+    NumericDocValues[] columns = new NumericDocValues[boosts.size()];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = segment.numbers(Segment.name(boosts.get(i).getField()));
     }
-    return doc -> {
-      double factor = 1;
-      for (int i = 0; i < boosts.length; i++) {
-        if (columns[i].advanceExact(doc)) {
-          factor += boosts[i].getWeight() * share(boosts[i], columns[i].longValue());
-        }
+    return (docs, count, factors) -> {
+      Arrays.fill(factors, 0, count, 1);
+      for (int i = 0; i < columns.length; i++) {
+        columns[i].longValues(count, docs, values, ABSENT);
+        add(boosts.get(i), count, factors);
       }
-      return (float) factor;
     };
+  }
+
+  private void add(Boost boost, int count, float[] factors) {
+    for (int i = 0; i < count; i++) {
+      if (values[i] != ABSENT) {
+        factors[i] += (float) (boost.getWeight() * share(boost, values[i]));
+      }
+    }
   }
 
   private static double share(Boost boost, long stored) {

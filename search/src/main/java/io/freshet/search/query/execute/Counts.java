@@ -48,21 +48,10 @@ public final class Counts {
     for (int i = 0; i < facets.length; i++) {
       facets[i] = tallies.get(i).in(segment);
     }
-    return new MatchCollector() {
-      @Override
-      public void collect(int doc) throws IOException {
-        total++;
-        for (MatchCollector facet : facets) {
-          facet.collect(doc);
-        }
-      }
-
-      @Override
-      public void collect(FixedBitSet window, int base) throws IOException {
-        total += window.cardinality();
-        for (MatchCollector facet : facets) {
-          facet.collect(window, base);
-        }
+    return (docs, count) -> {
+      total += count;
+      for (MatchCollector facet : facets) {
+        facet.collect(docs, count);
       }
     };
   }
@@ -83,11 +72,7 @@ public final class Counts {
     @Override
     public MatchCollector in(Segment segment) throws IOException {
       KeywordValues values = segment.keywords(facet.getField());
-      return doc -> {
-        for (String keyword : values.of(doc)) {
-          counts.computeIfAbsent(keyword, _ -> new long[1])[0]++;
-        }
-      };
+      return (docs, count) -> { for (int i = 0; i < count; i++) { for (String keyword : values.of(docs[i])) { counts.computeIfAbsent(keyword, _ -> new long[1])[0]++; } } };
     }
 
     @Override
@@ -113,12 +98,7 @@ public final class Counts {
     @Override
     public MatchCollector in(Segment segment) throws IOException {
       NumericDocValues values = segment.numbers(field);
-      return doc -> {
-        if (values.advanceExact(doc)) {
-          int at = Arrays.binarySearch(edges, values.longValue());
-          counts[at >= 0 ? at + 1 : -at - 1]++;
-        }
-      };
+      return (docs, count) -> { for (int i = 0; i < count; i++) { if (values.advanceExact(docs[i])) { int at = Arrays.binarySearch(edges, values.longValue()); counts[at >= 0 ? at + 1 : -at - 1]++; } } };
     }
 
     @Override

@@ -1,20 +1,12 @@
 package io.freshet.search.query.execute;
 
 import java.io.IOException;
-import org.apache.lucene.util.FixedBitSet;
-
-/** Takes one segment's matches, in rising order. */
+/** Takes one segment's matches in batches, so that their columns can be read in tight loops. */
 @FunctionalInterface
 interface MatchCollector {
-  void collect(int doc) throws IOException;
+  /** The most docs in a batch. */
+  int BATCH = 256;
 
-  /** Takes the docs {@code base} plus each set bit. */
-  default void collect(FixedBitSet window, int base) throws IOException {
-    long[] words = window.getBits();
-    for (int i = 0; i < words.length; i++) {
-      for (long word = words[i]; word != 0; word &= word - 1) {
-        collect(base + i * Long.SIZE + Long.numberOfTrailingZeros(word));
-      }
-    }
-  }
+  /** Takes the first {@code count} docs, which rise throughout. A ranking may overwrite them. */
+  void collect(int[] docs, int count) throws IOException;
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * scorers interleave all three, which costs ten times as much once a boost blunts their pruning.
  */
 final class Matcher {
-  private static final int WINDOW = 1 << 13;
+  private static final int WINDOW = 1 << 14;
 
   /** Reading this many postings in bulk costs as much as skipping to one candidate. */
   private static final int POSTINGS_PER_SKIP = 24;
@@ -34,6 +34,7 @@ final class Matcher {
   private final FixedBitSet candidates = new FixedBitSet(WINDOW);
   private final FixedBitSet met = new FixedBitSet(WINDOW);
   private final FixedBitSet tested = new FixedBitSet(WINDOW);
+ private final int[] batch = new int[MatchCollector.BATCH];
 
   Matcher(List<Condition> conditions, Deadline deadline) {
     this.conditions = conditions;
@@ -95,10 +96,22 @@ final class Matcher {
       }
       if (narrow(steps, new Window(base, end, maxDoc), ceiling - leastUseful.getAsDouble())) {
         collector = collector == null ? collectors.apply(segment) : collector;
-        collector.collect(candidates, base);
-      }
+        deliver(collector, base); } } }
+
+private void deliver(MatchCollector collector, int base) throws IOException {
+  long[] words = candidates.getBits();
+  int count = 0;
+  for (int i = 0; i < words.length; i++) {
+    if (count + Long.bitCount(words[i]) > batch.length) {
+      collector.collect(batch, count);
+      count = 0;
+    }
+    for (long word = words[i]; word != 0; word &= word - 1) {
+      batch[count++] = base + i * Long.SIZE + Long.numberOfTrailingZeros(word);
     }
   }
+  collector.collect(batch, count);
+}
 
   private record Window(int base, int end, int maxDoc) {}
 

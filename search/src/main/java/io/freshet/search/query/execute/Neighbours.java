@@ -75,7 +75,8 @@ final class Neighbours {
       if (segment.shard() == shard) {
         FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
         FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
-        filter.searchAmong(segment, own, doc -> accepted.set(segment.ordinal(doc)));
+        filter.searchAmong(segment, own, (docs, count) -> {
+ for (int i = 0; i < count; i++) { accepted.set(segment.ordinal(docs[i])); } });
       }
     }
     return accepted::get;

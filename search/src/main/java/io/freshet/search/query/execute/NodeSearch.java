@@ -25,6 +25,7 @@ public final class NodeSearch {
   private final Deadline deadline;
   private final Boosts boosts;
   private final ShardSet all;
+ private final Batch batch = new Batch();
 
   /**
    * @param views by shard; the caller holds them until the answer is made
@@ -90,7 +91,7 @@ public final class NodeSearch {
     if (search.getSortCount() == 0) {
       matcher.search(
           shards.segments(),
-          segment -> new ScoreCollector(segment, top, new WordScores(segment, scored), boosts),
+          segment -> new ScoreCollector(segment, top, new WordScores(segment, scored), boosts, batch),
           () -> ScoreCollector.leastUseful(top, boosts.ceiling()));
     } else {
       matcher.search(shards.segments(), segment -> sorter(segment, top, scored));
@@ -100,7 +101,7 @@ public final class NodeSearch {
 
   private SortCollector sorter(Segment segment, TopHits top, List<Way> scored) throws IOException {
     return new SortCollector(
-        segment, top, search.getSortList(), new WordScores(segment, scored), boosts);
+        segment, top, search.getSortList(), new WordScores(segment, scored), boosts, batch);
   }
 
   private Matcher unscoredMatcher() throws IOException {

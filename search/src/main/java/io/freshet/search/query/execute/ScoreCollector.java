@@ -1,9 +1,7 @@
 package io.freshet.search.query.execute;
 
-import static com.google.common.base.Verify.verify;
-
-import io.freshet.search.index.IndexFields;
 import java.io.IOException;
+import io.freshet.search.index.IndexFields;
 import org.apache.lucene.index.NumericDocValues;
 
 /** Ranks one segment's matches by boosted score. It stops scoring a doc that can no longer win. */
@@ -14,15 +12,17 @@ final class ScoreCollector implements MatchCollector {
   private final Segment segment;
   private final TopHits top;
   private final WordScores words;
-  private final Boosts.Factors factors;
-  private final NumericDocValues hashes;
+  private final Boosts.Factors boosts;
+  private final NumericDocValues idHashes;
+  private final Batch batch;
 
-  ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts) throws IOException {
+  ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts, Batch batch) throws IOException {
     this.segment = segment;
     this.top = top;
     this.words = words;
-    this.factors = boosts.in(segment);
-    this.hashes = segment.numbers(IndexFields.ID_HASH);
+    this.boosts = boosts.in(segment);
+    this.idHashes = segment.numbers(IndexFields.ID_HASH);
+    this.batch = batch;
   }
 
   /** What words must score for a hit with this boost to get in. */
@@ -31,14 +31,22 @@ final class ScoreCollector implements MatchCollector {
   }
 
   @Override
-  public void collect(int doc) throws IOException {
-    float factor = factors.of(doc);
-    float score = words.of(doc, leastUseful(top, factor)) * factor;
-    if (score >= top.worstScore()) {
-      verify(hashes.advanceExact(doc));
-      int hash = (int) hashes.longValue();
-      if (top.admits(TopHits.leadOf(score, hash))) {
-        top.offerScored(score, hash, segment.shard(), segment.view(), segment.ordinal(doc));
+  public void collect(int[] docs, int count) throws IOException {
+    float[] scores = batch.scores();
+    boosts.read(docs, count, scores);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      float score = words.of(docs[i], leastUseful(top, scores[i])) * scores[i];
+      if (score >= top.worstScore()) {
+        docs[kept] = docs[i];
+        scores[kept++] = score;
+      }
+    }
+    long[] hashes = batch.numbers();
+    idHashes.longValues(kept, docs, hashes, 0);
+    for (int i = 0; i < kept; i++) {
+      if (top.admits(TopHits.leadOf(scores[i], (int) hashes[i]))) {
+        top.offerScored(scores[i], (int) hashes[i], segment.shard(), segment.view(), segment.ordinal(docs[i]));
       }
     }
   }

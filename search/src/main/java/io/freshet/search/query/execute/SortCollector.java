@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.util.NumericUtils;
 
@@ -47,10 +48,20 @@ final class SortCollector implements MatchCollector {
 
   private final WordScores words;
 
-  private float score;
+  private final Batch batch;
 
-  SortCollector(Segment segment, TopHits top, List<SortKey> sort, WordScores words, Boosts boosts)
-      throws IOException {
+/** A second reader of the first key, if it is a number, by which most docs lose in bulk. */
+private final @Nullable NumericDocValues firstNumbers;
+
+private final long firstFlip;
+private int scoredDoc = -1;
+ private float score;
+
+  SortCollector(Segment segment, TopHits top, List<SortKey> sort, WordScores words, Boosts boosts, Batch batch) throws IOException {
+ this.batch = batch;
+ SortKey first = sort.getFirst();
+ this.firstFlip = flip(first);
+ this.firstNumbers = first.getKind() == SortKey.Kind.NUMBER ? segment.numbers(Segment.name(first.getField())) : null;
     this.words = words;
     this.segment = segment;
     this.top = top;
@@ -59,7 +70,7 @@ final class SortCollector implements MatchCollector {
     this.columns = new Column[sort.size()];
     for (int i = 0; i < columns.length; i++) {
       SortKey by = sort.get(i);
-      long flip = by.getDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
+      long flip = flip(by);
       columns[i] =
           switch (by.getKind()) {
             case SCORE -> new Scores(flip);
@@ -71,8 +82,25 @@ final class SortCollector implements MatchCollector {
     }
   }
 
-  @Override
-  public void collect(int doc) throws IOException {
+  /** Turns a signed long into an unsigned one that rises with the rank. */
+private static long flip(SortKey by) {
+  return by.getDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
+}
+
+@Override
+public void collect(int[] docs, int count) throws IOException {
+  long[] values = batch.numbers();
+  if (firstNumbers != null) {
+    firstNumbers.longValues(count, docs, values, LAST_LEAD ^ firstFlip);
+  }
+  for (int i = 0; i < count; i++) {
+    if (firstNumbers == null || top.admits(values[i] ^ firstFlip)) {
+      consider(docs[i]);
+    }
+  }
+}
+
+private void consider(int doc) throws IOException {
     boolean present = columns[0].advance(doc);
     long lead = present ? columns[0].lead() : LAST_LEAD;
     if (top.admits(lead)) {
@@ -118,7 +146,11 @@ final class SortCollector implements MatchCollector {
 
     @Override
     public boolean advance(int doc) throws IOException {
-      score = words.of(doc, 0) * factors.of(doc);
+      if (doc != scoredDoc) {
+ scoredDoc = doc;
+ factors.read(new int[] {doc}, 1, batch.scores());
+ score = words.of(doc, 0) * batch.scores()[0];
+}
       return true;
     }
 
