@@ -11,6 +11,7 @@ import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.execute.RefusedException;
+import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
@@ -37,10 +38,11 @@ public final class QueryServer {
   private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
 
   /** Each waiting call holds its views open, and past this many it would only wait too long. */
-  static final int MAX_OPEN_CALLS = 1024;
+  private static final int MAX_OPEN_CALLS = 1024;
 
   private final Environment environment;
   private final Views views;
+  private final SegmentCache cache;
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
 
@@ -48,6 +50,7 @@ public final class QueryServer {
   public QueryServer(Environment environment, Views views) {
     this.environment = environment;
     this.views = views;
+    this.cache = new SegmentCache(environment.heapBytes());
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
     environment.rpc().serve(Scatter.QUERY, (_, request) -> admit(request));
@@ -95,7 +98,7 @@ public final class QueryServer {
     return answer;
   }
 
-  private static QueryReply run(
+  private QueryReply run(
       QueryRequest request,
       SortedMap<Integer, IndexView> held,
       Deadline deadline,
@@ -104,7 +107,7 @@ public final class QueryServer {
     deadline.check();
     RecordFetcher fetcher = new RecordFetcher(request.getFetch(), deadline);
     if (request.hasSearch()) {
-      new NodeSearch(request.getSearch(), held, deadline).answer(reply);
+      new NodeSearch(request.getSearch(), held, cache, deadline).answer(reply);
       if (request.hasFetch() && reply.getMissingShardsCount() == 0) {
         List<RankedItem> ranked =
             request.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();

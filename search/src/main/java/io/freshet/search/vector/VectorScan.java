@@ -37,10 +37,16 @@ public final class VectorScan {
   private static final int FIRST_BAND_SAMPLES = 8;
   private static final int BAND_GROWTH = 6;
 
+  /** Once a band would hold more than one slot in so many, it is cheaper to filter all items. */
+  private static final int WIDEST_BAND = 16;
+
   /** Tests many items at once, which a filter does far faster than one at a time. */
   public interface Sieve {
     /** Which of these items may be returned. The answer is asked only about them. */
     IntPredicate among(int[] ordinals) throws IOException;
+
+    /** Which of all items may be returned. */
+    IntPredicate amongAll() throws IOException;
   }
 
   /**
@@ -109,10 +115,18 @@ public final class VectorScan {
     for (long samples = FIRST_BAND_SAMPLES; upper > threshold; samples *= BAND_GROWTH) {
       float lower =
           samples < sample.length ? sample[sample.length - (int) samples] : Float.NEGATIVE_INFINITY;
+
+      boolean wide =
+          sample.length >= WIDEST_BAND
+              && Math.max(lower, threshold) < sample[sample.length - sample.length / WIDEST_BAND];
       for (Source source : sources) {
-        compareBand(source, Math.max(lower, threshold), upper);
+        if (wide) {
+          compareRest(source, upper);
+        } else {
+          compareBand(source, Math.max(lower, threshold), upper);
+        }
       }
-      upper = lower;
+      upper = wide ? Float.NEGATIVE_INFINITY : lower;
     }
     return worstFirst.stream().sorted(BY_COSINE.reversed()).toList();
   }
@@ -161,9 +175,7 @@ public final class VectorScan {
       for (int slot = next(highest, 0, lower);
           slot < highest.length;
           slot = next(highest, slot + 1, lower)) {
-        if (highest[slot] < upper
-            && block.isLive(slot, source.epoch())
-            && block.dimensions[slot] == dimensions) {
+        if (highest[slot] < upper && isComparable(source, block, slot)) {
           band.add(new Slot(block, slot, highest[slot]));
         }
       }
@@ -174,6 +186,27 @@ public final class VectorScan {
         offer(source, slot.ordinal(), cosine(slot.block(), slot.index()));
       }
     }
+  }
+
+  /** Compares the codes of all accepted slots whose bounds are below {@code upper}. */
+  private void compareRest(Source source, float upper) throws IOException {
+    IntPredicate accepted = source.sieve().amongAll();
+    for (Bounded bounded : source.blocks()) {
+      Block block = bounded.block();
+      float[] highest = bounded.highest();
+      for (int slot = 0; slot < highest.length; slot++) {
+        if (accepted.test(block.ordinals[slot])
+            && highest[slot] >= threshold
+            && highest[slot] < upper
+            && isComparable(source, block, slot)) {
+          offer(source, block.ordinals[slot], cosine(block, slot));
+        }
+      }
+    }
+  }
+
+  private boolean isComparable(Source source, Block block, int slot) {
+    return block.isLive(slot, source.epoch()) && block.dimensions[slot] == dimensions;
   }
 
   private static int next(float[] values, int from, float least) {

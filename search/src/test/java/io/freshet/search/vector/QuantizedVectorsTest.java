@@ -133,6 +133,13 @@ class QuantizedVectorsTest {
     assertThatThrownBy(() -> QuantizedVectors.open(folder, saved)).hasMessageContaining("checksum");
   }
 
+  private record Only(IntPredicate amongAll) implements VectorScan.Sieve {
+    @Override
+    public IntPredicate among(int[] ordinals) {
+      return amongAll;
+    }
+  }
+
   private void churn(QuantizedVectors index, Shape shape, int items, int writes) {
     for (int i = 0; i < writes; i++) {
       int ordinal = random.nextInt(items);
@@ -147,7 +154,7 @@ class QuantizedVectorsTest {
       throws IOException {
     float[] target = Shape.UNSTRUCTURED.draw(random);
     VectorScan scan = new VectorScan(FIELD, target, 10_000);
-    scan.add(0, view, _ -> _ -> true);
+    scan.add(0, view, new Only(_ -> true));
     List<VectorScan.Candidate> all = scan.bestFirst();
     assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
         .isEqualTo(expected.keySet().stream().sorted().toList());
@@ -160,7 +167,7 @@ class QuantizedVectorsTest {
   private static List<Integer> candidates(
       VectorIndex.View view, float[] target, int wanted, IntPredicate filter) throws IOException {
     VectorScan scan = new VectorScan(FIELD, target, wanted);
-    scan.add(0, view, _ -> filter);
+    scan.add(0, view, new Only(filter));
     return scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
   }
 

@@ -7,6 +7,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
+import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
@@ -28,6 +29,7 @@ final class TimedQueries {
   private final Map<String, LongSummaryStatistics> nanosByKind = new TreeMap<>();
   private final Configuration configuration;
   private final QueryStream stream;
+  private final SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
   private long number;
 
   TimedQueries(Configuration configuration, long seed) {
@@ -43,6 +45,7 @@ final class TimedQueries {
     new NodeSearch(
             RequestParser.parse(query.toJson(), configuration).search(),
             views,
+            cache,
             new Deadline(System::nanoTime, Duration.ofMinutes(1)))
         .answer(reply);
     for (RankedItem hit :

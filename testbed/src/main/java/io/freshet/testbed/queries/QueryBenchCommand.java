@@ -10,6 +10,7 @@ import io.freshet.search.IndexView;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
 import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.QueryReply;
@@ -73,16 +74,17 @@ public final class QueryBenchCommand implements Subcommand {
       }
     }
     kinds.keySet().removeIf(name -> !only.isEmpty() && !only.contains(name));
+    SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
     try (ChangingIndexes indexes = new ChangingIndexes(folder, seed, items, shards)) {
       for (Supplier<ObjectNode> kind : kinds.values()) {
-        time(indexes, kind);
+        time(indexes, cache, kind);
       }
       System.out.printf(
-          "%-18s %8s %8s %8s %8s%n", "CPU microseconds", "mean", "p50", "p99", "queries");
+          "%-20s %8s %8s %8s %8s%n", "CPU microseconds", "mean", "p50", "p99", "queries");
       for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
-        Histogram micros = time(indexes, kind.getValue());
+        Histogram micros = time(indexes, cache, kind.getValue());
         System.out.printf(
-            "%-18s %8.0f %8d %8d %8d%n",
+            "%-20s %8.0f %8d %8d %8d%n",
             kind.getKey(),
             micros.getMean(),
             micros.getValueAtPercentile(50),
@@ -93,25 +95,27 @@ public final class QueryBenchCommand implements Subcommand {
     return 0;
   }
 
-  private Histogram time(ChangingIndexes indexes, Supplier<ObjectNode> kind) throws IOException {
+  private Histogram time(ChangingIndexes indexes, SegmentCache cache, Supplier<ObjectNode> kind)
+      throws IOException {
     Histogram micros = new Histogram(3);
     for (long end = System.nanoTime() + (long) (seconds * 1e9); System.nanoTime() < end; ) {
       indexes.change(CHANGES_PER_VIEW);
       for (long stale = System.nanoTime() + VIEW_LIFE.toNanos(); System.nanoTime() < stale; ) {
         ObjectNode body = kind.get();
         long start = THREADS.getCurrentThreadCpuTime();
-        run(body, indexes.views());
+        run(cache, body, indexes.views());
         micros.recordValue((THREADS.getCurrentThreadCpuTime() - start) / 1000);
       }
     }
     return micros;
   }
 
-  private static void run(JsonNode body, SortedMap<Integer, IndexView> views) throws IOException {
+  private static void run(SegmentCache cache, JsonNode body, SortedMap<Integer, IndexView> views)
+      throws IOException {
     SearchRequest request = RequestParser.parse(body, ChangingIndexes.CONFIGURATION);
     Deadline deadline = new Deadline(System::nanoTime, Duration.ofMinutes(1));
     QueryReply.Builder reply = QueryReply.newBuilder();
-    new NodeSearch(request.search(), views, deadline).answer(reply);
+    new NodeSearch(request.search(), views, cache, deadline).answer(reply);
     RecordFetcher fetcher = new RecordFetcher(requireNonNull(request.fetch()), deadline);
     List<RankedItem> hits =
         request.search().hasVector() ? reply.getNeighboursList() : reply.getHitsList();

@@ -1,10 +1,10 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.IndexFields;
+import io.freshet.search.query.wire.Boost;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import io.freshet.search.index.IndexFields;
-import io.freshet.search.query.wire.Boost;
 import org.apache.lucene.index.NumericDocValues;
 
 /**

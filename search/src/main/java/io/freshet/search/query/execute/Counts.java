@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.util.FixedBitSet;
 
 /** Counts a query's matches and their facets. It is a pass of its own, so ranking still prunes. */
 public final class Counts {
@@ -72,7 +71,13 @@ public final class Counts {
     @Override
     public MatchCollector in(Segment segment) throws IOException {
       KeywordValues values = segment.keywords(facet.getField());
-      return (docs, count) -> { for (int i = 0; i < count; i++) { for (String keyword : values.of(docs[i])) { counts.computeIfAbsent(keyword, _ -> new long[1])[0]++; } } };
+      return (docs, count) -> {
+        for (int i = 0; i < count; i++) {
+          for (String keyword : values.of(docs[i])) {
+            counts.computeIfAbsent(keyword, _ -> new long[1])[0]++;
+          }
+        }
+      };
     }
 
     @Override
@@ -98,7 +103,14 @@ public final class Counts {
     @Override
     public MatchCollector in(Segment segment) throws IOException {
       NumericDocValues values = segment.numbers(field);
-      return (docs, count) -> { for (int i = 0; i < count; i++) { if (values.advanceExact(docs[i])) { int at = Arrays.binarySearch(edges, values.longValue()); counts[at >= 0 ? at + 1 : -at - 1]++; } } };
+      return (docs, count) -> {
+        for (int i = 0; i < count; i++) {
+          if (values.advanceExact(docs[i])) {
+            int at = Arrays.binarySearch(edges, values.longValue());
+            counts[at >= 0 ? at + 1 : -at - 1]++;
+          }
+        }
+      };
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.freshet.search.query.wire.Clause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
@@ -20,30 +21,35 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
-import org.jspecify.annotations.Nullable;
 
 /** The completions of a word, or its near spellings. It is compiled once for all fields. */
 final class LooseWord {
   /** People rarely mistype the first letter, and fixing it spares most of the dictionary. */
   private static final int FIXED_LETTERS = 1;
 
+  private record Question(String field, String word, int typos) {}
+
+  private final String word;
+  private final int typos;
   private final CompiledAutomaton terms;
 
-  private LooseWord(CompiledAutomaton terms) {
-    this.terms = terms;
+  /** With no typos, it is a prefix. */
+  private LooseWord(String word, int typos) {
+    this.word = word;
+    this.typos = typos;
+    this.terms =
+        typos == 0
+            ? new PrefixQuery(new Term("", word)).getCompiled()
+            : FuzzyQuery.getFuzzyAutomaton(word, typos, FIXED_LETTERS, /* transpositions= */ true);
   }
 
   static List<LooseWord> of(Clause clause) {
     List<LooseWord> loose = new ArrayList<>();
-    String word = clause.getTerms(0);
     if (clause.getPrefix()) {
-      loose.add(new LooseWord(new PrefixQuery(new Term("", word)).getCompiled()));
+      loose.add(new LooseWord(clause.getTerms(0), 0));
     }
     if (clause.getTypos() > 0) {
-      loose.add(
-          new LooseWord(
-              FuzzyQuery.getFuzzyAutomaton(
-                  word, clause.getTypos(), FIXED_LETTERS, /* transpositions= */ true)));
+      loose.add(new LooseWord(clause.getTerms(0), clause.getTypos()));
     }
     return loose;
   }
@@ -54,20 +60,18 @@ final class LooseWord {
   }
 
   /** The docs that hold any such term in the field. Each earns the same score. */
-  Part in(String field, float score) {
-    return new Part() {
-      // Matching and scoring both ask for a segment, one right after the other.
-      private int lastSegment = -1;
-      private @Nullable DocIdSet lastDocs;
-
-      @Override
-      public @Nullable ScorerSupplier matches(Segment segment) throws IOException {
-        if (segment.inAll().ord != lastSegment) {
-          lastSegment = segment.inAll().ord;
-          lastDocs = holders(segment.inAll().reader(), field);
-        }
-        return lastDocs == null ? null : scoring(lastDocs.iterator(), score);
-      }
+  Part in(ShardSet shards, String field, float score) throws IOException {
+    List<Optional<DocIdSet>> holders =
+        shards
+            .cache()
+            .answers(
+                shards,
+                new Question(field, word, typos),
+                segment -> holders(segment.inView().reader(), field),
+                DocIdSet::ramBytesUsed);
+    return segment -> {
+      Optional<DocIdSet> docs = holders.get(segment.number());
+      return docs.isPresent() ? scoring(docs.get().iterator(), score) : null;
     };
   }
 
@@ -85,11 +89,11 @@ final class LooseWord {
     };
   }
 
-  private @Nullable DocIdSet holders(LeafReader leaf, String field) throws IOException {
+  private Optional<DocIdSet> holders(LeafReader leaf, String field) throws IOException {
     Terms dictionary = leaf.terms(field);
     TermsEnum accepted = dictionary == null ? TermsEnum.EMPTY : terms.getTermsEnum(dictionary);
     if (accepted.next() == null) {
-      return null;
+      return Optional.empty();
     }
     DocIdSetBuilder docs = new DocIdSetBuilder(leaf.maxDoc());
     PostingsEnum postings = null;
@@ -97,6 +101,6 @@ final class LooseWord {
       postings = accepted.postings(postings, PostingsEnum.NONE);
       docs.add(postings);
     } while (accepted.next() != null);
-    return docs.build();
+    return Optional.of(docs.build());
   }
 }

@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import java.io.IOException;
+
 /** Takes one segment's matches in batches, so that their columns can be read in tight loops. */
 @FunctionalInterface
 interface MatchCollector {

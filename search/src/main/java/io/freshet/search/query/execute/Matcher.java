@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Matching comes before scoring, and the rarest condition first. So only docs that have every
  * word are tested against a filter's column, and only those that pass are scored. Lucene's boolean
- * scorers interleave all three, which costs ten times as much once a boost blunts their pruning.
+ * scorers interleave all three, which pays only while they can prune, and a boost blunts that.
  */
 final class Matcher {
   private static final int WINDOW = 1 << 14;
@@ -34,7 +34,7 @@ final class Matcher {
   private final FixedBitSet candidates = new FixedBitSet(WINDOW);
   private final FixedBitSet met = new FixedBitSet(WINDOW);
   private final FixedBitSet tested = new FixedBitSet(WINDOW);
- private final int[] batch = new int[MatchCollector.BATCH];
+  private final int[] batch = new int[MatchCollector.BATCH];
 
   Matcher(List<Condition> conditions, Deadline deadline) {
     this.conditions = conditions;
@@ -96,22 +96,25 @@ final class Matcher {
       }
       if (narrow(steps, new Window(base, end, maxDoc), ceiling - leastUseful.getAsDouble())) {
         collector = collector == null ? collectors.apply(segment) : collector;
-        deliver(collector, base); } } }
-
-private void deliver(MatchCollector collector, int base) throws IOException {
-  long[] words = candidates.getBits();
-  int count = 0;
-  for (int i = 0; i < words.length; i++) {
-    if (count + Long.bitCount(words[i]) > batch.length) {
-      collector.collect(batch, count);
-      count = 0;
-    }
-    for (long word = words[i]; word != 0; word &= word - 1) {
-      batch[count++] = base + i * Long.SIZE + Long.numberOfTrailingZeros(word);
+        deliver(collector, base);
+      }
     }
   }
-  collector.collect(batch, count);
-}
+
+  private void deliver(MatchCollector collector, int base) throws IOException {
+    long[] words = candidates.getBits();
+    int count = 0;
+    for (int i = 0; i < words.length; i++) {
+      if (count + Long.bitCount(words[i]) > batch.length) {
+        collector.collect(batch, count);
+        count = 0;
+      }
+      for (long word = words[i]; word != 0; word &= word - 1) {
+        batch[count++] = base + i * Long.SIZE + Long.numberOfTrailingZeros(word);
+      }
+    }
+    collector.collect(batch, count);
+  }
 
   private record Window(int base, int end, int maxDoc) {}
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Floats;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
@@ -40,7 +42,7 @@ final class Neighbours {
         .views()
         .forEach((shard, view) -> {
           deadline.check();
-          scan.add(shard, view.vectors(), ordinals -> sift(shard, view, ordinals));
+          scan.add(shard, view.vectors(), new Passing(filter, view, shards.segmentsOf(shard)));
         });
     TopHits top = new TopHits(depth, PageCursor.getDefaultInstance());
     for (VectorScan.Candidate candidate : scan.bestFirst()) {
@@ -61,25 +63,44 @@ final class Neighbours {
     return top.inOrder();
   }
 
-  /** Which of these items are visible and pass the filter. */
-  private IntPredicate sift(int shard, SearchView view, int[] ordinals) throws IOException {
-    FixedBitSet visible = new FixedBitSet(view.reader().maxDoc());
-    for (int ordinal : ordinals) {
-      int doc = view.doc(ordinal);
-      if (doc >= 0) {
-        visible.set(doc);
+  /** Accepts the items of one shard that are visible and pass the filter. */
+  private record Passing(Matcher filter, SearchView view, List<Segment> segments)
+      implements VectorScan.Sieve {
+    @Override
+    public IntPredicate among(int[] ordinals) throws IOException {
+      FixedBitSet visible = new FixedBitSet(view.reader().maxDoc());
+      for (int ordinal : ordinals) {
+        int doc = view.doc(ordinal);
+        if (doc >= 0) {
+          visible.set(doc);
+        }
       }
-    }
-    BitSet accepted = new BitSet();
-    for (Segment segment : shards.segments()) {
-      if (segment.shard() == shard) {
+      BitSet accepted = new BitSet();
+      for (Segment segment : segments) {
         FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
         FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
-        filter.searchAmong(segment, own, (docs, count) -> {
- for (int i = 0; i < count; i++) { accepted.set(segment.ordinal(docs[i])); } });
+        filter.searchAmong(segment, own, into(accepted, segment));
       }
+      return accepted::get;
     }
-    return accepted::get;
+
+    @Override
+    public IntPredicate amongAll() throws IOException {
+      BitSet accepted = new BitSet();
+      filter.search(segments, segment -> into(accepted, segment));
+      return accepted::get;
+    }
+
+    private static MatchCollector into(BitSet accepted, Segment segment) throws IOException {
+      NumericDocValues column = segment.numbers(IndexFields.ORDINAL);
+      long[] ordinals = new long[MatchCollector.BATCH];
+      return (docs, count) -> {
+        column.longValues(count, docs, ordinals, 0);
+        for (int i = 0; i < count; i++) {
+          accepted.set((int) ordinals[i]);
+        }
+      };
+    }
   }
 
   /** In doubles, since the squares of very small or very large floats leave their range. */

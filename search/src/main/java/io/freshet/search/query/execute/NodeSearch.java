@@ -25,18 +25,19 @@ public final class NodeSearch {
   private final Deadline deadline;
   private final Boosts boosts;
   private final ShardSet all;
- private final Batch batch = new Batch();
+  private final Batch batch = new Batch();
 
   /**
    * @param views by shard; the caller holds them until the answer is made
    */
-  public NodeSearch(Search search, SortedMap<Integer, IndexView> views, Deadline deadline)
+  public NodeSearch(
+      Search search, SortedMap<Integer, IndexView> views, SegmentCache cache, Deadline deadline)
       throws IOException {
     this.search = search;
     this.words = search.getWords();
     this.deadline = deadline;
     this.boosts = new Boosts(search.getBoostsList());
-    this.all = new ShardSet(Maps.transformValues(views, SearchView.class::cast));
+    this.all = new ShardSet(Maps.transformValues(views, SearchView.class::cast), cache);
   }
 
   public void answer(QueryReply.Builder reply) throws IOException {
@@ -91,7 +92,8 @@ public final class NodeSearch {
     if (search.getSortCount() == 0) {
       matcher.search(
           shards.segments(),
-          segment -> new ScoreCollector(segment, top, new WordScores(segment, scored), boosts, batch),
+          segment ->
+              new ScoreCollector(segment, top, new WordScores(segment, scored), boosts, batch),
           () -> ScoreCollector.leastUseful(top, boosts.ceiling()));
     } else {
       matcher.search(shards.segments(), segment -> sorter(segment, top, scored));
@@ -117,6 +119,6 @@ public final class NodeSearch {
   }
 
   private ShardSet some(SortedMap<Integer, SearchView> views) throws IOException {
-    return views.size() == all.views().size() ? all : new ShardSet(views);
+    return views.size() == all.views().size() ? all : new ShardSet(views, all.cache());
   }
 }

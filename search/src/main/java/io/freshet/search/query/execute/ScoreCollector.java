@@ -1,7 +1,7 @@
 package io.freshet.search.query.execute;
 
-import java.io.IOException;
 import io.freshet.search.index.IndexFields;
+import java.io.IOException;
 import org.apache.lucene.index.NumericDocValues;
 
 /** Ranks one segment's matches by boosted score. It stops scoring a doc that can no longer win. */
@@ -16,7 +16,8 @@ final class ScoreCollector implements MatchCollector {
   private final NumericDocValues idHashes;
   private final Batch batch;
 
-  ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts, Batch batch) throws IOException {
+  ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts, Batch batch)
+      throws IOException {
     this.segment = segment;
     this.top = top;
     this.words = words;
@@ -46,7 +47,8 @@ final class ScoreCollector implements MatchCollector {
     idHashes.longValues(kept, docs, hashes, 0);
     for (int i = 0; i < kept; i++) {
       if (top.admits(TopHits.leadOf(scores[i], (int) hashes[i]))) {
-        top.offerScored(scores[i], (int) hashes[i], segment.shard(), segment.view(), segment.ordinal(docs[i]));
+        top.offerScored(
+            scores[i], (int) hashes[i], segment.shard(), segment.view(), segment.ordinal(docs[i]));
       }
     }
   }

@@ -6,8 +6,11 @@ import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.FieldId;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leaf of one shard's view.
@@ -22,6 +25,17 @@ record Segment(int shard, SearchView view, LeafReaderContext inView, LeafReaderC
 
   static String name(FieldId field) {
     return IndexFields.name(ref(field));
+  }
+
+  /** Its place among the segments that are searched together. */
+  int number() {
+    return inAll.ord;
+  }
+
+  /** The same for as long as the segment lasts; null for one that still grows. */
+  @Nullable Object identity() {
+    IndexReader.CacheHelper core = FilterLeafReader.unwrap(inView.reader()).getCoreCacheHelper();
+    return core == null ? null : core.getKey();
   }
 
   NumericDocValues numbers(String field) throws IOException {

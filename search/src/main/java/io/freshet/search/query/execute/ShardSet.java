@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.freshet.search.index.SearchView;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,10 +19,13 @@ import org.apache.lucene.search.ScoreMode;
 final class ShardSet {
   private final SortedMap<Integer, SearchView> views;
   private final IndexSearcher searcher;
-  private final TermLookups terms;
+  private final SegmentCache cache;
+  private final TermLookups terms = new TermLookups(this);
+  private final ListMultimap<Integer, Segment> byShard = ArrayListMultimap.create();
   private final List<Segment> segments = new ArrayList<>();
 
-  ShardSet(SortedMap<Integer, SearchView> views) throws IOException {
+  ShardSet(SortedMap<Integer, SearchView> views, SegmentCache cache) throws IOException {
+    this.cache = cache;
     this.views = views;
     // It takes no references and is never closed: the caller holds the views.
     IndexReader reader =
@@ -28,11 +33,12 @@ final class ShardSet {
             views.values().stream().map(SearchView::reader).toArray(IndexReader[]::new));
     searcher = new IndexSearcher(reader);
     searcher.setQueryCache(null);
-    terms = new TermLookups(reader);
+
     Iterator<LeafReaderContext> inAll = reader.leaves().iterator();
     views.forEach((shard, view) -> {
       for (LeafReaderContext inView : view.reader().leaves()) {
         segments.add(new Segment(shard, view, inView, inAll.next()));
+        byShard.put(shard, segments.getLast());
       }
     });
   }
@@ -43,6 +49,14 @@ final class ShardSet {
 
   IndexReader reader() {
     return searcher.getIndexReader();
+  }
+
+  SegmentCache cache() {
+    return cache;
+  }
+
+  List<Segment> segmentsOf(int shard) {
+    return byShard.get(shard);
   }
 
   TermLookups terms() {

@@ -12,9 +12,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks one segment's matches by sort keys. It writes the keys as bytes that order as the hits
@@ -50,18 +50,28 @@ final class SortCollector implements MatchCollector {
 
   private final Batch batch;
 
-/** A second reader of the first key, if it is a number, by which most docs lose in bulk. */
-private final @Nullable NumericDocValues firstNumbers;
+  /** A second reader of the first key, if it is a number, by which most docs lose in bulk. */
+  private final @Nullable NumericDocValues firstNumbers;
 
-private final long firstFlip;
-private int scoredDoc = -1;
- private float score;
+  private final long firstFlip;
+  private int scoredDoc = -1;
+  private float score;
 
-  SortCollector(Segment segment, TopHits top, List<SortKey> sort, WordScores words, Boosts boosts, Batch batch) throws IOException {
- this.batch = batch;
- SortKey first = sort.getFirst();
- this.firstFlip = flip(first);
- this.firstNumbers = first.getKind() == SortKey.Kind.NUMBER ? segment.numbers(Segment.name(first.getField())) : null;
+  SortCollector(
+      Segment segment,
+      TopHits top,
+      List<SortKey> sort,
+      WordScores words,
+      Boosts boosts,
+      Batch batch)
+      throws IOException {
+    this.batch = batch;
+    SortKey first = sort.getFirst();
+    this.firstFlip = flip(first);
+    this.firstNumbers =
+        first.getKind() == SortKey.Kind.NUMBER
+            ? segment.numbers(Segment.name(first.getField()))
+            : null;
     this.words = words;
     this.segment = segment;
     this.top = top;
@@ -83,24 +93,24 @@ private int scoredDoc = -1;
   }
 
   /** Turns a signed long into an unsigned one that rises with the rank. */
-private static long flip(SortKey by) {
-  return by.getDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
-}
-
-@Override
-public void collect(int[] docs, int count) throws IOException {
-  long[] values = batch.numbers();
-  if (firstNumbers != null) {
-    firstNumbers.longValues(count, docs, values, LAST_LEAD ^ firstFlip);
+  private static long flip(SortKey by) {
+    return by.getDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
   }
-  for (int i = 0; i < count; i++) {
-    if (firstNumbers == null || top.admits(values[i] ^ firstFlip)) {
-      consider(docs[i]);
+
+  @Override
+  public void collect(int[] docs, int count) throws IOException {
+    long[] values = batch.numbers();
+    if (firstNumbers != null) {
+      firstNumbers.longValues(count, docs, values, LAST_LEAD ^ firstFlip);
+    }
+    for (int i = 0; i < count; i++) {
+      if (firstNumbers == null || top.admits(values[i] ^ firstFlip)) {
+        consider(docs[i]);
+      }
     }
   }
-}
 
-private void consider(int doc) throws IOException {
+  private void consider(int doc) throws IOException {
     boolean present = columns[0].advance(doc);
     long lead = present ? columns[0].lead() : LAST_LEAD;
     if (top.admits(lead)) {
@@ -147,10 +157,10 @@ private void consider(int doc) throws IOException {
     @Override
     public boolean advance(int doc) throws IOException {
       if (doc != scoredDoc) {
- scoredDoc = doc;
- factors.read(new int[] {doc}, 1, batch.scores());
- score = words.of(doc, 0) * batch.scores()[0];
-}
+        scoredDoc = doc;
+        factors.read(new int[] {doc}, 1, batch.scores());
+        score = words.of(doc, 0) * batch.scores()[0];
+      }
       return true;
     }
 

@@ -1,13 +1,10 @@
 package io.freshet.search.query.execute;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReaderContext;
+import java.util.Optional;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermState;
@@ -23,94 +20,95 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds each term of a query in every segment once, for its statistics and its postings alike. */
 final class TermLookups {
-  private final IndexReader reader;
+  private static final int PLACE_BYTES = 112;
+
+  private record Place(TermState state, int docCount) {}
+
+  private final ShardSet shards;
   private final Map<String, @Nullable TermsEnum[]> dictionaries = new HashMap<>();
   private final Map<Term, Found> found = new HashMap<>();
 
-  TermLookups(IndexReader reader) {
-    this.reader = reader;
+  TermLookups(ShardSet shards) {
+    this.shards = shards;
   }
 
   Found find(String field, String text) throws IOException {
     Term term = new Term(field, text);
     Found known = found.get(term);
     if (known == null) {
-      known = new Found(term, dictionaries(field));
+      known =
+          new Found(
+              term,
+              shards
+                  .cache()
+                  .answers(shards, term, segment -> seek(segment, term), _ -> PLACE_BYTES));
       found.put(term, known);
     }
     return known;
   }
 
-  private @Nullable TermsEnum[] dictionaries(String field) throws IOException {
-    @Nullable TermsEnum[] leaves = dictionaries.get(field);
-    if (leaves == null) {
-      leaves = new TermsEnum[reader.leaves().size()];
-      for (LeafReaderContext leaf : reader.leaves()) {
-        Terms terms = leaf.reader().terms(field);
-        leaves[leaf.ord] = terms == null ? null : terms.iterator();
-      }
-      dictionaries.put(field, leaves);
+  private Optional<Place> seek(Segment segment, Term term) throws IOException {
+    TermsEnum terms = dictionary(segment, term.field());
+    return terms.seekExact(term.bytes())
+        ? Optional.of(new Place(terms.termState(), terms.docFreq()))
+        : Optional.empty();
+  }
+
+  private TermsEnum dictionary(Segment segment, String field) throws IOException {
+    @Nullable TermsEnum[] opened =
+        dictionaries.computeIfAbsent(field, _ -> new TermsEnum[shards.segments().size()]);
+    TermsEnum terms = opened[segment.number()];
+    if (terms == null) {
+      terms = Terms.getTerms(segment.inView().reader(), field).iterator();
+      opened[segment.number()] = terms;
     }
-    return leaves;
+    return terms;
   }
 
   /** Where one field's term is in each segment. */
-  static final class Found {
+  final class Found {
     private final Term term;
-    private final @Nullable TermsEnum[] dictionaries;
-    private final @Nullable TermState[] places;
-    private final int[] docCounts;
+    private final List<Optional<Place>> places;
 
-    private Found(Term term, @Nullable TermsEnum[] dictionaries) throws IOException {
+    private Found(Term term, List<Optional<Place>> places) {
       this.term = term;
-      this.dictionaries = dictionaries;
-      this.places = new TermState[dictionaries.length];
-      this.docCounts = new int[dictionaries.length];
-      for (int leaf = 0; leaf < dictionaries.length; leaf++) {
-        TermsEnum terms = dictionaries[leaf];
-        if (terms != null && terms.seekExact(term.bytes())) {
-          places[leaf] = terms.termState();
-          docCounts[leaf] = terms.docFreq();
-        }
-      }
+      this.places = places;
     }
 
     int docCount() {
-      return Arrays.stream(docCounts).sum();
+      int count = 0;
+      for (Optional<Place> place : places) {
+        count += place.isPresent() ? place.get().docCount() : 0;
+      }
+      return count;
     }
 
     /** The term's postings, with scores if there is a formula. */
     Part part(@Nullable SimScorer formula) {
       return segment ->
-          places[segment.inAll().ord] == null ? null : new Postings(segment.inAll(), formula);
+          places.get(segment.number()).map(place -> postings(segment, place, formula)).orElse(null);
     }
 
-    private final class Postings extends ScorerSupplier {
-      private final LeafReaderContext leaf;
-      private final @Nullable SimScorer formula;
+    private ScorerSupplier postings(Segment segment, Place place, @Nullable SimScorer formula) {
+      return new ScorerSupplier() {
+        @Override
+        public Scorer get(long leadCost) throws IOException {
+          TermsEnum terms = dictionary(segment, term.field());
+          terms.seekExact(term.bytes(), place.state());
+          return formula == null
+              ? new ConstantScoreScorer(
+                  0, ScoreMode.COMPLETE_NO_SCORES, terms.postings(null, PostingsEnum.NONE))
+              : new TermScorer(
+                  terms.postings(null, PostingsEnum.FREQS),
+                  formula,
+                  segment.inView().reader().getNormValues(term.field()));
+        }
 
-      Postings(LeafReaderContext leaf, @Nullable SimScorer formula) {
-        this.leaf = leaf;
-        this.formula = formula;
-      }
-
-      @Override
-      public Scorer get(long leadCost) throws IOException {
-        TermsEnum terms = requireNonNull(dictionaries[leaf.ord]);
-        terms.seekExact(term.bytes(), places[leaf.ord]);
-        return formula == null
-            ? new ConstantScoreScorer(
-                0, ScoreMode.COMPLETE_NO_SCORES, terms.postings(null, PostingsEnum.NONE))
-            : new TermScorer(
-                terms.postings(null, PostingsEnum.FREQS),
-                formula,
-                leaf.reader().getNormValues(term.field()));
-      }
-
-      @Override
-      public long cost() {
-        return docCounts[leaf.ord];
-      }
+        @Override
+        public long cost() {
+          return place.docCount();
+        }
+      };
     }
   }
 }

@@ -81,7 +81,7 @@ final class WordConditions {
         }
         for (LooseWord word : loose) {
           float score = field.getWeight() * LOOSE_MATCH_SCORE;
-          Part part = word.in(Segment.name(field.getField()), score);
+          Part part = word.in(shards, Segment.name(field.getField()), score);
           ways.add(scoring == null ? Way.plain(part) : new Way(part, part, score));
         }
       }

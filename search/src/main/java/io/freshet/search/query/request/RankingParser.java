@@ -35,9 +35,9 @@ final class RankingParser {
     settings.withKeys(List.of("weight", "min", "max", "half"));
     double min = settings.optional("min").map(at -> point(field, at)).orElse(0.0);
     if (field.spec().type() == FieldType.LONG && min < Long.MIN_VALUE) {
- throw settings.required("min").refuse("expected a value that fits in 64 bits");
-}
- boolean saturates = settings.optional("half").isPresent();
+      throw settings.required("min").refuse("expected a value that fits in 64 bits");
+    }
+    boolean saturates = settings.optional("half").isPresent();
     if (saturates == settings.optional("max").isPresent()) {
       throw settings.refuse(
           "give either 'max', the value that earns the whole weight, or 'half', which earns half");
