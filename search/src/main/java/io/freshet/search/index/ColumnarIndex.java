@@ -5,11 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
-import io.freshet.model.Cell;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
-import io.freshet.model.ItemRecord.Visibility;
-import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
@@ -26,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
@@ -43,7 +38,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
-  private static final int PREFETCHED_RECORDS = 32;
+
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
   private final NodeResources node;
@@ -53,6 +48,7 @@ final class ColumnarIndex implements ShardIndex {
   private final RecordStore records;
   private final VectorIndex vectors;
   private final FieldIndexes fields;
+  private final RecordWriter writer;
 
   /** Set from any thread. The next call of the writer throws it, and nothing more is saved. */
   private volatile @Nullable RuntimeException failure;
@@ -81,6 +77,7 @@ final class ColumnarIndex implements ShardIndex {
             Files.createDirectories(folder.resolve("vectors")),
             description == null ? null : description.sized());
     fields = new FieldIndexes(space, vectors);
+    writer = new RecordWriter(records, fields);
     node.openIndexes.incrementAndGet();
     try {
       if (description != null) {
@@ -113,15 +110,11 @@ final class ColumnarIndex implements ShardIndex {
         configurationVersion = configuration.version();
       }
       int bytes = 0;
-      for (List<ItemRecord> batch : Lists.partition(changed, PREFETCHED_RECORDS)) {
-        records.prefetch(batch);
-        for (ItemRecord record : batch) {
-          replace(record);
-          bytes += record.row().bytes().length;
-          if (bytes > BYTES_BETWEEN_UPKEEP) {
-            upkeep();
-            bytes = 0;
-          }
+      for (List<ItemRecord> batch : Lists.partition(changed, RecordWriter.BATCH)) {
+        bytes += writer.write(batch);
+        if (bytes > BYTES_BETWEEN_UPKEEP) {
+          upkeep();
+          bytes = 0;
         }
       }
       changesSinceCheckpoint += changed.size();
@@ -135,51 +128,6 @@ final class ColumnarIndex implements ShardIndex {
     } catch (RuntimeException e) {
       throw fail(e);
     }
-  }
-
-  private void replace(ItemRecord record) throws IOException {
-    RecordStore.Head held = records.find(record.id());
-    Row before = held == null ? Row.EMPTY : held.record().row();
-    Row after = record.row();
-    if (held != null && after.sequence() <= before.sequence()) {
-      return;
-    }
-    int ordinal = held == null ? records.add(record.id()) : held.ordinal();
-    boolean isDeleted = record.visibility() == Visibility.DELETED;
-    // Without a document an item is as good as deleted, and a new document starts out visible.
-    Visibility was = held == null ? Visibility.DELETED : held.record().visibility();
-    boolean needsText = was == Visibility.DELETED;
-    for (Cell cell : isDeleted ? removalsOf(before) : after.cellsChangedAfter(before.sequence())) {
-      needsText |= change(ordinal, before.cell(cell.group()), cell);
-    }
-    records.putHead(ordinal, record);
-    if (needsText && !isDeleted) {
-      fields.indexText(ordinal, (item, group) -> records.value(item, after.cell(group)));
-    }
-    if (record.visibility() != was) {
-      fields.setVisibility(ordinal, record.visibility());
-    }
-  }
-
-  private static List<Cell> removalsOf(Row row) {
-    return row.cells().stream().map(cell -> Cell.absent(cell.group())).toList();
-  }
-
-  /** Returns whether the item's text changed. */
-  private boolean change(int ordinal, Cell before, Cell after) throws IOException {
-    if (after.isLeftOut()) {
-      verify(
-          Objects.equals(before.version(), after.version()),
-          "a record leaves out a value of group %s that the index does not hold",
-          after.group());
-      return false;
-    }
-    Fields old = records.value(ordinal, before);
-    if (Objects.equals(old, after.fields())) {
-      return false;
-    }
-    records.putValue(ordinal, after);
-    return fields.change(ordinal, after.group(), old, after.fields());
   }
 
   private void upkeep() throws IOException {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.primitives.Ints;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
@@ -21,7 +23,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +59,23 @@ final class FieldIndexes implements Closeable {
     void set(int ordinal, @Nullable Object value) throws IOException;
   }
 
-  /** What one group indexes, by field id. */
+  private record Text(int id, TermField field) {}
+
+  private record Other(int id, Setter setter) {}
+
+  /** What one group indexes. */
   private static final class Group {
-    final Map<Integer, TermField> texts = new LinkedHashMap<>();
-    final Map<Integer, Setter> others = new LinkedHashMap<>();
+    final List<Text> texts = new ArrayList<>();
+    final List<Other> others = new ArrayList<>();
+
+    /** Those that a change of the group is likely to write. */
+    Column[] columns = {};
+
     int slots;
+
+    void writes(Column column) {
+      columns = ObjectArrays.concat(columns, column);
+    }
   }
 
   private final Workspace space;
@@ -71,11 +84,15 @@ final class FieldIndexes implements Closeable {
   private final TermIndex text;
   private final List<TermIndex> termIndexes = new ArrayList<>();
   private final Map<FieldRef, IndexedField> fields = new LinkedHashMap<>();
-  private final Map<Integer, Group> groups = new HashMap<>();
+
+  /** By id. A group that indexes nothing may be missing at the end. */
+  private final List<Group> groups = new ArrayList<>();
+
   private final Map<FieldRef, KeywordIndex> keywords = new LinkedHashMap<>();
   private final FilterCache filters = new FilterCache();
   private final WordSplitter splitter = new WordSplitter();
   private ImmutableMap<String, NumberColumn> numbers = ImmutableMap.of();
+  private int[] textGroups = {};
   private @Nullable FieldInfos infos;
 
   FieldIndexes(Workspace space, VectorIndex vectors) {
@@ -128,17 +145,29 @@ final class FieldIndexes implements Closeable {
     FieldRef ref = field.ref();
     fields.put(ref, field);
     infos = null;
-    Group group = groups.computeIfAbsent(ref.group(), _ -> new Group());
+    while (groups.size() <= ref.group()) {
+      groups.add(new Group());
+    }
+    Group group = groups.get(ref.group());
     group.slots = Math.max(group.slots, ref.field() + 1);
     switch (field.type()) {
-      case TEXT -> group.texts.put(ref.field(), field.asText());
+      case TEXT -> {
+        if (group.texts.isEmpty()) {
+          textGroups = Ints.concat(textGroups, new int[] {ref.group()});
+          group.writes(text.locations());
+        }
+        group.texts.add(new Text(ref.field(), field.asText()));
+      }
       case VECTOR ->
-          group.others.put(ref.field(), (item, value) -> vectors.put(ref, item, (float[]) value));
+          group.others.add(
+              new Other(ref.field(), (item, value) -> vectors.put(ref, item, (float[]) value)));
       case KEYWORD -> {
         KeywordIndex keyword = new KeywordIndex(space, field.name());
         keywords.put(ref, keyword);
         termIndexes.add(keyword.rare);
-        group.others.put(ref.field(), keyword::set);
+        group.others.add(new Other(ref.field(), keyword::set));
+        group.writes(keyword.masks);
+        group.writes(keyword.rare.locations());
         return keyword.open(saved);
       }
       default -> {
@@ -148,29 +177,45 @@ final class FieldIndexes implements Closeable {
                 .putAll(numbers)
                 .put(field.name(), number)
                 .buildOrThrow();
-        group.others.put(ref.field(), number::set);
+        group.others.add(new Other(ref.field(), number::set));
+        group.writes(number.columns().getFirst());
       }
     }
     return new BitSet();
   }
 
+  /** The groups whose old values a change of this one may need. */
+  int[] groupsReadBy(int group) {
+    return Ints.contains(textGroups, group) ? textGroups : new int[] {group};
+  }
+
+  /** Reads the columns that a change of a group may write, and returns a sum that means nothing. */
+  long touch(int ordinal, int group) {
+    long sum = 0;
+    if (group < groups.size()) {
+      for (Column column : groups.get(group).columns) {
+        sum += column.get(ordinal);
+      }
+    }
+    return sum;
+  }
+
   /** Indexes a group's change, except in its text. Returns whether the text changed. */
   boolean change(int ordinal, int groupId, @Nullable Fields before, @Nullable Fields after)
       throws IOException {
-    Group group = groups.get(groupId);
-    if (group == null) {
+    if (groupId >= groups.size() || groups.get(groupId).slots == 0) {
       return false;
     }
+    Group group = groups.get(groupId);
     @Nullable Object[] old = decode(before, group);
     @Nullable Object[] now = decode(after, group);
-    for (Map.Entry<Integer, Setter> field : group.others.entrySet()) {
-      int id = field.getKey();
-      if (!Objects.deepEquals(old[id], now[id])) {
-        field.getValue().set(ordinal, now[id]);
+    for (Other field : group.others) {
+      if (!Objects.deepEquals(old[field.id()], now[field.id()])) {
+        field.setter().set(ordinal, now[field.id()]);
       }
     }
-    for (int id : group.texts.keySet()) {
-      if (!Objects.equals(old[id], now[id])) {
+    for (Text field : group.texts) {
+      if (!Objects.equals(old[field.id()], now[field.id()])) {
         return true;
       }
     }
@@ -184,15 +229,13 @@ final class FieldIndexes implements Closeable {
   /** Replaces the item's text document. */
   void indexText(int ordinal, Values values) throws IOException {
     text.startDocument(ordinal, isVisible(ordinal));
-    for (Map.Entry<Integer, Group> entry : groups.entrySet()) {
-      Group group = entry.getValue();
-      if (!group.texts.isEmpty()) {
-        @Nullable Object[] held = decode(values.of(ordinal, entry.getKey()), group);
-        group.texts.forEach((id, field) -> {
-          if (held[id] instanceof String words) {
-            indexWords(field, words);
-          }
-        });
+    for (int id : textGroups) {
+      Group group = groups.get(id);
+      @Nullable Object[] held = decode(values.of(ordinal, id), group);
+      for (Text field : group.texts) {
+        if (held[field.id()] instanceof String words) {
+          indexWords(field.field(), words);
+        }
       }
     }
   }
@@ -245,9 +288,9 @@ final class FieldIndexes implements Closeable {
 
   private FieldInfos describe() {
     List<FieldInfo> described = new ArrayList<>();
-    for (Group group : groups.values()) {
-      for (TermField field : group.texts.values()) {
-        described.add(field.describe(described.size(), DocValuesType.NONE));
+    for (Group group : groups) {
+      for (Text field : group.texts) {
+        described.add(field.field().describe(described.size(), DocValuesType.NONE));
       }
     }
     Stream.concat(Stream.of(IndexFields.ORDINAL, IndexFields.ID_HASH), numbers.keySet().stream())

@@ -50,21 +50,50 @@ final class ItemLeaf extends FilterLeafReader {
     if (column != null) {
       return numbers(column.at(view.snapshot));
     }
-    boolean isHash = field.equals(IndexFields.ID_HASH);
-    if (!isHash && !field.equals(IndexFields.ORDINAL)) {
-      return null;
+    return switch (field) {
+      case IndexFields.ID_HASH -> hashes();
+      case IndexFields.ORDINAL ->
+          new EveryDoc() {
+            @Override
+            public long longValue() {
+              return ordinals[docID()];
+            }
+          };
+      default -> null;
+    };
+  }
+
+  private abstract class EveryDoc extends DenseValues {
+    EveryDoc() {
+      super(maxDoc());
     }
-    return new DenseValues(maxDoc()) {
+
+    @Override
+    protected boolean load(int target) {
+      return true;
+    }
+  }
+
+  private NumericDocValues hashes() {
+    return new EveryDoc() {
       @Override
-      protected boolean load(int target) {
-        return true;
+      public long longValue() {
+        return view.hashes.get(ordinals[docID()]);
       }
 
       @Override
-      public long longValue() {
-        return isHash ? view.hashes.get(ordinals[docID()]) : ordinals[docID()];
+      public void longValues(int size, int[] docs, int from, long[] values, int to, long missing) {
+        view.hashes.get(ordinalsOf(docs, from, size), values, to);
       }
     };
+  }
+
+  private int[] ordinalsOf(int[] docs, int from, int size) {
+    int[] found = new int[size];
+    for (int i = 0; i < size; i++) {
+      found[i] = ordinals[docs[from + i]];
+    }
+    return found;
   }
 
   private NumericDocValues numbers(NumberColumn.Reader column) {
@@ -80,6 +109,11 @@ final class ItemLeaf extends FilterLeafReader {
       @Override
       public long longValue() {
         return value;
+      }
+
+      @Override
+      public void longValues(int size, int[] docs, int from, long[] values, int to, long missing) {
+        column.get(ordinalsOf(docs, from, size), values, to, missing);
       }
     };
   }

@@ -42,7 +42,7 @@ final class KeywordIndex {
   record View(Column masks, ImmutableList<String> common, List<SegmentView> rare) {}
 
   final TermIndex rare;
-  private final Column masks;
+  final Column masks;
   private final Map<String, Integer> bits = new LinkedHashMap<>();
   private ImmutableList<String> common = ImmutableList.of();
 

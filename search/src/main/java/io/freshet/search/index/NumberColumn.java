@@ -41,7 +41,18 @@ final class NumberColumn {
       return values.get(ordinal) ^ Long.MIN_VALUE;
     }
 
-    /** Whether what {@link #get} gave is a value. */
+    /**
+     * As {@link Column.Reader#get(int[], long[], int)}, with a default for items without a value.
+     */
+    void get(int[] ordinals, long[] numbers, int offset, long missing) {
+      values.get(ordinals, numbers, offset);
+      for (int i = 0; i < ordinals.length; i++) {
+        long got = numbers[offset + i] ^ Long.MIN_VALUE;
+        numbers[offset + i] = isValue(ordinals[i], got) ? got : missing;
+      }
+    }
+
+    /** Whether what {@link #get(int)} gave is a value. */
     boolean isValue(int ordinal, long got) {
       return got != Long.MIN_VALUE || isLowest.get(ordinal) != 0;
     }

@@ -30,6 +30,13 @@ final class WordSplitter {
   static final int MAX_WORD_CHARS = 255;
 
   private static final int MAX_REMEMBERED_CHARS = 24;
+  private static final int SLOT_BITS = 17;
+  private static final int BATCH = 64;
+  private static final int LOWER_CASE = 0x20;
+
+  /** The slot of a run that needs no answer. */
+  private static final int PLAIN = 1 << SLOT_BITS;
+
   private static final int CJK_SCRIPTS =
       CJKBigramFilter.HAN
           | CJKBigramFilter.HIRAGANA
@@ -67,54 +74,83 @@ final class WordSplitter {
   private record Answer(char[] run, byte[] terms) {}
 
   /** Shared without locks: an answer is immutable, and a newer one just takes its slot. */
-  private static final Answer[] ANSWERS = new Answer[1 << 17];
+  private static final Answer[] ANSWERS = new Answer[PLAIN + 1];
+
+  static {
+    Arrays.fill(ANSWERS, new Answer(new char[0], new byte[0]));
+  }
 
   private final byte[] word = new byte[MAX_WORD_CHARS];
 
+  // The runs that have been found and not yet given to the sink.
+  private final int[] starts = new int[BATCH];
+  private final int[] ends = new int[BATCH];
+  private final int[] slots = new int[BATCH];
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   void split(String text, Sink sink) {
     char[] chars = text.toCharArray();
+    int runs = 0;
     for (int start = 0, end; start < chars.length; start = end + 1) {
-      end = copyPlainWord(chars, start);
-      if (end < chars.length && !isSpace(chars[end])) {
-        do {
-          end++;
-        } while (end < chars.length && !isSpace(chars[end]));
-        replay(termsOf(chars, start, end), start, sink);
-      } else if (end > start) {
+      int hash = 0;
+      boolean isPlain = true;
+      for (end = start; end < chars.length && !isSpace(chars[end]); end++) {
+        hash = (hash + chars[end]) * 0x9E3779B1;
+        isPlain &= isLetterOrDigit(chars[end]);
+      }
+      if (end > start) {
+        starts[runs] = start;
+        ends[runs] = end;
+        slots[runs++] =
+            isPlain && end - start <= MAX_WORD_CHARS ? PLAIN : hash >>> (Integer.SIZE - SLOT_BITS);
+      }
+      if (runs == BATCH) {
+        emit(chars, runs, sink);
+        runs = 0;
+      }
+    }
+    emit(chars, runs, sink);
+  }
+
+  private void emit(char[] chars, int runs, Sink sink) {
+    // Read in one loop, the answers' cache misses overlap.
+    int sum = 0;
+    for (int run = 0; run < runs; run++) {
+      Answer answer = ANSWERS[slots[run]];
+      sum += answer.run.length + answer.terms.length;
+    }
+    touched = sum;
+    for (int run = 0; run < runs; run++) {
+      int start = starts[run];
+      int end = ends[run];
+      if (slots[run] == PLAIN) {
+        for (int at = start; at < end; at++) {
+          word[at - start] = (byte) (chars[at] | LOWER_CASE);
+        }
         sink.accept(word, 0, end - start, 1, start, end);
+      } else {
+        replay(termsOf(chars, start, end, slots[run]), start, sink);
       }
     }
   }
 
-  /** Copies ASCII letters and digits in lower case, and returns where they end. */
-  private int copyPlainWord(char[] chars, int start) {
-    int limit = Math.min(chars.length, start + MAX_WORD_CHARS);
-    for (int at = start; at < limit; at++) {
-      char next = chars[at];
-      int lower = next | 0x20;
-      if ((lower < 'a' || lower > 'z') && (next < '0' || next > '9')) {
-        return at;
-      }
-      word[at - start] = (byte) lower;
-    }
-    return limit;
+  private static boolean isLetterOrDigit(char next) {
+    return (char) ((next | LOWER_CASE) - 'a') < 26 || (char) (next - '0') < 10;
   }
 
   private static boolean isSpace(char next) {
     return next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r');
   }
 
-  private static byte[] termsOf(char[] chars, int start, int end) {
+  private static byte[] termsOf(char[] chars, int start, int end, int slot) {
     if (end - start > MAX_REMEMBERED_CHARS) {
       return askIcu(new String(chars, start, end - start));
     }
-    int hash = 0;
-    for (int at = start; at < end; at++) {
-      hash = (hash + chars[at]) * 0x9E3779B1;
-    }
-    int slot = hash >>> Integer.numberOfLeadingZeros(ANSWERS.length - 1);
     Answer answer = ANSWERS[slot];
-    if (answer == null || !Arrays.equals(answer.run, 0, answer.run.length, chars, start, end)) {
+    if (!Arrays.equals(answer.run, 0, answer.run.length, chars, start, end)) {
       char[] run = Arrays.copyOfRange(chars, start, end);
       answer = new Answer(run, askIcu(new String(run)));
       ANSWERS[slot] = answer;

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
@@ -180,6 +181,45 @@ class ShardIndexTest {
       assertThat(early.get(second)).isNull();
       assertThat(late.get(first)).isEqualTo(one);
       assertThat(late.get(second)).isEqualTo(two);
+    }
+  }
+
+  @Test
+  void theNewestRecordOfAnItemWinsWithinOneCall() throws IOException {
+    List<ItemRecord> records =
+        Stream.of(1, 3, 2)
+            .map(at ->
+                new ItemRecord(
+                    ItemId.of("a"), Visibility.VISIBLE, row(at, 0, Fields.of("title" + at))))
+            .toList();
+    try (ShardIndexes indexes = indexes();
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+      index.apply(ModelShard.CONFIGURATION, records, new Progress(3, 3));
+      SearchView view = (SearchView) index.openView();
+      assertThat(view.get(ItemId.of("a"))).isEqualTo(records.get(1));
+      assertThat(view.reader().numDocs()).isOne();
+      assertThat(count(view, word(ModelShard.TITLE, "title3"))).isOne();
+    }
+  }
+
+  @Test
+  void moreItemsThanOneOverlayHoldsAreAllFound() throws IOException {
+    int items = 140_000;
+    List<ItemRecord> records =
+        IntStream.rangeClosed(1, items)
+            .mapToObj(n ->
+                new ItemRecord(
+                    ItemId.of("i" + n),
+                    Visibility.VISIBLE,
+                    row(n, 0, Fields.of("all of" + n % 8192))))
+            .toList();
+    try (ShardIndexes indexes = new ShardIndexes(folder, 1L << 30, ModelVectors::open);
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+      index.apply(ModelShard.CONFIGURATION, records, new Progress(items, items));
+      SearchView view = (SearchView) index.openView();
+      assertThat(count(view, new PhraseQuery(IndexFields.name(ModelShard.TITLE), "all", "of1")))
+          .isEqualTo(items / 8192 + 1);
+      assertThat(count(view, word(ModelShard.TITLE, "all"))).isEqualTo(items);
     }
   }
 

@@ -154,7 +154,11 @@ record ViewCheck(SearchView view, ModelShard.State state) {
   private static @Nullable Long number(LeafReaderContext leaf, String name, int doc)
       throws IOException {
     NumericDocValues values = DocValues.getNumeric(leaf.reader(), name);
-    return values.advanceExact(doc) ? values.longValue() : null;
+    Long one = values.advanceExact(doc) ? values.longValue() : null;
+    long[] inBulk = new long[1];
+    DocValues.getNumeric(leaf.reader(), name).longValues(1, new int[] {doc}, inBulk, -77);
+    assertThat(inBulk[0]).isEqualTo(one == null ? -77 : one);
+    return one;
   }
 
   private static List<String> keywords(ItemRecord record, FieldRef field) {

@@ -26,11 +26,6 @@ public final class Column {
     return pages[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
   }
 
-  /** Reads what setting the item's value will read, and returns a sum that means nothing. */
-  public long touch(int ordinal) {
-    return get(ordinal) + owner.stamps()[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
-  }
-
   public void set(int ordinal, long value) {
     long[] page = pages[ordinal >>> PAGE_BITS];
     long old = page[ordinal & PAGE_MASK];
@@ -94,6 +89,21 @@ public final class Column {
       }
       VarHandle.loadLoadFence();
       return undo.rewind(id, value, stamp, position);
+    }
+
+    /**
+     * Reads many items in loops whose cache misses overlap, into {@code values} from an offset on.
+     */
+    public void get(int[] ordinals, long[] values, int offset) {
+      for (int i = 0; i < ordinals.length; i++) {
+        values[offset + i] = pages[ordinals[i] >>> PAGE_BITS][ordinals[i] & PAGE_MASK];
+      }
+      VarHandle.loadLoadFence();
+      for (int i = 0; i < ordinals.length; i++) {
+        if (stamps[ordinals[i] >>> PAGE_BITS][ordinals[i] & PAGE_MASK] > position) {
+          values[offset + i] = get(ordinals[i]);
+        }
+      }
     }
   }
 }

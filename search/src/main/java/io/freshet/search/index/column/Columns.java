@@ -83,6 +83,11 @@ public final class Columns {
     return oldest == null ? nextSnapshot : oldest.number();
   }
 
+  /** Reads what any change of the item will read, and returns a number that means nothing. */
+  public long touch(int ordinal) {
+    return stamps[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+  }
+
   long[][] stamps() {
     return stamps;
   }

@@ -33,6 +33,17 @@ final class OrdinalTable {
     return table[hash & (table.length - 1)];
   }
 
+  /** The first ordinal with this hash, or -1. */
+  int guess(int hash) {
+    long[] table = slots;
+    int mask = table.length - 1;
+    int at = hash & mask;
+    while (table[at] != 0 && (int) (table[at] >>> 32) != hash) {
+      at = (at + 1) & mask;
+    }
+    return (int) table[at] - 1;
+  }
+
   void add(int hash, int ordinal) {
     if (++size > slots.length / 4 * 3) {
       long[] grown = new long[2 * slots.length];

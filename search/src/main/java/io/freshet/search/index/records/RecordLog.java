@@ -74,17 +74,14 @@ final class RecordLog implements Closeable {
     return address == 0 ? null : entry(address);
   }
 
-  /** Brings the latest entries of these items into the cache, and returns a sum of what it read. */
-  long touch(int slot, int[] ordinals, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += addresses[slot].touch(ordinals[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      long address = addresses[slot].get(ordinals[i]);
-      sum += file(address).touch(offset(address));
-    }
-    return sum;
+  /** The item's latest address, or 0. It changes whenever the item's entry does. */
+  long addressOf(int slot, int ordinal) {
+    return slot < addresses.length ? addresses[slot].get(ordinal) : 0;
+  }
+
+  /** Brings the start of an entry into the cache, and returns a sum of what it read. */
+  int touch(long address) {
+    return address == 0 ? 0 : file(address).touch(offset(address));
   }
 
   /** Stores a payload that is given in parts. */

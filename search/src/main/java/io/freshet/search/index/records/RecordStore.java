@@ -78,23 +78,44 @@ public final class RecordStore implements Closeable {
   }
 
   /**
-   * Brings the heads that some records will replace into the cache. Each step is taken for all of
-   * them in one loop, so that their cache misses overlap.
+   * Finds the heads that some records will replace, null for a new item. Each step is taken for all
+   * of them in one loop, so that their cache misses overlap.
    */
-  public void prefetch(List<ItemRecord> records) {
+  public @Nullable Head[] findAll(List<ItemRecord> records) {
     long sum = 0;
     for (ItemRecord record : records) {
       sum += ordinals.touch(record.id().hash());
     }
-    int[] found = new int[records.size()];
-    int count = 0;
-    for (ItemRecord record : records) {
-      Integer ordinal = ordinals.find(record.id().hash(), Integer::valueOf);
-      if (ordinal != null) {
-        found[count++] = ordinal;
+    long[] addresses = new long[records.size()];
+    for (int i = 0; i < addresses.length; i++) {
+      int ordinal = ordinals.guess(records.get(i).id().hash());
+      if (ordinal >= 0) {
+        addresses[i] = heads.addressOf(HEAD_SLOT, ordinal);
+        sum += space.columns().touch(ordinal);
       }
     }
-    touched = sum + heads.touch(HEAD_SLOT, found, count);
+    for (long address : addresses) {
+      sum += heads.touch(address);
+    }
+    touched = sum;
+    @Nullable Head[] found = new Head[addresses.length];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = find(records.get(i).id());
+    }
+    return found;
+  }
+
+  /** Brings some large values into the cache. Each is named by an ordinal followed by a group. */
+  public void prefetchValues(int[] wanted, int length) {
+    long[] addresses = new long[length / 2];
+    for (int i = 0; i < addresses.length; i++) {
+      addresses[i] = values.addressOf(wanted[2 * i + 1], wanted[2 * i]);
+    }
+    long sum = 0;
+    for (long address : addresses) {
+      sum += values.touch(address);
+    }
+    touched = sum;
   }
 
   public @Nullable Head find(ItemId id) {

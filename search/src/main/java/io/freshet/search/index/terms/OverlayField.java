@@ -1,6 +1,5 @@
 package io.freshet.search.index.terms;
 
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +14,13 @@ public final class OverlayField {
   private final TermOrder order;
   private byte[] norms = {};
 
-  /** If the field has positions: for each occurrence, its position and the one before it. */
-  private int[] occurrences = {};
+  /**
+   * Positions of terms that a doc has more than once. Each pair is a position and what {@link
+   * PostingList#positions} gave before it was added.
+   */
+  private int[] repeats = {};
 
+  private int repeatsUsed;
   private int occurrenceCount;
   private int docCount;
 
@@ -63,19 +66,23 @@ public final class OverlayField {
   private void addWaiting() {
     table.prefetch(hashes, waiting);
     boolean hasPositions = field.hasPositions();
-    if (hasPositions && occurrences.length < 2 * (occurrenceCount + waiting)) {
-      occurrences = Arrays.copyOf(occurrences, 4 * (occurrenceCount + waiting));
-    }
     for (int i = 0, at = 0; i < waiting; i++, at += TermKeys.size(keys[at])) {
-      int previous = table.add(keys, at, hashes[i], doc, occurrenceCount);
-      if (hasPositions) {
-        occurrences[2 * occurrenceCount] = positions[i];
-        occurrences[2 * occurrenceCount + 1] = previous;
+      int posting = table.add(keys, at, hashes[i], doc, positions[i]);
+      if (posting != 0 && hasPositions) {
+        addRepeat(table.pool(), posting + 1, positions[i]);
       }
-      occurrenceCount++;
     }
+    occurrenceCount += waiting;
     waiting = 0;
     keysUsed = 0;
+  }
+
+  private void addRepeat(int[] pool, int link, int repeatAt) {
+    repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
+    repeats[repeatsUsed] = repeatAt;
+    repeats[repeatsUsed + 1] = pool[link];
+    pool[link] = ~repeatsUsed;
+    repeatsUsed += 2;
   }
 
   void finish() {
@@ -88,7 +95,7 @@ public final class OverlayField {
   }
 
   long bytes() {
-    return table.bytes() + norms.length + (long) Integer.BYTES * occurrences.length;
+    return table.bytes() + norms.length + (long) Integer.BYTES * repeats.length;
   }
 
   /** The field as it is now, for any thread; null if it has no terms. */
@@ -102,6 +109,6 @@ public final class OverlayField {
         table,
         order,
         new OverlayTerms.Extent(
-            maxDoc, table.listing(), norms, occurrences, docCount, table.postings(), total));
+            maxDoc, table.listing(), norms, repeats, docCount, table.postings(), total));
   }
 }

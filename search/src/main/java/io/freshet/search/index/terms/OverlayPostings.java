@@ -3,6 +3,7 @@ package io.freshet.search.index.terms;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
@@ -11,21 +12,22 @@ final class OverlayPostings extends PostingsEnum {
   private final PostingList postings;
   private final boolean hasFrequencies;
   private final boolean hasPositions;
-  private final int[] occurrences;
+  private final int[] repeats;
   private int index = -1;
   private int doc = -1;
 
-  /** The positions of one doc that are still to be read, last first. */
+  /** The positions of one doc, last first. */
   private int[] positions = IntsRef.EMPTY_INTS;
 
+  private int positionCount;
   private int positionsLeft;
   private int positionsDoc = -1;
 
-  OverlayPostings(PostingList postings, TermField field, int[] occurrences) {
+  OverlayPostings(PostingList postings, TermField field, int[] repeats) {
     this.postings = postings;
     this.hasFrequencies = field.hasFrequencies();
     this.hasPositions = field.hasPositions();
-    this.occurrences = occurrences;
+    this.repeats = repeats;
   }
 
   @Override
@@ -43,6 +45,15 @@ final class OverlayPostings extends PostingsEnum {
     return moveTo(postings.firstAtOrAfter(target, index + 1));
   }
 
+  @Override
+  public void intoBitSet(int upTo, FixedBitSet docs, int offset) {
+    int end = postings.firstAtOrAfter(upTo, index);
+    for (int at = index; at < end; at++) {
+      docs.set(postings.doc(at) - offset);
+    }
+    moveTo(end);
+  }
+
   private int moveTo(int newIndex) {
     index = newIndex;
     doc = index < postings.count() ? postings.doc(index) : NO_MORE_DOCS;
@@ -57,14 +68,11 @@ final class OverlayPostings extends PostingsEnum {
   @Override
   public int freq() {
     int frequency = hasFrequencies ? postings.frequency(index) : 1;
-    if (frequency < TermTable.COUNT_MASK || !hasPositions) {
+    if (frequency < TermTable.MAX_FREQUENCY || !hasPositions) {
       return frequency;
     }
-    int counted = 0;
-    for (int at = postings.lastOccurrence(index); at != TermTable.NO_OCCURRENCE; at = before(at)) {
-      counted++;
-    }
-    return counted;
+    loadPositions();
+    return positionCount;
   }
 
   @Override
@@ -72,21 +80,26 @@ final class OverlayPostings extends PostingsEnum {
     if (!hasPositions) {
       return -1;
     }
-    if (positionsDoc != doc) {
-      positionsDoc = doc;
-      positionsLeft = 0;
-      for (int at = postings.lastOccurrence(index);
-          at != TermTable.NO_OCCURRENCE;
-          at = before(at)) {
-        positions = ArrayUtil.grow(positions, positionsLeft + 1);
-        positions[positionsLeft++] = occurrences[2 * at];
-      }
-    }
+    loadPositions();
     return positions[--positionsLeft];
   }
 
-  private int before(int occurrence) {
-    return occurrences[2 * occurrence + 1];
+  private void loadPositions() {
+    if (positionsDoc != doc) {
+      positionsDoc = doc;
+      positionCount = 0;
+      int link = postings.positions(index);
+      for (; link < 0; link = repeats[~link + 1]) {
+        push(repeats[~link]);
+      }
+      push(link);
+      positionsLeft = positionCount;
+    }
+  }
+
+  private void push(int position) {
+    positions = ArrayUtil.grow(positions, positionCount + 1);
+    positions[positionCount++] = position;
   }
 
   @Override

@@ -23,7 +23,7 @@ final class OverlayTerms extends Terms {
       int maxDoc,
       TermTable.Listing terms,
       byte[] norms,
-      int[] occurrences,
+      int[] repeats,
       int docCount,
       long postingCount,
       long occurrenceCount) {}
@@ -165,7 +165,7 @@ final class OverlayTerms extends Terms {
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      return new OverlayPostings(requireNonNull(postings), field, extent.occurrences());
+      return new OverlayPostings(requireNonNull(postings), field, extent.repeats());
     }
 
     @Override

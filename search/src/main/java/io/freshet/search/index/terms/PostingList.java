@@ -17,21 +17,22 @@ record PostingList(int[] pool, int first, int stride, int count) {
     VarHandle.loadLoadFence();
     int first = current + 1 + TermKeys.size(pool[current + 1]);
     PostingList all = new PostingList(pool, first, table.stride, state & TermTable.COUNT_MASK);
-    return state >>> TermTable.COUNT_BITS < maxDoc
+    return all.doc(all.count - 1) < maxDoc
         ? all
         : new PostingList(pool, first, table.stride, all.firstAtOrAfter(maxDoc, 0));
   }
 
   int doc(int index) {
-    return pool[first + index * stride] >>> TermTable.COUNT_BITS;
+    return pool[first + index * stride] >>> TermTable.FREQUENCY_BITS;
   }
 
-  /** It stops at {@link TermTable#COUNT_MASK}. */
+  /** It stops at {@link TermTable#MAX_FREQUENCY}. */
   int frequency(int index) {
-    return pool[first + index * stride] & TermTable.COUNT_MASK;
+    return pool[first + index * stride] & TermTable.MAX_FREQUENCY;
   }
 
-  int lastOccurrence(int index) {
+  /** The only position, or the complement of an index into the overlay field's repeats. */
+  int positions(int index) {
     return pool[first + index * stride + 1];
   }
 

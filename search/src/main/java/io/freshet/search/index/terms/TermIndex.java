@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An inverted index with at most one current document for each item. Only the writer calls it. */
 public final class TermIndex implements Closeable {
+
   /** The writer waits for the background threads rather than go past these. */
   private static final int MAX_DRAINS = 2;
 

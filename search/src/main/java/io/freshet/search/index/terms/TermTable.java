@@ -10,19 +10,18 @@ import org.jspecify.annotations.Nullable;
  * nothing. One thread adds. Others read the documents that were complete when their view was
  * opened, whose postings never change.
  *
- * <p>Each term has a block in the pool: one int with its last doc and the count of its postings,
- * its {@link TermKeys key}, and room for a power of two of postings. A full block is copied to one
- * of twice the size, and its first int becomes the complement of the new address. A posting is one
- * int, the doc followed by the frequency. If the field has positions, a second int names the doc's
- * last occurrence of the term.
+ * <p>Each term has a block in the pool: one int of state, its {@link TermKeys key}, and room for a
+ * power of two of postings. The state is the low bits of the last doc followed by the count of
+ * postings. A full block is copied to one of twice the size, and its state becomes the complement
+ * of the new address. A posting is one int, the doc followed by the frequency, and one more if the
+ * field has positions.
  */
 final class TermTable {
-  /** The low bits of an int whose high bits are a doc. */
-  static final int COUNT_BITS = 16;
-
-  static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
-  static final int MAX_DOCS = 1 << (Integer.SIZE - 1 - COUNT_BITS);
-  static final int NO_OCCURRENCE = -1;
+  private static final int DOC_BITS = 17;
+  static final int MAX_DOCS = 1 << DOC_BITS;
+  static final int FREQUENCY_BITS = Integer.SIZE - DOC_BITS;
+  static final int MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1;
+  static final int COUNT_MASK = 2 * MAX_DOCS - 1;
   private static final int FIRST_ROOM = 2;
 
   /** Ints in a posting. */
@@ -70,8 +69,12 @@ final class TermTable {
     touched = sum;
   }
 
-  /** Adds an occurrence, and returns the doc's previous one if the field has positions. */
-  int add(int[] keys, int at, int hash, int doc, int occurrence) {
+  /**
+   * Adds an occurrence.
+   *
+   * @return 0 if it is the doc's first, and otherwise the address of the doc's posting
+   */
+  int add(int[] keys, int at, int hash, int doc, int position) {
     long[] table = slots;
     int slot = slotOf(table, keys, at, hash);
     int block = (int) table[slot];
@@ -79,8 +82,11 @@ final class TermTable {
     int count = state & COUNT_MASK;
     int header = 1 + TermKeys.size(keys[at]);
     int last = block + header + (count - 1) * stride;
-    if (count > 0 && state >>> COUNT_BITS == doc) {
-      return repeat(pool, last, occurrence);
+    int docTag = (doc << (DOC_BITS + 1)) & Integer.MAX_VALUE;
+    // The tag spares a read of the last posting, which is seldom in the cache.
+    if (count > 0 && state - count == docTag && pool[last] >>> FREQUENCY_BITS == doc) {
+      pool[last] += (pool[last] & MAX_FREQUENCY) < MAX_FREQUENCY ? 1 : 0;
+      return last;
     }
     boolean moves = count == 0 || (count >= FIRST_ROOM && Integer.bitCount(count) == 1);
     int target = moves ? allocate(header + Math.max(FIRST_ROOM, 2 * count) * stride) : block;
@@ -91,12 +97,12 @@ final class TermTable {
       System.arraycopy(blocks, block, blocks, target, header + count * stride);
     }
     int posting = target + header + count * stride;
-    blocks[posting] = (doc << COUNT_BITS) | 1;
+    blocks[posting] = (doc << FREQUENCY_BITS) | 1;
     if (stride == 2) {
-      blocks[posting + 1] = occurrence;
+      blocks[posting + 1] = position;
     }
     VarHandle.storeStoreFence();
-    blocks[target] = (doc << COUNT_BITS) | (count + 1);
+    blocks[target] = docTag | (count + 1);
     postings++;
     if (moves) {
       VarHandle.storeStoreFence();
@@ -107,19 +113,7 @@ final class TermTable {
         blocks[block] = ~target;
       }
     }
-    return NO_OCCURRENCE;
-  }
-
-  private int repeat(int[] blocks, int posting, int occurrence) {
-    if ((blocks[posting] & COUNT_MASK) < COUNT_MASK) {
-      blocks[posting]++;
-    }
-    if (stride == 1) {
-      return NO_OCCURRENCE;
-    }
-    int previous = blocks[posting + 1];
-    blocks[posting + 1] = occurrence;
-    return previous;
+    return 0;
   }
 
   /** The term's slot, or the free one where it belongs. */
