@@ -9,6 +9,7 @@ import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.TestCluster.Node;
@@ -195,6 +196,37 @@ class ReadPathTest {
         .network()
         .setConditions(Conditions.HEALTHY.withLoss(0.02).withDuplication(0.05).withReordering(0.2));
     assertThat(searchEvery(Duration.ofMillis(5), 300)).hasSize(300);
+  }
+
+  @Test
+  void nodesThatAreOnlyFarAwayStillAnswer() {
+    start(2);
+    cluster
+        .world
+        .network()
+        .setConditions(Conditions.HEALTHY.withDelay(Duration.ofMillis(150), Duration.ofMillis(5)));
+    assertThat(ids(cluster.search(EVERYTHING))).hasSize(ITEMS);
+    List<Duration> times = searchEvery(Duration.ofMillis(100), 100);
+    assertThat(times.getLast()).as("two round trips").isLessThan(Duration.ofMillis(700));
+  }
+
+  @Test
+  void aSlowNodeGetsFewerCallsThanItsPeers() {
+    start(3);
+    SimulatedNode slow = cluster.nodes.getFirst().process;
+    List<NodeId> called = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .observe(message -> {
+          called.add(message.to());
+          if (message.to().equals(slow.id()) && !slow.isPaused()) {
+            slow.pause();
+            cluster.world.schedule(Duration.ofMillis(15), slow::resume);
+          }
+        });
+    searchEvery(Duration.ofMillis(2), 1000);
+    assertThat(Collections.frequency(called, slow.id())).isBetween(1, 50);
   }
 
   @Test

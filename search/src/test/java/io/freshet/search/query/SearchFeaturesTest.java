@@ -10,7 +10,9 @@ import io.freshet.model.json.Json;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,22 @@ class SearchFeaturesTest {
     assertThat(ids(cluster.search("{'q':'starter','typos':true}")))
         .startsWith("1")
         .containsOnly("0", "1", "2");
+  }
+
+  @Test
+  void typosAreForgivenInTheLongestWordsOfAnyScript() {
+    List<String> words =
+        Stream.of('a', 'а', 'क')
+            .map(first ->
+                IntStream.range(0, 40)
+                    .mapToObj(i -> Character.toString(first + i % 20))
+                    .collect(Collectors.joining()))
+            .toList();
+    titles(words.toArray(String[]::new));
+    for (int i = 0; i < words.size(); i++) {
+      String typed = words.get(i).substring(0, 5) + words.get(i).substring(7);
+      assertThat(ids(cluster.search("{'q':'" + typed + "','typos':true}"))).containsExactly("" + i);
+    }
   }
 
   @Test

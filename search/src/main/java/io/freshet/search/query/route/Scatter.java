@@ -38,6 +38,9 @@ public final class Scatter {
 
   private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
 
+  /** Each new attempt waits so much longer, in case a node that seems gone is only far away. */
+  private static final Duration PATIENCE_PER_ATTEMPT = Duration.ofMillis(40);
+
   private final ReplicaChooser replicas;
   private final Loop loop;
   private final Attempt attempt;
@@ -174,8 +177,8 @@ public final class Scatter {
     }
 
     private void hedgeIfSlow() {
-      Duration waited = Duration.ofNanos(loop.nanoTime() - sentNanos);
-      if (!replicas.shouldHedge(node, waited)) {
+
+      if (!replicas.shouldHedge(node, waited())) {
         node.probeIfQuietFor(HEDGE_CHECK);
         watch = loop.schedule(HEDGE_CHECK, this::hedgeIfSlow);
         return;
@@ -189,12 +192,20 @@ public final class Scatter {
      * the query starts over, since the others may hold a newer cut.
      */
     private void hedgeAnswered(Gathered gathered) {
-      if (gathered.missing().isEmpty() || node.isDown()) {
+      boolean gone =
+          node.isDown()
+              && waited().compareTo(PATIENCE_PER_ATTEMPT.multipliedBy(attempt.earlierFailures()))
+                  >= 0;
+      if (gathered.missing().isEmpty() || gone) {
         outcome.complete(gathered);
       } else if (!outcome.isDone()) {
         node.probeIfQuietFor(HEDGE_CHECK);
         loop.schedule(HEDGE_CHECK, () -> hedgeAnswered(gathered));
       }
+    }
+
+    private Duration waited() {
+      return Duration.ofNanos(loop.nanoTime() - sentNanos);
     }
 
     private void settle(@Nullable Gathered gathered, @Nullable Throwable failure) {

@@ -40,6 +40,12 @@ final class SearchNode {
   private final SortedMap<Integer, Lack> lacks = new TreeMap<>();
 
   private int openCalls;
+
+  /**
+   * The quickest recent call. It falls at once, and rises slowly, so that a freeze hardly counts.
+   */
+  private double roundTripNanos = LEAST_CALL_NANOS;
+
   private double callNanos;
   private double nanosPerOpenCall;
   private long heardNanos;
@@ -117,7 +123,7 @@ final class SearchNode {
             id,
             Scatter.QUERY,
             QueryRequest.getDefaultInstance(),
-            down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT)
+            down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT.plusNanos((long) roundTripNanos))
         .whenComplete((_, failure) -> {
           probing = false;
           probedNanos = loop.nanoTime();
@@ -151,6 +157,8 @@ final class SearchNode {
       callNanos = kept * callNanos + (1 - kept) * tookNanos;
       nanosPerOpenCall = kept * nanosPerOpenCall + (1 - kept) * tookNanos / (1 + ahead);
       timedNanos = heardNanos;
+      roundTripNanos =
+          Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
     }
   }
 
