@@ -25,6 +25,10 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   private static final double LIVE_RATE_BESIDE_BULK = 2000;
 
   private static final double QUERIES_AT_PEAK = 100;
+
+  /** Half the usual, because their searches come out of the rate that is being measured. */
+  private static final double PROBES_AT_THE_LIMIT = 5;
+
   private static final Duration LONGEST_TRY = Duration.ofSeconds(20);
   private static final Duration WARM_UP_SLICE = Duration.ofSeconds(6);
   private static final int MOST_WARM_UP_SLICES = 30;
@@ -121,17 +125,25 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
     Measurement best =
         RateSearch.highest(
             flatOut.perSecond(Measurement.CHANGES),
-            rate -> run(name, Phase.of(mix, rate, SHORT_WARM_UP, eachTry), false));
+            rate ->
+                run(
+                    name,
+                    Phase.of(mix, rate, SHORT_WARM_UP, eachTry).withProbes(PROBES_AT_THE_LIMIT),
+                    false));
     return best == null || brief
         ? best
         : RateSearch.confirm(
             best.figure(Measurement.OFFERED),
-            rate -> run(name, Phase.of(mix, rate, SHORT_WARM_UP, length), false));
+            rate ->
+                run(
+                    name,
+                    Phase.of(mix, rate, SHORT_WARM_UP, length).withProbes(PROBES_AT_THE_LIMIT),
+                    false));
   }
 
   private @Nullable Measurement bulk() {
     Phase live = Phase.of(Mix.QUILLMARKET, LIVE_RATE_BESIDE_BULK, SHORT_WARM_UP, length);
-    Measurement phase = run("bulk", heldToLimits ? live : live.withoutProbes(), true);
+    Measurement phase = run("bulk", heldToLimits ? live : live.withProbes(0), true);
     return !heldToLimits || RateSearch.isWithinLimits(phase) ? phase : null;
   }
 

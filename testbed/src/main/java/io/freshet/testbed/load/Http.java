@@ -83,8 +83,13 @@ public final class Http implements AutoCloseable {
       options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
     client =
-        vertx.createHttpClient(
-            options, new PoolOptions().setHttp1MaxSize(CONNECTIONS_TO_EACH_NODE));
+        vertx
+            .httpClientBuilder()
+            .with(options)
+            .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_TO_EACH_NODE))
+            // A broken connection fails its request, which is report enough.
+            .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+            .build();
     this.urls = List.copyOf(urls);
     this.key = key;
     this.timeout = timeout;

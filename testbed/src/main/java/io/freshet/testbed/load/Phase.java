@@ -44,7 +44,7 @@ public record Phase(
     return new Phase(mix, changes, rate, probes, vectors, warmUp, length);
   }
 
-  public Phase withoutProbes() {
-    return new Phase(mix, changes, queries, 0, vectors, warmUp, length);
+  public Phase withProbes(double rate) {
+    return new Phase(mix, changes, queries, rate, vectors, warmUp, length);
   }
 }

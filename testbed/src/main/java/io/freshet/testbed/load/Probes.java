@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,19 @@ import org.jspecify.annotations.Nullable;
  * Measures freshness: from when a probe was due until a search matches its value.
  *
  * <p>Searching for each probe's value over and over would be a load of its own. So one search by id
- * every 5 ms watches all acknowledged probes, and only a probe that it shows is searched for by
- * value. The clock stops at that second reply, so every error is against the cluster: up to 5 ms or
- * a tenth of the probe's age, and the time of two searches.
+ * watches all acknowledged probes, and only a probe that it shows is searched for by value. The
+ * clock stops at that second reply, so every error is against the cluster: the time of two
+ * searches, and the gap between polls, which is a tenth of the recent freshness or of the probe's
+ * age, and at least 5 ms.
  */
 final class Probes {
-  private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration SHORTEST_GAP = Duration.ofMillis(5);
+  private static final Duration LONGEST_GAP = Duration.ofMillis(50);
+
+  /** A search that takes longer may have gone to a frozen node, so another is made beside it. */
+  private static final Duration OVERDUE = Duration.ofMillis(150);
+
+  private static final int RECENT_PROBES = 16;
   private static final int AGE_PER_POLL = 10;
   private static final int POLLS_AT_ONCE = 16;
   private static final int IDS_IN_A_POLL = 1000;
@@ -89,7 +97,7 @@ final class Probes {
   /** The probes of one phase. */
   final class Watch {
     private final Window window;
-    private final double gapNanos;
+    private final double probeGapNanos;
     private final Random random = new Random(plan.seed() + plan.part());
     private final List<Source> round = new ArrayList<>(Source.ALL);
 
@@ -98,10 +106,11 @@ final class Probes {
 
     private long issued;
     private volatile boolean allSent;
+    private final AtomicLong recentNanos = new AtomicLong();
 
     Watch(Phase phase, Window window) {
       this.window = window;
-      gapNanos = 1e9 * plan.parts() / phase.probes() / round.size();
+      probeGapNanos = 1e9 * plan.parts() / phase.probes() / round.size();
     }
 
     /** The probes that have fallen due since the last call. For the writer's thread. */
@@ -152,11 +161,15 @@ final class Probes {
                   .map(Map.Entry::getKey)
                   .toList();
           if (!ripe.isEmpty()) {
-            ripe.forEach(probe ->
-                waiting.replace(probe, now + (now - probe.due()) / AGE_PER_POLL - POLL.toNanos()));
-            searches.start(() -> look(ripe));
+            ripe.forEach(probe -> waiting.replace(probe, now + OVERDUE.toNanos()));
+            searches.start(() -> {
+              look(ripe);
+              ripe.forEach(probe ->
+                  waiting.replace(
+                      probe, now + (now - probe.due()) / AGE_PER_POLL - pollGapNanos()));
+            });
           }
-          Tasks.sleepUntil(now + POLL.toNanos());
+          Tasks.sleepUntil(now + pollGapNanos());
         }
       }
       for (Probe lost : waiting.keySet()) {
@@ -170,6 +183,11 @@ final class Probes {
                     lost.write().version(),
                     patience.toSeconds()));
       }
+    }
+
+    private long pollGapNanos() {
+      return Math.clamp(
+          recentNanos.get() / AGE_PER_POLL, SHORTEST_GAP.toNanos(), LONGEST_GAP.toNanos());
     }
 
     private void look(List<Probe> probes) {
@@ -203,17 +221,19 @@ final class Probes {
       window.count(Measurement.PROBE_SEARCHES, 1);
       if (target.confirms(node, probe.write()) && waiting.remove(probe) != null) {
         window.timeSince(Measurement.FRESHNESS + probe.source().name(), probe.due());
+        long age = System.nanoTime() - probe.due();
+        recentNanos.updateAndGet(recent -> recent + (age - recent) / RECENT_PROBES);
         findings.pass(Check.PROBES_BECOME_SEARCHABLE, 1);
         items.giveBack(probe.source(), probe.write().item());
       }
     }
 
     private boolean isDueBy(long time) {
-      return Double.isFinite(gapNanos) && nextDue() <= time;
+      return Double.isFinite(probeGapNanos) && nextDue() <= time;
     }
 
     private long nextDue() {
-      return window.start() + (long) ((issued + 1) * gapNanos);
+      return window.start() + (long) ((issued + 1) * probeGapNanos);
     }
 
     /** Each source once a round, shuffled so that none keeps step with a timer in the cluster. */

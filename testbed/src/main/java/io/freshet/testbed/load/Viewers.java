@@ -24,7 +24,8 @@ record Viewers(
   /** Checking a reply costs more than making it, so only so many are checked in a second. */
   private static final int CHECKS_A_SECOND = 200;
 
-  private static final Duration HOT_READ_GAP = Duration.ofMillis(20);
+  private static final int HOT_READS_IN_A_ROW = 3;
+  private static final Duration HOT_READ_PAUSE = Duration.ofMillis(150);
   private static final int HOT_ITEMS = 4;
   private static final Set<Group> HOT_GROUPS =
       Set.of(Group.CATALOG, Group.ENGAGEMENT, Group.QUALITY, Group.MODERATION);
@@ -101,7 +102,9 @@ record Viewers(
       if (reply.isOk()) {
         reads.check(target.hits(reply), began);
       }
-      Tasks.sleepUntil(began + HOT_READ_GAP.toNanos() * plan.parts());
+      if (turn % HOT_READS_IN_A_ROW == 0) {
+        Tasks.sleep(HOT_READ_PAUSE.multipliedBy(plan.parts()));
+      }
     }
   }
 }
