@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
@@ -8,26 +10,36 @@ import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * One consumer's life. All that a poll returned is durable before the next, so at any poll, and in
- * any rebalance, the consumer's position is safe to commit and harmless to lose.
+ * One consumer's life. It reads one poll's events while those of the last are being staged, and
+ * commits only offsets whose events are durable. A commit that a rebalance loses costs a replay.
  */
 final class TopicReader {
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final long COMMIT_GAP_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int SMALL_BATCH = 500;
   private static final int IDLE_POLLS_BETWEEN_PINGS = 3;
 
   /** Offsets that the broker no longer has. */
@@ -48,10 +60,15 @@ final class TopicReader {
     }
   }
 
+  /** An event with its change, or with why it has none, or with neither if it is to be skipped. */
+  private record Reading(Event event, @Nullable Change change, @Nullable Rejection rejection) {}
+
   private final KafkaSource source;
   private final Activity activity;
   private final Sink sink;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<TopicPartition, OffsetAndMetadata> uncommitted = new HashMap<>();
+  private long committedAt = System.nanoTime();
 
   TopicReader(KafkaSource source, Context context, Activity activity) {
     this.source = source;
@@ -68,59 +85,61 @@ final class TopicReader {
   }
 
   void run() throws InterruptedException {
+    ExecutorService stager = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
     try {
       consumer.subscribe(source.topics);
-      long committedAt = System.nanoTime();
-      boolean uncommitted = false;
+      Future<Map<TopicPartition, OffsetAndMetadata>> staging = completedFuture(Map.of());
       int idlePolls = 0;
       while (true) {
-        ConsumerRecords<byte[], byte[]> records = poll();
-        for (ConsumerRecord<byte[], byte[]> record : records) {
-          stage(record);
+        List<Reading> readings = new ArrayList<>();
+        Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>(poll(POLL, readings));
+        boolean hadToWait = !staging.isDone();
+        commitNowAndThen(Task.await(staging));
+        if (hadToWait && readings.size() < SMALL_BATCH) {
+          // What came meanwhile would otherwise wait for two batches.
+          reached.putAll(poll(Duration.ZERO, readings));
         }
-        sink.flush();
-        uncommitted |= !records.isEmpty();
-        if (uncommitted && System.nanoTime() - committedAt > COMMIT_GAP_NANOS) {
-          consumer.commitAsync();
-          committedAt = System.nanoTime();
-          uncommitted = false;
-        }
+        staging = stager.submit(() -> stage(readings, reached));
         if (!consumer.assignment().isEmpty()) {
           activity.enter("running", "");
         }
-        idlePolls = records.isEmpty() ? idlePolls + 1 : 0;
+        idlePolls = readings.isEmpty() ? idlePolls + 1 : 0;
         if (idlePolls == IDLE_POLLS_BETWEEN_PINGS) {
           idlePolls = 0;
           ping();
         }
       }
     } finally {
+      stager.shutdownNow();
       KafkaSource.close(consumer);
     }
   }
 
-  private ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
+  /** Reads the next events, and gives the offsets that follow them. */
+  private Map<TopicPartition, OffsetAndMetadata> poll(Duration wait, List<Reading> readings) {
     try {
-      return consumer.poll(POLL);
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
+      records.forEach(record -> readings.add(read(record)));
+      return records.nextOffsets();
     } catch (NoOffsetForPartitionException e) {
       consumer.seekToBeginning(e.partitions());
     } catch (OffsetOutOfRangeException e) {
-      for (Map.Entry<TopicPartition, Long> lost : e.offsetOutOfRangePartitions().entrySet()) {
-        sink.reject(
-            new Gap(lost.getKey(), lost.getValue()),
-            new Rejection(
-                null,
-                source.group.id(),
-                null,
-                "the broker no longer has the events from here on, so some changes were missed;"
-                    + " reading goes on from its oldest. Load the group again with an import"));
-      }
+      Rejection missed =
+          new Rejection(
+              null,
+              source.group.id(),
+              null,
+              "the broker no longer has the events from here on, so some changes were missed;"
+                  + " reading goes on from its oldest. Load the group again with an import");
+      e.offsetOutOfRangePartitions()
+          .forEach((partition, offset) ->
+              readings.add(new Reading(new Gap(partition, offset), null, missed)));
       consumer.seekToBeginning(e.partitions());
     }
-    return ConsumerRecords.empty();
+    return Map.of();
   }
 
-  private void stage(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
+  private Reading read(ConsumerRecord<byte[], byte[]> record) {
     Header version = record.headers().lastHeader("version");
     KafkaEvent event =
         new KafkaEvent(
@@ -131,15 +150,35 @@ final class TopicReader {
             version == null ? null : version.value(),
             record.value(),
             source.group.lookup() != null);
-    Change change;
     try {
-      change = source.reader.read(event);
+      return new Reading(event, source.reader.read(event), null);
     } catch (InvalidInputException e) {
-      sink.reject(event, source.reader.reject(event, String.valueOf(e.getMessage())));
-      return;
+      return new Reading(event, null, source.reader.reject(event, Activity.describe(e)));
     }
-    if (change != null) {
-      sink.add(change, event);
+  }
+
+  /** Gives the offsets back once the events before them are durable. */
+  private Map<TopicPartition, OffsetAndMetadata> stage(
+      List<Reading> readings, Map<TopicPartition, OffsetAndMetadata> offsets)
+      throws InterruptedException {
+    for (Reading reading : readings) {
+      if (reading.change() != null) {
+        sink.add(reading.change(), reading.event());
+      } else if (reading.rejection() != null) {
+        sink.reject(reading.event(), reading.rejection());
+      }
+    }
+    sink.flush();
+    return offsets;
+  }
+
+  private void commitNowAndThen(Map<TopicPartition, OffsetAndMetadata> staged) {
+    uncommitted.putAll(staged);
+    if (!uncommitted.isEmpty() && System.nanoTime() - committedAt > COMMIT_GAP_NANOS) {
+      uncommitted.keySet().retainAll(consumer.assignment());
+      consumer.commitAsync(Map.copyOf(uncommitted), null);
+      uncommitted.clear();
+      committedAt = System.nanoTime();
     }
   }
 
