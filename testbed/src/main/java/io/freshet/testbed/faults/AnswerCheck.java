@@ -1,0 +1,113 @@
+package io.freshet.testbed.faults;
+
+import io.freshet.testbed.faults.Findings.Promise;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Judges one answer by itself: are its values real, and does it fit its question? */
+final class AnswerCheck {
+  private final Ledger ledger;
+  private final Findings findings;
+
+  AnswerCheck(Ledger ledger, Findings findings) {
+    this.ledger = ledger;
+    this.findings = findings;
+  }
+
+  void check(Event.Read read, JsonNode json, List<Shown> records) {
+    for (Shown shown : records) {
+      for (Group group : Group.values()) {
+        if (group != Group.REGISTER && !isTrue(read, shown, group)) {
+          findings.add(
+              promiseOf(group), read + " has a wrong " + group.key() + ": " + shown.json());
+        }
+      }
+    }
+    String flaw = read.question().isSearch() ? flaw(read.question(), json, records) : null;
+    if (flaw != null) {
+      findings.add(Promise.TRUE_ANSWERS, read + " " + flaw + ": " + read.body());
+    }
+  }
+
+  private static Promise promiseOf(Group group) {
+    return switch (group) {
+      case MODERATION, LABEL -> Promise.NOT_OLDER_THAN_ANNOUNCED;
+      case COUNTER -> Promise.EXACT_COUNTERS;
+      case CREATOR -> Promise.LINKS;
+      case CATALOG, REGISTER -> Promise.TRUE_ANSWERS;
+    };
+  }
+
+  private boolean isTrue(Event.Read read, Shown shown, Group group) {
+    boolean served = read.question().kind() != Question.Kind.STAGED;
+    Lane lane = shown.lane(group);
+    JsonNode cell = shown.cell(group);
+    long version = shown.version(group);
+    if (!served && lane.creator() != null && cell.has("owed")) {
+      return true; // Staging keeps the former creator's value until the new one is read.
+    }
+    if (shown.position(group) > ledger.ceiling(lane, read.end())) {
+      return false;
+    }
+    if (served && cell.has("pending")) {
+      return group == Group.LABEL && !cell.has("fields");
+    }
+    if (version == 0) {
+      return !served || (group != Group.CATALOG && lane.creator() == null);
+    }
+    boolean canHide = group == Group.MODERATION || group == Group.CREATOR;
+    return !(served && canHide && Group.hides(version))
+        && shown
+            .fields(group)
+            .equals(group.fields(lane.source().item(), version, shown.isBulk(group)));
+  }
+
+  private static @Nullable String flaw(Question question, JsonNode json, List<Shown> hits) {
+    List<Item> items = hits.stream().map(Shown::item).toList();
+    List<Long> ranks = hits.stream().map(hit -> hit.version(Group.CATALOG)).toList();
+    if (json.has("partial")) {
+      return "is partial, unasked";
+    }
+    if (new HashSet<>(items).size() < items.size()
+        || !new HashSet<>(question.items()).containsAll(items)
+        || !ranks.stream().allMatch(question::matches)) {
+      return "has a hit twice, or one that does not match";
+    }
+    long total = json.path("total").asLong(-1);
+    if (question.kind() == Question.Kind.COUNT) {
+      return null;
+    }
+    boolean top = question.kind() == Question.Kind.TOP;
+    if (hits.size() != (top ? Math.min(total, Question.TOP_HITS) : total)) {
+      return "counts other items than it returns";
+    }
+    if (question.kind() == Question.Kind.BY_IDS) {
+      return null;
+    }
+    if (!ranks.equals(ranks.stream().sorted(Comparator.reverseOrder()).toList())) {
+      return "is not sorted by the values that it shows";
+    }
+    return top || facetOf(hits).equals(facetOf(json)) ? null : "has facets unlike its hits";
+  }
+
+  private static Map<String, Long> facetOf(List<Shown> hits) {
+    return hits.stream()
+        .map(hit -> hit.fields(Group.CATALOG).path("origin").asString(""))
+        .collect(Collectors.groupingBy(origin -> origin, Collectors.counting()));
+  }
+
+  private static Map<String, Long> facetOf(JsonNode answer) {
+    JsonNode buckets = answer.path("facets").path("catalog.origin").path("buckets");
+    return buckets
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                bucket -> bucket.path("value").asString(),
+                bucket -> bucket.path("count").asLong()));
+  }
+}

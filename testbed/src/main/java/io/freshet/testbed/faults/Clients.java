@@ -1,0 +1,292 @@
+package io.freshet.testbed.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.testbed.faults.Change.Kind;
+import io.freshet.testbed.faults.Item.Pool;
+import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Tasks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The writers and readers of a run. Each starts requests at its own pace, without waiting for
+ * earlier answers, so a node that hangs does not silence the traffic to the others.
+ */
+final class Clients implements AutoCloseable {
+  private static final int OPEN_REQUESTS = 64;
+  private static final long DELETE_VERSION = 1_000_000;
+  private static final Duration LOAD_TICK = Duration.ofMillis(25);
+
+  private final Map<Lane, AtomicLong> versions = new ConcurrentHashMap<>();
+  private final List<Item> deleted = new CopyOnWriteArrayList<>();
+  private final Map<Pool, List<Item>> pools = new EnumMap<>(Pool.class);
+  private final AtomicLong serials = new AtomicLong();
+  private final AtomicInteger created = new AtomicInteger();
+  private final AtomicInteger openWrites = new AtomicInteger();
+  private final Tasks tasks = new Tasks();
+  private final Recorder recorder;
+  private final Http http;
+  private final String run;
+  private final Random seeds;
+  private final int rate;
+  private volatile int surge = 1;
+  private volatile boolean writing = true;
+  private volatile boolean reading = true;
+
+  /**
+   * @param rate live changes a second, beside those to the watched items. Bulk rows come to as
+   *     many.
+   */
+  Clients(Recorder recorder, Http http, String run, long seed, int rate) {
+    this.recorder = recorder;
+    this.http = http;
+    this.run = run;
+    this.seeds = new Random(seed);
+    this.rate = rate;
+    Arrays.stream(Pool.values()).forEach(pool -> pools.put(pool, pool.items(run)));
+  }
+
+  /** Writes the first version of each creator and each watched item. */
+  void create() {
+    recorder.deliver("", items(Pool.CREATOR).stream().map(this::edit).toList());
+    Item.WATCHED.forEach(
+        pool -> recorder.deliver("", items(pool).stream().map(this::edit).toList()));
+    recorder.deliver(
+        "", items(Pool.MODERATED).stream().map(item -> announce(item, Group.MODERATION)).toList());
+  }
+
+  /**
+   * @param expected about how long the run will be, so that the deletes last through it
+   */
+  void start(Duration expected) {
+    for (int node = 0; node < http.nodes(); node++) {
+      int through = node;
+      every(
+          Duration.ofMillis(20),
+          () -> reading,
+          random -> {
+            Question question = question(random);
+            return () -> recorder.ask(through, question);
+          });
+    }
+    write(Duration.ofMillis(30), this::editWatched);
+    write(Duration.ofMillis(30), this::editNumbered);
+    write(Duration.ofMillis(200), this::editCreator);
+    write(Duration.ofMillis(100), this::importAsOf);
+    write(expected.dividedBy(Pool.DOOMED.size), this::delete);
+    write(LOAD_TICK, this::load);
+    write(LOAD_TICK.multipliedBy(4), this::importVersions);
+  }
+
+  /** Multiplies the live load. */
+  void surge(int times) {
+    surge = times;
+  }
+
+  void stopWriting() {
+    writing = false;
+  }
+
+  boolean hasOpenWrites() {
+    return openWrites.get() > 0;
+  }
+
+  @Override
+  public void close() {
+    writing = false;
+    reading = false;
+    recorder.giveUp();
+    tasks.close();
+  }
+
+  private void write(Duration pace, Function<Random, Runnable> next) {
+    every(
+        pace,
+        () -> writing,
+        random -> {
+          openWrites.incrementAndGet();
+          Runnable request = next.apply(random);
+          return () -> {
+            request.run();
+            openWrites.decrementAndGet();
+          };
+        });
+  }
+
+  private void every(Duration pace, BooleanSupplier goesOn, Function<Random, Runnable> next) {
+    Random random = new Random(seeds.nextLong());
+    Semaphore room = new Semaphore(OPEN_REQUESTS);
+    tasks.start(() -> {
+      try (Tasks requests = new Tasks()) {
+        for (long due = System.nanoTime(); goesOn.getAsBoolean(); due += pace.toNanos()) {
+          if (room.tryAcquire()) {
+            Runnable request = next.apply(random);
+            requests.start(() -> {
+              request.run();
+              room.release();
+            });
+          }
+          Tasks.sleepUntil(due);
+        }
+      }
+    });
+  }
+
+  private Question question(Random random) {
+    Item item = any(Item.WATCHED.get(random.nextInt(Item.WATCHED.size())), random);
+    int dice = random.nextInt(10);
+    if (dice < 5) {
+      return new Question(Question.Kind.POOL, items(item.pool()), 0);
+    }
+    if (dice < 7) {
+      return new Question(dice == 5 ? Question.Kind.GET : Question.Kind.STAGED, List.of(item), 0);
+    }
+    List<Question.Kind> narrowing =
+        List.copyOf(EnumSet.range(Question.Kind.AT_LEAST, Question.Kind.COUNT));
+    long rank = version(any(Pool.PLAIN, random), Group.CATALOG).get();
+    return new Question(narrowing.get(random.nextInt(narrowing.size())), items(Pool.PLAIN), rank);
+  }
+
+  private Runnable editWatched(Random random) {
+    List<Change> changes = new ArrayList<>();
+    changes.add(edit(any(Pool.PLAIN, random)));
+    changes.add(edit(any(Pool.PLAIN, random)));
+    changes.add(edit(any(Pool.DOOMED, random)));
+    changes.add(edit(any(Pool.MOVING, random)));
+    changes.add(announce(any(Pool.PLAIN, random), Group.LABEL));
+    changes.add(announce(any(Pool.MODERATED, random), Group.MODERATION));
+    if (!deleted.isEmpty()) {
+      Item gone = deleted.get(random.nextInt(deleted.size()));
+      changes.add(Change.put(gone, DELETE_VERSION + serials.incrementAndGet()));
+    }
+    Collections.shuffle(changes, random);
+    return () -> readOwnWrite(recorder.deliver("", changes));
+  }
+
+  /** Sends some of them a second time, as a client does that lost the answer. */
+  private Runnable editNumbered(Random random) {
+    Item item = any(Pool.PLAIN, random);
+    List<Change> changes =
+        List.of(
+            Change.expect(item, version(item, Group.REGISTER).get(), serials.incrementAndGet()),
+            Change.add(any(Pool.PLAIN, random), serials.incrementAndGet()),
+            Change.add(any(Pool.PLAIN, random), serials.incrementAndGet()));
+    int times = random.nextInt(4) == 0 ? 2 : 1;
+    return () -> {
+      for (int i = 0; i < times; i++) {
+        recorder.deliver("", changes).forEach(this::learnRegister);
+      }
+    };
+  }
+
+  private void learnRegister(Recorder.Receipt receipt) {
+    if (receipt.change().group() == Group.REGISTER) {
+      version(receipt.change().item(), Group.REGISTER)
+          .accumulateAndGet(receipt.answer().version(), Math::max);
+    }
+  }
+
+  private Runnable editCreator(Random random) {
+    Change change = edit(items(Pool.CREATOR).get(random.nextInt(Item.ACTIVE_CREATORS)));
+    return () -> readOwnWrite(recorder.deliver("", List.of(change)));
+  }
+
+  private Runnable delete(Random random) {
+    Item item = any(Pool.DOOMED, random);
+    Change change = Change.versioned(Kind.DELETE, item, Group.CATALOG, DELETE_VERSION);
+    return () -> {
+      List<Recorder.Receipt> receipts = recorder.deliver("", List.of(change));
+      deleted.add(item);
+      readOwnWrite(receipts);
+    };
+  }
+
+  private void readOwnWrite(List<Recorder.Receipt> receipts) {
+    if (receipts.isEmpty() || receipts.getLast().token().isEmpty()) {
+      return;
+    }
+    Recorder.Receipt receipt = receipts.getLast();
+    Change change = receipt.change();
+    Question.Awaited write =
+        new Question.Awaited(change.lane(), change.staged(receipt.answer()), receipt.token());
+    Stream<Question> questions =
+        change.group() == Group.CREATOR
+            ? Stream.of(Pool.FOLLOWING, Pool.MOVING)
+                .map(pool -> new Question(Question.Kind.POOL, items(pool), 0))
+            : Stream.of(new Question(Question.Kind.GET, List.of(change.item()), 0));
+    questions.forEach(question -> recorder.ask(recorder.nextNode(), question.waitingFor(write)));
+  }
+
+  private Runnable load(Random random) {
+    List<Change> changes = new ArrayList<>();
+    changes.add(Change.put(new Item(run, Pool.ONCE, created.getAndIncrement()), 1));
+    while (changes.size() < surge * rate * LOAD_TICK.toMillis() / 1000) {
+      changes.add(edit(any(Pool.BACKGROUND, random)));
+    }
+    return () -> recorder.deliver("?source=load", changes);
+  }
+
+  /** Rows that were read at an older version, at the stream's, or at one that it never sends. */
+  private Runnable importVersions(Random random) {
+    List<Change> rows = new ArrayList<>();
+    for (int i = 0; i < Math.max(10, rate / 10); i++) {
+      Item item = any(i < 4 ? Pool.PLAIN : i < 5 ? Pool.DOOMED : Pool.BACKGROUND, random);
+      AtomicLong latest = version(item, Group.CATALOG);
+      long version =
+          random.nextBoolean() ? latest.incrementAndGet() : latest.get() - random.nextInt(3);
+      rows.add(Change.versioned(Kind.BULK, item, Group.CATALOG, Math.max(1, version)));
+    }
+    return () -> recorder.deliver("?bulk=versions", rows);
+  }
+
+  /** Takes a fence, exports for a while, and imports. */
+  private Runnable importAsOf(Random random) {
+    Item item = any(Pool.PLAIN, random);
+    Duration export = Duration.ofMillis(random.nextInt(1000));
+    return () -> {
+      Http.Reply fence = http.get(recorder.nextNode(), "/v1/fence");
+      Change row = Change.asOf(item, serials.incrementAndGet(), recorder.now());
+      if (fence.isOk()) {
+        Tasks.sleep(export);
+        String query = "?bulk=export&as_of=" + fence.json().path("fence").asString();
+        recorder.deliver(query, List.of(row)).forEach(this::learnRegister);
+      }
+    };
+  }
+
+  private Change edit(Item item) {
+    return Change.put(item, version(item, Group.CATALOG).incrementAndGet());
+  }
+
+  private Change announce(Item item, Group group) {
+    return Change.versioned(Kind.ANNOUNCE, item, group, version(item, group).incrementAndGet());
+  }
+
+  private AtomicLong version(Item item, Group group) {
+    return versions.computeIfAbsent(new Lane(item, group), _ -> new AtomicLong());
+  }
+
+  private List<Item> items(Pool pool) {
+    return requireNonNull(pools.get(pool));
+  }
+
+  private Item any(Pool pool, Random random) {
+    return items(pool).get(random.nextInt(pool.size));
+  }
+}

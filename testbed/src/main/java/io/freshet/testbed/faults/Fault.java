@@ -1,0 +1,46 @@
+package io.freshet.testbed.faults;
+
+import java.util.Locale;
+
+/** The faults that a local trial can run. */
+enum Fault {
+  NONE,
+  KILL_SHARD_LEADER,
+  FREEZE_SHARD_LEADER,
+  KILL_CONTROL_LEADER,
+  FREEZE_CONTROL_LEADER,
+  KILL_ASSEMBLER,
+  FREEZE_ASSEMBLER,
+  KILL_SEARCH,
+  FREEZE_SEARCH,
+  KILL_MAJORITY,
+  KILL_ALL,
+  ROLLING_RESTART,
+  OVERLOAD,
+  WIPED_DISK,
+  OLD_FILES,
+  OLD_SNAPSHOT,
+  CRASH_IN_TRANSFER,
+  FULL_DISK,
+  ISOLATE_SHARD_LEADER,
+  ISOLATE_CONTROL_LEADER,
+  MUTE_LEADER,
+  DEAFEN_LEADER,
+  CUT_ONE_LINK,
+  CUT_ALL_LINKS,
+  RANDOM;
+
+  /** Whether changes must stay searchable within 5 s. */
+  boolean isTimed() {
+    return compareTo(FREEZE_SEARCH) <= 0;
+  }
+
+  boolean needsRelay() {
+    return compareTo(ISOLATE_SHARD_LEADER) >= 0;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

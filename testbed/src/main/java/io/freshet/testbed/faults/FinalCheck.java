@@ -1,0 +1,63 @@
+package io.freshet.testbed.faults;
+
+import io.freshet.testbed.faults.Findings.Promise;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Compares the last pass, over staging and through every node, with what was acknowledged. */
+final class FinalCheck {
+  private final Ledger ledger;
+  private final Findings findings;
+  private final Set<Item> staged = new HashSet<>();
+  private final Set<Item> searched = new HashSet<>();
+
+  FinalCheck(Ledger ledger, Findings findings) {
+    this.ledger = ledger;
+    this.findings = findings;
+  }
+
+  void check(Event.Read read, List<Shown> records) {
+    boolean served = read.question().kind() != Question.Kind.STAGED;
+    (served ? searched : staged).addAll(read.question().items());
+    Set<Item> missing = new LinkedHashSet<>(read.question().items());
+    for (Shown shown : records) {
+      missing.remove(shown.item());
+      for (Group group : Group.values()) {
+        Lane lane = shown.lane(group);
+        if (shown.position(group) != ledger.acknowledged(lane)) {
+          findings.add(
+              Promise.CONVERGES,
+              "%s should have %s, but %s has %s"
+                  .formatted(lane, lane.describe(ledger.acknowledged(lane)), read, shown.json()));
+        }
+      }
+    }
+    missing.stream()
+        .filter(item -> !served || isVisible(item))
+        .forEach(item -> findings.add(Promise.CONVERGES, item + " is missing from " + read));
+  }
+
+  private boolean isVisible(Item item) {
+    long catalog = ledger.acknowledged(new Lane(item, Group.CATALOG));
+    if (catalog == 0 || catalog == Lane.DELETED) {
+      return false;
+    }
+    Lane creator = new Lane(item, Group.CREATOR, item.creator(Lane.version(catalog)));
+    return Stream.of(creator, new Lane(item, Group.MODERATION))
+        .map(ledger::acknowledged)
+        .noneMatch(position -> position > 0 && Group.hides(Lane.version(position)));
+  }
+
+  /** A pass that skipped an item proves nothing about it. */
+  void requireWholePass() {
+    for (Item item : ledger.items()) {
+      if (!staged.contains(item)
+          || !(searched.contains(item) || item.pool() == Item.Pool.CREATOR)) {
+        findings.add(Promise.CONVERGES, item + " could not be read at the end");
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.freshet.testbed.faults;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An item or a creator of the test data. Its id tells how it behaves.
+ *
+ * @param run keeps apart the runs that share a cluster
+ */
+record Item(String run, Pool pool, int number) {
+  /**
+   * Most pools give an item just one reason to be missing from an answer, so that its absence says
+   * as much about its version as its presence would.
+   */
+  enum Pool {
+    /** Never hidden. Streams, bulk jobs, lookups, counters and registers all hit it. */
+    PLAIN(24),
+    /** Edited, deleted, and then written again. */
+    DOOMED(100),
+    /** Taken down and restored by a source that only announces. */
+    MODERATED(24),
+    /** Stays with one creator, who is renamed and banned. */
+    FOLLOWING(24),
+    /** Changes its creator with each edit. */
+    MOVING(12),
+    /** Carries the load and the fan-outs, and is read at the end. */
+    BACKGROUND(8000),
+    /** Written once, so that no later write covers up its loss. There is no end of these. */
+    ONCE(0),
+    CREATOR(40);
+
+    final int size;
+
+    Pool(int size) {
+      this.size = size;
+    }
+
+    List<Item> items(String run) {
+      return IntStream.range(0, size).mapToObj(number -> new Item(run, this, number)).toList();
+    }
+  }
+
+  /** The pools that are read all the time. */
+  static final List<Pool> WATCHED =
+      List.of(Pool.PLAIN, Pool.DOOMED, Pool.MODERATED, Pool.FOLLOWING, Pool.MOVING);
+
+  /** The creators below this number keep changing. */
+  static final int ACTIVE_CREATORS = 4;
+
+  static Item parse(String id) {
+    List<String> parts = Splitter.on('-').splitToList(id);
+    return new Item(parts.get(0), Pool.valueOf(parts.get(1)), Integer.parseInt(parts.get(2)));
+  }
+
+  String poolName() {
+    return run + "-" + pool;
+  }
+
+  /** The creator that this version of its catalog group names. */
+  @Nullable Item creator(long catalogVersion) {
+    return switch (pool) {
+      case FOLLOWING -> new Item(run, Pool.CREATOR, number % ACTIVE_CREATORS);
+      case MOVING ->
+          new Item(run, Pool.CREATOR, (int) ((number + catalogVersion) % ACTIVE_CREATORS));
+      case BACKGROUND -> new Item(run, Pool.CREATOR, number % Pool.CREATOR.size);
+      case PLAIN, DOOMED, MODERATED, ONCE, CREATOR -> null;
+    };
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return poolName() + "-" + number;
+  }
+}

@@ -1,0 +1,97 @@
+package io.freshet.testbed.faults;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Stands in for a source that announces versions and is then asked for them. Its replica is by
+ * turns current and 30 s behind, and even its primary shows every other version late.
+ */
+final class LaggingSource implements AutoCloseable {
+  private static final long REPLICA_LAG = Duration.ofSeconds(30).toNanos();
+  private static final long PRIMARY_LAG = Duration.ofMillis(100).toNanos();
+  private static final long TURN = Duration.ofSeconds(7).toNanos();
+
+  /** For each lane, when each version was committed. */
+  private final Map<Lane, NavigableMap<Long, Long>> commits = new ConcurrentHashMap<>();
+
+  private final long began = System.nanoTime();
+  private final HttpServer server;
+  private final String host;
+
+  LaggingSource(HostAndPort address) throws IOException {
+    host = address.getHost();
+    server = HttpServer.create(new InetSocketAddress(host, address.getPortOrDefault(0)), 0);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  String url() {
+    return "http://" + HostAndPort.fromParts(host, server.getAddress().getPort());
+  }
+
+  void commit(Change announcement) {
+    commits
+        .computeIfAbsent(announcement.lane(), _ -> new ConcurrentSkipListMap<>())
+        .putIfAbsent(announcement.version(), System.nanoTime());
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      List<String> path = Splitter.on('/').splitToList(exchange.getRequestURI().getPath());
+      Group group = Group.valueOf(path.get(2).toUpperCase(Locale.ROOT));
+      boolean behind = path.get(1).equals("replica") && (System.nanoTime() - began) / TURN % 2 == 1;
+      ObjectNode reply = JsonMapper.shared().createObjectNode();
+      ArrayNode found = reply.putArray("items");
+      for (JsonNode id : JsonMapper.shared().readTree(exchange.getRequestBody()).path("ids")) {
+        Item item = Item.parse(id.asString());
+        long version = visibleVersion(new Lane(item, group), behind);
+        if (version > 0) {
+          found
+              .addObject()
+              .put("id", item.toString())
+              .put("version", version)
+              .set("fields", group.fields(item, version, false));
+        }
+      }
+      byte[] body = JsonMapper.shared().writeValueAsBytes(reply);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private long visibleVersion(Lane lane, boolean behind) {
+    long now = System.nanoTime();
+    for (Map.Entry<Long, Long> commit :
+        commits.getOrDefault(lane, Collections.emptyNavigableMap()).reversed().entrySet()) {
+      long lag = behind ? REPLICA_LAG : commit.getKey() % 2 * PRIMARY_LAG;
+      if (now - commit.getValue() >= lag) {
+        return commit.getKey();
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

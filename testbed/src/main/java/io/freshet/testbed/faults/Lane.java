@@ -1,0 +1,48 @@
+package io.freshet.testbed.faults;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group of one item: a thing that may only move forward. Its states are numbered as positions,
+ * two for each version. The lower one is the version while it is pending, or as a bulk row stored
+ * it. The higher one is the stream's value. Position 0 is "never written".
+ *
+ * @param creator for a linked group on an item, the creator whose value it shows
+ */
+record Lane(Item item, Group group, @Nullable Item creator) {
+  static final long DELETED = Long.MAX_VALUE;
+
+  Lane(Item item, Group group) {
+    this(item, group, null);
+  }
+
+  static long provisional(long version) {
+    return 2 * version;
+  }
+
+  static long settled(long version) {
+    return 2 * version + 1;
+  }
+
+  static long version(long position) {
+    return position / 2;
+  }
+
+  /** The lane that clients write in order to move this one. */
+  Lane source() {
+    return creator == null ? this : new Lane(creator, group);
+  }
+
+  String describe(long position) {
+    if (position == DELETED || position == 0) {
+      return position == 0 ? "nothing" : "the delete";
+    }
+    String kind = position % 2 == 1 ? "" : group.isLookedUp() ? " (pending)" : " (bulk)";
+    return "version " + version(position) + kind;
+  }
+
+  @Override
+  public String toString() {
+    return item + " " + group.key() + (creator == null ? "" : " from " + creator);
+  }
+}

@@ -1,0 +1,65 @@
+package io.freshet.testbed.faults;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What was sent by when, and what was acknowledged in the end. */
+final class Ledger {
+  private final Map<Lane, NavigableMap<Long, Long>> sent = new HashMap<>();
+  private final Map<Lane, Long> acknowledged = new LinkedHashMap<>();
+
+  /**
+   * @param writes in the order of their starts
+   */
+  Ledger(List<Event.Write> writes) {
+    Set<Long> addsSent = new HashSet<>();
+    Set<Long> addsAcknowledged = new HashSet<>();
+    for (Event.Write write : writes) {
+      write.forEach((change, answer) -> {
+        Lane lane = change.lane();
+        long before = ceiling(lane, write.start());
+        long goal = change.hasVersion() ? change.goal() : before;
+        if (change.kind() == Change.Kind.ADD && addsSent.add(change.serial())) {
+          goal = Lane.settled(Lane.version(before) + 1);
+        }
+        if (goal > before) {
+          sent.computeIfAbsent(lane, _ -> new TreeMap<>()).put(write.start(), goal);
+        }
+        if (!answer.isAcknowledgement()) {
+          return;
+        }
+        // Counters are counted here, and not taken from the versions that the cluster names.
+        if (change.kind() != Change.Kind.ADD) {
+          acknowledged.merge(lane, change.hasVersion() ? goal : change.staged(answer), Math::max);
+        } else if (addsAcknowledged.add(change.serial())) {
+          acknowledged.put(lane, Lane.settled(Lane.version(acknowledged(lane)) + 1));
+        }
+      });
+    }
+  }
+
+  /** The highest position that anyone had asked for by then. Registers have no such bound. */
+  long ceiling(Lane lane, long time) {
+    if (lane.group() == Group.REGISTER) {
+      return Long.MAX_VALUE;
+    }
+    Map.Entry<Long, Long> latest =
+        sent.getOrDefault(lane.source(), Collections.emptyNavigableMap()).floorEntry(time);
+    return latest == null ? 0 : latest.getValue();
+  }
+
+  long acknowledged(Lane lane) {
+    return acknowledged.getOrDefault(lane.source(), 0L);
+  }
+
+  List<Item> items() {
+    return acknowledged.keySet().stream().map(Lane::item).distinct().toList();
+  }
+}

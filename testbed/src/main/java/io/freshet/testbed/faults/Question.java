@@ -1,0 +1,100 @@
+package io.freshet.testbed.faults;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A read.
+ *
+ * @param items all that it could return
+ * @param rank the catalog version that a condition turns on
+ * @param awaited the write whose token it waits for
+ * @param last whether it is part of the pass over the final state
+ */
+record Question(Kind kind, List<Item> items, long rank, @Nullable Awaited awaited, boolean last) {
+  enum Kind {
+    /** The row of one item or creator in staging. */
+    STAGED,
+    GET,
+    BY_IDS,
+    /** A whole pool. The kinds below narrow it. */
+    POOL,
+    AT_LEAST,
+    BELOW,
+    WORD,
+    /** The few with the highest versions. */
+    TOP,
+    /** How many are at the rank or above, with no hits. */
+    COUNT
+  }
+
+  record Awaited(Lane lane, long position, String token) {}
+
+  static final int TOP_HITS = 5;
+  static final int MAX_HITS = 1000;
+
+  Question(Kind kind, List<Item> items, long rank) {
+    this(kind, items, rank, null, false);
+  }
+
+  Question waitingFor(Awaited write) {
+    return new Question(kind, items, rank, write, last);
+  }
+
+  /** Whether an item with this catalog version meets the condition. */
+  boolean matches(long version) {
+    return switch (kind) {
+      case AT_LEAST, COUNT -> version >= rank;
+      case BELOW -> version < rank;
+      case WORD -> Group.word(version).equals(Group.word(rank));
+      case STAGED, GET, BY_IDS, POOL, TOP -> true;
+    };
+  }
+
+  boolean isSearch() {
+    return kind != Kind.STAGED && kind != Kind.GET;
+  }
+
+  String path() {
+    Item item = items.getFirst();
+    if (kind == Kind.STAGED) {
+      return "/v1/staging/" + item + (item.pool() == Item.Pool.CREATOR ? "?group=creator" : "");
+    }
+    return isSearch()
+        ? "/v1/search"
+        : "/v1/items/" + item + (awaited == null ? "" : "?wait_for=" + awaited.token());
+  }
+
+  ObjectNode toSearch() {
+    ObjectNode search = JsonNodeFactory.instance.objectNode().put("limit", MAX_HITS);
+    ObjectNode filter = search.put("count", true).putObject("filter");
+    if (kind == Kind.BY_IDS) {
+      items.stream().map(Item::toString).forEach(filter.putArray("id")::add);
+    } else {
+      filter.put("catalog.pool", items.getFirst().poolName());
+      search.putArray("sort").add("catalog.rank:desc");
+      search.putArray("facets").add("catalog.origin");
+    }
+    switch (kind) {
+      case AT_LEAST, COUNT -> filter.putObject("catalog.rank").put("gte", rank);
+      case BELOW -> filter.putObject("catalog.rank").put("lt", rank);
+      case WORD -> search.put("q", Group.word(rank)).put("typos", false).put("prefix", false);
+      case STAGED, GET, BY_IDS, POOL, TOP -> {}
+    }
+    if (kind == Kind.TOP || kind == Kind.COUNT) {
+      search.put("limit", kind == Kind.TOP ? TOP_HITS : 0);
+    }
+    return awaited == null ? search : search.put("wait_for", awaited.token());
+  }
+
+  @Override
+  public String toString() {
+    return kind
+        + " "
+        + (items.size() == 1 ? items.getFirst() : items.getFirst().poolName())
+        + (rank == 0 ? "" : " " + rank)
+        + (awaited == null ? "" : " waiting for " + awaited.token());
+  }
+}

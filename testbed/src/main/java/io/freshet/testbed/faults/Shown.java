@@ -1,0 +1,50 @@
+package io.freshet.testbed.faults;
+
+import tools.jackson.databind.JsonNode;
+
+/** A served record or a staged row, as a read returned it. */
+record Shown(Item item, JsonNode json) {
+  static Shown of(JsonNode json) {
+    return new Shown(Item.parse(json.path("id").asString()), json);
+  }
+
+  JsonNode cell(Group group) {
+    return json.path("groups").path(group.key());
+  }
+
+  JsonNode fields(Group group) {
+    return cell(group).path("fields");
+  }
+
+  /** The version whose value it holds, or 0. Of a linked group on an item, the creator's part. */
+  long version(Group group) {
+    JsonNode version = cell(group).path("version");
+    return (version.isArray() ? version.path(1) : version).asLong(0);
+  }
+
+  boolean isDeleted() {
+    return json.has("deleted");
+  }
+
+  boolean isBulk(Group group) {
+    return fields(group).path("origin").asString("").equals("bulk");
+  }
+
+  Lane lane(Group group) {
+    return new Lane(
+        item, group, group == Group.CREATOR ? item.creator(version(Group.CATALOG)) : null);
+  }
+
+  long position(Group group) {
+    if (isDeleted()) {
+      return group == Group.CATALOG ? Lane.DELETED : 0;
+    }
+    JsonNode cell = cell(group);
+    JsonNode awaited = cell.has("pending") ? cell.path("pending") : cell.path("owed");
+    if (awaited.isNumber()) {
+      return Lane.provisional(awaited.asLong());
+    }
+    long version = version(group);
+    return version == 0 ? 0 : isBulk(group) ? Lane.provisional(version) : Lane.settled(version);
+  }
+}

@@ -1,0 +1,84 @@
+package io.freshet.testbed.faults;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What a history held, in figures: a check that saw little has shown little. */
+final class Summary {
+  private Summary() {}
+
+  static String of(List<Event> history, List<Freshness.Delay> delays) {
+    List<Event.Write> writes = Checker.only(Event.Write.class, history);
+    List<Event.Read> reads =
+        Checker.only(Event.Read.class, history).stream()
+            .filter(read -> !read.question().last())
+            .toList();
+    Set<Integer> struck =
+        Checker.only(Event.Act.class, history).stream()
+            .flatMap(act -> act.nodes().stream())
+            .collect(Collectors.toSet());
+    Map<String, Long> outcomes =
+        writes.stream()
+            .flatMap(write -> write.answers().stream())
+            .collect(
+                Collectors.groupingBy(Event.Answer::outcome, TreeMap::new, Collectors.counting()));
+    long answered = reads.stream().filter(Event.Read::isAnswered).count();
+    Map<Integer, List<Long>> queried = new TreeMap<>();
+    reads.stream()
+        .filter(read -> read.isAnswered() && read.question().kind() == Question.Kind.POOL)
+        .forEach(
+            read -> queried.computeIfAbsent(read.node(), _ -> new ArrayList<>()).add(read.end()));
+    long began = reads.stream().mapToLong(Event::start).min().orElse(0);
+    Map<Integer, List<Long>> written = new TreeMap<>();
+    writes.stream()
+        .filter(write -> write.start() > began && write.changes().size() > 8)
+        .filter(write -> write.answers().stream().noneMatch(Event.Answer::needsResend))
+        .forEach(write ->
+            written.computeIfAbsent(write.node(), _ -> new ArrayList<>()).add(write.start()));
+    return """
+      lines      %s
+      reads      %d answered, %d not
+      freshness  %s
+      longest gap between answered queries, by node (* was struck): %s
+      longest gap between whole batches acknowledged, by node: %s
+    """
+        .formatted(
+            outcomes,
+            answered,
+            reads.size() - answered,
+            describe(delays),
+            gaps(queried, struck),
+            gaps(written, struck));
+  }
+
+  private static String describe(List<Freshness.Delay> delays) {
+    if (delays.isEmpty()) {
+      return "not measured";
+    }
+    return "median %s, p99 %s, worst %s, of %d watched changes"
+        .formatted(
+            Event.seconds(delays.get(delays.size() / 2).nanos()),
+            Event.seconds(delays.get(delays.size() * 99 / 100).nanos()),
+            Event.seconds(delays.getLast().nanos()),
+            delays.size());
+  }
+
+  private static String gaps(Map<Integer, List<Long>> timesByNode, Set<Integer> struck) {
+    List<String> gaps = new ArrayList<>();
+    timesByNode.forEach((node, times) -> {
+      long[] sorted = times.stream().mapToLong(time -> time).sorted().toArray();
+      long longest =
+          IntStream.range(1, sorted.length)
+              .mapToLong(i -> sorted[i] - sorted[i - 1])
+              .max()
+              .orElse(0);
+      gaps.add(Event.seconds(longest) + (struck.contains(node) ? "*" : ""));
+    });
+    return String.join(", ", gaps);
+  }
+}

@@ -1,0 +1,134 @@
+package io.freshet.testbed.faults;
+
+import com.google.common.collect.Lists;
+import io.freshet.cli.CommandException;
+import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Tasks;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** One run against a cluster: set-up, load while faults strike, the final pass, and the verdict. */
+final class Trial {
+  /** How long a client waits for an answer. It is above the longest wait that a node makes. */
+  static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(6);
+
+  /** How long a cluster without faults gets to do what it must in the end. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final int FINAL_READERS = 32;
+
+  record Result(Findings findings, String summary) {}
+
+  private final Http http;
+  private final Recorder recorder;
+  private final String run = "r" + Long.toHexString(ThreadLocalRandom.current().nextLong() >>> 40);
+
+  Trial(Http http, Recorder recorder) {
+    this.http = http;
+    this.recorder = recorder;
+  }
+
+  /**
+   * @param faults runs under load, and throws a {@link CommandException} if the cluster stays
+   *     broken
+   * @param timed whether freshness is judged
+   */
+  Result run(long seed, int rate, Duration expected, boolean timed, Consumer<Clients> faults) {
+    String stuck = null;
+    try (Clients clients = new Clients(recorder, http, run, seed, rate)) {
+      clients.create();
+      await("the first items to be served", this::isSettled);
+      clients.start(expected);
+      try {
+        faults.accept(clients);
+        clients.stopWriting();
+        await("the open writes to be acknowledged", () -> !clients.hasOpenWrites());
+        await("the backlog to be served", this::isSettled);
+        Tasks.sleep(Checker.PROMISED);
+      } catch (CommandException e) {
+        stuck = e.getMessage();
+      }
+    }
+    if (stuck == null) {
+      stuck = readFinalState();
+    }
+    List<Event> history = recorder.history();
+    Checker.Verdict verdict = Checker.check(history, timed);
+    if (stuck != null) {
+      verdict.findings().add(Findings.Promise.RECOVERS, stuck);
+    }
+    return new Result(verdict.findings(), Summary.of(history, verdict.delays()));
+  }
+
+  /** The status as some node sees it; a missing node if that one does not answer. */
+  JsonNode status() {
+    Http.Reply reply = http.get(http.pick(), "/v1/status");
+    return reply.isOk() ? reply.json() : MissingNode.getInstance();
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new CommandException(
+            "waited %d s for %s. The status: %s".formatted(PATIENCE.toSeconds(), what, status()));
+      }
+      Tasks.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  private boolean isSettled() {
+    JsonNode groups = status().path("groups");
+    Http.Reply fence = http.get(http.pick(), "/v1/fence");
+    return !groups.isEmpty()
+        && groups.valueStream().allMatch(group -> group.path("owed").asLong(0) == 0)
+        && fence.isOk()
+        && http.get(http.pick(), "/v1/cut?wait_for=" + fence.json().path("fence").asString())
+            .isOk();
+  }
+
+  /** Reads every row, and every record through each node that lives. Returns why it could not. */
+  private @Nullable String readFinalState() {
+    List<Event.Write> writes = Checker.only(Event.Write.class, recorder.history());
+    List<Item> items =
+        writes.stream()
+            .flatMap(write -> write.changes().stream())
+            .map(Change::item)
+            .distinct()
+            .toList();
+    List<Item> served = items.stream().filter(item -> item.pool() != Item.Pool.CREATOR).toList();
+    List<Integer> live =
+        IntStream.range(0, http.nodes())
+            .filter(node -> http.get(node, "/health/live").status() != 0)
+            .boxed()
+            .toList();
+    if (live.isEmpty()) {
+      return "no node answers";
+    }
+    try (Tasks readers = new Tasks(FINAL_READERS)) {
+      for (Item item : items) {
+        int node = live.get(item.number() % live.size());
+        readers.start(() -> readLast(node, Question.Kind.STAGED, List.of(item)));
+      }
+      for (List<Item> page : Lists.partition(served, Question.MAX_HITS)) {
+        live.forEach(node -> readers.start(() -> readLast(node, Question.Kind.BY_IDS, page)));
+      }
+    } catch (CommandException e) {
+      return e.getMessage();
+    }
+    return null;
+  }
+
+  private void readLast(int node, Question.Kind kind, List<Item> items) {
+    Question question = new Question(kind, items, 0, null, true);
+    await(
+        "node " + node + " to answer " + question, () -> recorder.ask(node, question).isAnswered());
+  }
+}

@@ -1,0 +1,49 @@
+package io.freshet.testbed.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.Defence;
+import io.freshet.testbed.faults.Findings.Promise;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Short trials on real processes. They judge answers and not speed. */
+class FaultsTest {
+  @Test
+  void promisesHoldWhenOneNodeOrAllAreKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws IOException {
+    assertHolds(run(dir, null, Fault.KILL_SHARD_LEADER, Fault.KILL_ALL));
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "The relay needs several loopback addresses")
+  void promisesHoldWhenALeaderIsFrozenOrCutOff(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws IOException {
+    assertHolds(run(dir, null, Fault.FREEZE_CONTROL_LEADER, Fault.ISOLATE_SHARD_LEADER));
+  }
+
+  @Test
+  void aPlantedBugIsCaught(@TempDir Path dir) throws IOException {
+    assertThat(run(dir, Defence.PERMANENT_TOMBSTONES, Fault.NONE).findings().broken())
+        .contains(Promise.STAYS_DELETED);
+  }
+
+  private static Trial.Result run(Path dir, @Nullable Defence without, Fault... faults)
+      throws IOException {
+    Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.COMBINED, 0, false, without, null);
+    return new LocalTrial(List.of(faults), layout, 1, 200, Duration.ofSeconds(3), false)
+        .run(dir, System.out::println);
+  }
+
+  private static void assertHolds(Trial.Result result) {
+    assertThat(result.findings().broken()).as(result.summary() + result.findings()).isEmpty();
+  }
+}
