@@ -62,10 +62,6 @@ final class Recorder {
     givenUp = true;
   }
 
-  boolean hasGivenUp() {
-    return givenUp;
-  }
-
   /** Sends changes, and resends each one until its answer is final. */
   List<Receipt> deliver(String query, List<Change> changes) {
     List<Receipt> receipts = new ArrayList<>();

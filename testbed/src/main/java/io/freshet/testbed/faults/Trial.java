@@ -5,6 +5,7 @@ import io.freshet.cli.CommandException;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -41,29 +42,19 @@ final class Trial {
    * @param timed whether freshness is judged
    */
   Result run(long seed, int rate, Duration expected, boolean timed, Consumer<Clients> faults) {
-    String stuck = null;
+    List<String> troubles = new ArrayList<>();
     try (Clients clients = new Clients(recorder, http, run, seed, rate)) {
       clients.create();
       await("the first items to be served", this::isSettled);
       clients.start(expected);
-      try {
-        faults.accept(clients);
-        clients.stopWriting();
-        await("the open writes to be acknowledged", () -> !clients.hasOpenWrites());
-        await("the backlog to be served", this::isSettled);
-        Tasks.sleep(Checker.PROMISED);
-      } catch (CommandException e) {
-        stuck = e.getMessage();
-      }
+      attempt(() -> faults.accept(clients), troubles);
+      clients.stopWriting();
+      attempt(() -> drain(clients), troubles);
     }
-    if (stuck == null) {
-      stuck = readFinalState();
-    }
+    attempt(this::readFinalState, troubles);
     List<Event> history = recorder.history();
     Checker.Verdict verdict = Checker.check(history, timed);
-    if (stuck != null) {
-      verdict.findings().add(Findings.Promise.RECOVERS, stuck);
-    }
+    troubles.forEach(trouble -> verdict.findings().add(Findings.Promise.RECOVERS, trouble));
     return new Result(verdict.findings(), Summary.of(history, verdict.delays()));
   }
 
@@ -84,6 +75,21 @@ final class Trial {
     }
   }
 
+  /** A cluster that is stuck still has a history worth judging. */
+  private static void attempt(Runnable step, List<String> troubles) {
+    try {
+      step.run();
+    } catch (CommandException e) {
+      troubles.add(e.getMessage());
+    }
+  }
+
+  private void drain(Clients clients) {
+    await("the open writes to be acknowledged", () -> !clients.hasOpenWrites());
+    await("the backlog to be served", this::isSettled);
+    Tasks.sleep(Checker.PROMISED);
+  }
+
   private boolean isSettled() {
     JsonNode groups = status().path("groups");
     Http.Reply fence = http.get(http.pick(), "/v1/fence");
@@ -94,8 +100,8 @@ final class Trial {
             .isOk();
   }
 
-  /** Reads every row, and every record through each node that lives. Returns why it could not. */
-  private @Nullable String readFinalState() {
+  /** Reads every row, and every record through each node that lives. */
+  private void readFinalState() {
     List<Event.Write> writes = Checker.only(Event.Write.class, recorder.history());
     List<Item> items =
         writes.stream()
@@ -110,7 +116,7 @@ final class Trial {
             .boxed()
             .toList();
     if (live.isEmpty()) {
-      return "no node answers";
+      throw new CommandException("no node answers");
     }
     try (Tasks readers = new Tasks(FINAL_READERS)) {
       for (Item item : items) {
@@ -120,10 +126,7 @@ final class Trial {
       for (List<Item> page : Lists.partition(served, Question.MAX_HITS)) {
         live.forEach(node -> readers.start(() -> readLast(node, Question.Kind.BY_IDS, page)));
       }
-    } catch (CommandException e) {
-      return e.getMessage();
     }
-    return null;
   }
 
   private void readLast(int node, Question.Kind kind, List<Item> items) {
