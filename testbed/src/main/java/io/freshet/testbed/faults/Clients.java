@@ -236,7 +236,7 @@ final class Clients implements AutoCloseable {
   private Runnable load(Random random) {
     List<Change> changes = new ArrayList<>();
     changes.add(Change.put(new Item(run, Pool.ONCE, created.getAndIncrement()), 1));
-    while (changes.size() < surge * rate * LOAD_TICK.toMillis() / 1000) {
+    while (changes.size() < LOAD_TICK.toMillis() * surge * rate / 1000) {
       changes.add(edit(any(Pool.BACKGROUND, random)));
     }
     return () -> recorder.deliver("?source=load", changes);
