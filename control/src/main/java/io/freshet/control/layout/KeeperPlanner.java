@@ -72,7 +72,11 @@ public final class KeeperPlanner {
   }
 
   private List<Keeper> keepers(Epoch epoch) {
-    int size = layout.controllers().getWantedCount();
+    // Fewer only once the control group has shrunk, which shows that those who stay are alive.
+    int size =
+        Math.min(
+            Layout.holders(layout.controllers()).size(),
+            Planner.controllersWanted(layout.policy()));
     List<String> present = Layout.keepers(epoch);
     List<String> live = spread.repair(present, size, node -> !layout.isAlive(node), List.of());
     return spread.rebalance(live, seen.steady(), List.of()).stream()
