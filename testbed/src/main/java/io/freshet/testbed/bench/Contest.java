@@ -2,6 +2,7 @@ package io.freshet.testbed.bench;
 
 import static io.freshet.testbed.load.Phase.FLAT_OUT;
 
+import com.google.common.collect.Comparators;
 import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Measurement;
 import io.freshet.testbed.load.Phase;
@@ -30,6 +31,7 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   private static final double PROBES_AT_THE_LIMIT = 5;
 
   private static final Duration LONGEST_TRY = Duration.ofSeconds(20);
+  private static final Duration SHORTEST_CHURN = Duration.ofSeconds(35);
   private static final Duration WARM_UP_SLICE = Duration.ofSeconds(6);
   private static final int MOST_WARM_UP_SLICES = 30;
   private static final double STILL_RISING = 1.04;
@@ -68,7 +70,10 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
 
   /** Warms up the write path and ages the index, which flatters any system while it is young. */
   void churn() {
-    warmUp(Phase.of(Mix.QUILLMARKET, FLAT_OUT, Duration.ZERO, length), Measurement.CHANGES);
+    run(
+        "churn",
+        Phase.of(Mix.QUILLMARKET, FLAT_OUT, Duration.ZERO, Comparators.max(length, SHORTEST_CHURN)),
+        false);
   }
 
   /** The phase that gives the measure's figure; null if no rate held within the limits. */
@@ -84,9 +89,7 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
                   .withQueries(QUERIES_AT_PEAK),
               true);
       case QUERIES -> {
-        warmUp(
-            Phase.of(Mix.QUILLMARKET, 0, Duration.ZERO, WARM_UP_SLICE).withQueries(FLAT_OUT),
-            Measurement.QUERIES);
+        warmUpQueries();
         yield run(
             "queries",
             Phase.of(Mix.QUILLMARKET, 0, Duration.ofSeconds(1), length).withQueries(FLAT_OUT),
@@ -95,23 +98,26 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
     };
   }
 
-  /** Runs a phase, and goes on until two slices in a row have not beaten the best one so far. */
-  private void warmUp(Phase phase, String counter) {
+  /** Runs queries until two slices in a row have not beaten the best one so far. */
+  private void warmUpQueries() {
+    Phase phase = Phase.of(Mix.QUILLMARKET, 0, Duration.ZERO, WARM_UP_SLICE).withQueries(FLAT_OUT);
     List<Long> rates = new ArrayList<>();
     driver.run(
         phase,
         window -> {
           long best = 0;
           for (int flat = 0; flat < 2 && rates.size() < MOST_WARM_UP_SLICES; ) {
-            long before = window.measurement().count(counter);
+            long before = window.measurement().count(Measurement.QUERIES);
             Tasks.sleep(WARM_UP_SLICE);
-            long rate = (window.measurement().count(counter) - before) / WARM_UP_SLICE.toSeconds();
-            flat = rate > STILL_RISING * best ? 0 : flat + 1;
+            long rate =
+                (window.measurement().count(Measurement.QUERIES) - before)
+                    / WARM_UP_SLICE.toSeconds();
+            flat = rate == 0 || rate > STILL_RISING * best ? 0 : flat + 1;
             best = Math.max(best, rate);
             rates.add(rate);
           }
         });
-    progress.accept("warmed up through " + rates + " " + counter + "/s");
+    progress.accept("warmed up through " + rates + " queries/s");
   }
 
   private @Nullable Measurement highestRate(String name, Mix mix) {

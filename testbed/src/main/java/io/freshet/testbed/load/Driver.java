@@ -208,6 +208,8 @@ public final class Driver {
         do {
           requests.awaitRoom();
           if (rows == UNTIL_TIME_IS_UP && window.timeIsUp()) {
+            // Now, while the cluster is still busy with the last batches.
+            window.close();
             return;
           }
           List<Integer> items = Iterators.getNext(batches, List.of());
@@ -219,8 +221,9 @@ public final class Driver {
 
   private void sendRows(List<Integer> items, long version, Window window) {
     List<Write> rows = items.stream().map(item -> Write.put(item, Group.QUALITY, version)).toList();
+    long sent = System.nanoTime();
     window.count("resent_bulk_rows", sender.send(rows, Lane.BULK));
-    window.count(Measurement.BULK_ROWS, rows.size());
+    window.countSince(Measurement.BULK_ROWS, rows.size(), sent);
   }
 
   /**

@@ -96,10 +96,11 @@ final class LiveWriter {
       moderation.commit(
           writes.stream().filter(write -> write.group() == Group.MODERATION).toList());
     }
-    long due = isFlatOut() || changes == 0 ? System.nanoTime() : dueTime(from);
+    long sent = System.nanoTime();
+    long due = isFlatOut() || changes == 0 ? sent : dueTime(from);
     window.count("resent_changes", sender.send(writes, Lane.LIVE));
     window.timeSince(Measurement.ACKNOWLEDGEMENT, due);
-    window.count(Measurement.CHANGES, changes);
+    window.countSince(Measurement.CHANGES, changes, sent);
     probes.acknowledged(riders);
   }
 

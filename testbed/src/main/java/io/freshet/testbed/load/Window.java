@@ -36,6 +36,19 @@ public final class Window {
     }
   }
 
+  /**
+   * Counts a batch that has just been answered, by the share of its time in flight that the window
+   * was open. A slow system has seconds of work in flight, which must not fall off the window's
+   * end.
+   */
+  void countSince(String name, long amount, long sent) {
+    long now = System.nanoTime();
+    long inside = Math.min(now, closed) - Math.max(sent, opens);
+    if (inside > 0) {
+      measurement.count(name, Math.round((double) amount * inside / (now - sent)));
+    }
+  }
+
   /** Records how long ago something was due, if that was while the window was open. */
   public void timeSince(String name, long due) {
     if (holds(due)) {
