@@ -60,23 +60,6 @@ class CutTest {
     assertThat(violations).isEmpty();
   }
 
-  @Test
-  void aDrainBesideALostNodeLeavesTheCutItsMajority() {
-    start(1, 3, 2);
-    world.await(cluster.any().admin().setStagingCopies(1));
-    world.await(cluster.any().admin().setSearchCopies(1));
-    cluster.settle();
-    List<String> others =
-        cluster.running().stream().filter(name -> !name.equals(cluster.controlLeader())).toList();
-    Control leader = cluster.control(cluster.controlLeader());
-    world.node(others.getFirst()).crash();
-    world.await(leader.admin().drain(new NodeId(others.getLast())));
-    world.runFor(Duration.ofSeconds(5));
-
-    long sequence = cluster.commit(0);
-    assertThat(world.await(leader.cuts().release(0, sequence))).isEqualTo(sequence);
-  }
-
   private void fault() {
     List<String> names = List.copyOf(cluster.nodes.keySet());
     String name = names.get(world.random().nextInt(names.size()));

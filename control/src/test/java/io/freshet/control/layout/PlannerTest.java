@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -88,6 +89,27 @@ class PlannerTest {
         .map(shard -> Integer.toUnsignedLong(shard.getFirstHash()))
         .isSorted()
         .startsWith(0L);
+  }
+
+  @Test
+  void theCutKeepsItsKeepersUntilTheControlGroupHasShrunk() {
+    zones = 3;
+    start(3, 1);
+    set("n2", true, true);
+    Epoch.Builder epoch = Epoch.newBuilder().setEnding(true);
+    layout.members().keySet().forEach(node -> epoch.addKeepersBuilder().setAddress(node));
+    Copies.Builder shrinking = Copies.newBuilder().addWanted("n0").addWanted("n1").addLeaving("n2");
+    layout = layout.with(layout.change().setControllers(shrinking).addEpochs(epoch).build());
+    Observations sealed =
+        new Observations(
+            Map.of(),
+            GroupMembers.getDefaultInstance(),
+            Set.of(),
+            Set.of(),
+            List.of(),
+            Map.of(epoch.build(), List.of(0L)));
+
+    assertThat(KeeperPlanner.plan(layout, sealed, 1).getFirst().getKeepersList()).hasSize(3);
   }
 
   private void start(int nodes, int shards) {
