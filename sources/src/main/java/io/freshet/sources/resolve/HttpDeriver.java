@@ -35,7 +35,7 @@ final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
 
   @Override
   public List<Supplier<Fields>> call(List<Staging.Debt> debts)
-      throws IOException, InterruptedException, Endpoint.RefusedException {
+      throws IOException, Endpoint.RefusedException {
     // Replies are matched by id, so of two versions of an item only the newer is asked for.
     Map<ItemId, Staging.Debt> newest = new LinkedHashMap<>();
     for (Staging.Debt debt : debts) {

@@ -29,12 +29,11 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
 
   @Override
   public List<Supplier<Found>> call(List<ItemId> ids)
-      throws IOException, InterruptedException, Endpoint.RefusedException {
+      throws IOException, Endpoint.RefusedException {
     return items == null ? List.of(one(ids.getFirst())) : many(ids, items);
   }
 
-  private Supplier<Found> one(ItemId id)
-      throws IOException, InterruptedException, Endpoint.RefusedException {
+  private Supplier<Found> one(ItemId id) throws IOException, Endpoint.RefusedException {
     HttpService.Reply reply = service.get(id);
     if (reply.status() == 404 || reply.status() == 410) {
       return () -> notFound(reply.body());
@@ -44,7 +43,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
   }
 
   private List<Supplier<Found>> many(List<ItemId> ids, JsonPath list)
-      throws IOException, InterruptedException, Endpoint.RefusedException {
+      throws IOException, Endpoint.RefusedException {
     byte[] request =
         Json.render(out -> {
           out.writeStartObject().writeArrayPropertyStart("ids");

@@ -13,21 +13,27 @@ import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import tools.jackson.databind.JsonNode;
 
 /** A user's HTTP service that speaks JSON. No message names its URL, which may hold a key. */
@@ -36,12 +42,21 @@ final class HttpService {
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final PercentEscaper ESCAPER = new PercentEscaper("-_.~", false);
   private static final Set<Integer> ABOUT_THE_CONTENT = Set.of(400, 413, 422, 500);
-  private static final Supplier<HttpClient> CLIENT =
+  private static final Set<String> RESERVED_HEADERS = Set.of("content-length", "transfer-encoding");
+
+  /** It follows no redirect and retries nothing. Endpoints bound the open requests. */
+  private static final Supplier<CloseableHttpClient> CLIENT =
       Suppliers.memoize(() ->
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .executor(Thread::startVirtualThread)
-              .build());
+          HttpClients.createMinimal(
+              PoolingHttpClientConnectionManagerBuilder.create()
+                  .setMaxConnTotal(Integer.MAX_VALUE)
+                  .setMaxConnPerRoute(Integer.MAX_VALUE)
+                  .setDefaultConnectionConfig(
+                      ConnectionConfig.custom()
+                          .setConnectTimeout(10, TimeUnit.SECONDS)
+                          .setValidateAfterInactivity(1, TimeUnit.SECONDS)
+                          .build())
+                  .build()));
 
   /** Where a service is. The URL and the headers may refer to secrets. */
   record Address(String url, Map<String, String> headers, Duration timeout) {
@@ -49,7 +64,7 @@ final class HttpService {
       Address address = new Address(url.text(), Settings.textMap(headers), timeout);
       try {
         if (!Secrets.startsWithReference(address.url)) {
-          request(Secrets.withStandIns(address.url).replace(ID, "a"), Map.of());
+          uri(Secrets.withStandIns(address.url).replace(ID, "a"));
         }
         if (address.url.matches("[^/]*//[^/?]*\\{id}.*")) {
           throw new InvalidInputException("{id} must be in the path or the query");
@@ -58,7 +73,7 @@ final class HttpService {
         throw url.error(Activity.describe(e));
       }
       try {
-        request("http://localhost", address.headers);
+        address.headers.forEach(HttpService::checkHeader);
       } catch (InvalidInputException e) {
         throw headers.error(Activity.describe(e));
       }
@@ -92,20 +107,17 @@ final class HttpService {
         Suppliers.memoizeWithExpiration(() -> expand(address, secrets), Duration.ofSeconds(10));
   }
 
-  Reply get(ItemId id) throws IOException, InterruptedException {
+  Reply get(ItemId id) throws IOException {
     String escaped = ESCAPER.escape(id.toString());
     // As they are, "." and ".." would step through the path.
     String segment = escaped.matches("\\.\\.?") ? escaped.replace(".", "%2E") : escaped;
-    Address address = expanded.get();
-    return send(request(address.url().replace(ID, segment), address.headers()));
+    return send(request("GET", segment));
   }
 
-  Reply post(byte[] json) throws IOException, InterruptedException {
-    Address address = expanded.get();
-    return send(
-        request(address.url(), address.headers())
-            .setHeader("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(json)));
+  Reply post(byte[] json) throws IOException {
+    HttpUriRequestBase request = request("POST", "");
+    request.setEntity(new ByteArrayEntity(json, ContentType.APPLICATION_JSON));
+    return send(request);
   }
 
   /** The objects of a batched reply, by the id of each. */
@@ -119,54 +131,79 @@ final class HttpService {
     return byId;
   }
 
-  private Reply send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    CompletableFuture<HttpResponse<byte[]>> exchange =
-        CLIENT
-            .get()
-            .sendAsync(
-                request.build(),
-                HttpResponse.BodyHandlers.limiting(
-                    HttpResponse.BodyHandlers.ofByteArray(), MAX_REPLY_BYTES));
+  private HttpUriRequestBase request(String method, String escapedId) {
+    Address address = expanded.get();
+    HttpUriRequestBase request =
+        new HttpUriRequestBase(method, uri(address.url().replace(ID, escapedId)));
+    request.setHeader("Accept", "application/json");
+    address.headers().forEach(request::setHeader);
+    return request;
+  }
+
+  private Reply send(HttpUriRequestBase request) throws IOException {
+    // A socket's timeout starts again with each byte, and would let a reply trickle for ever.
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    ended
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionallyAsync(_ -> request.cancel(), Thread::startVirtualThread);
     try {
-      // The client's own timeout ends with the headers, and would let a body trickle for ever.
-      HttpResponse<byte[]> response = exchange.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      return new Reply(response.statusCode(), response.body());
-    } catch (TimeoutException e) {
-      throw new IOException("no answer within " + timeout.toMillis() + " ms");
-    } catch (ExecutionException e) {
+      return CLIENT.get().execute(request, HttpService::read);
+    } catch (ConnectException e) {
+      throw new IOException("cannot connect");
+    } catch (IOException | IllegalStateException e) {
       throw new IOException(
-          e.getCause() instanceof ConnectException ? "cannot connect" : Activity.describe(e));
+          request.isCancelled()
+              ? "no answer within " + timeout.toMillis() + " ms"
+              : Activity.describe(e));
     } finally {
-      exchange.cancel(true);
+      ended.complete(true);
     }
+  }
+
+  private static Reply read(ClassicHttpResponse response) throws IOException {
+    InputStream content =
+        response.getEntity() == null
+            ? InputStream.nullInputStream()
+            : response.getEntity().getContent();
+    byte[] body = content.readNBytes(MAX_REPLY_BYTES + 1);
+    if (body.length > MAX_REPLY_BYTES) {
+      throw new IOException("the reply has more than " + MAX_REPLY_BYTES + " bytes");
+    }
+    return new Reply(response.getCode(), body);
   }
 
   private static Address expand(Address address, Secrets secrets) {
     Map<String, String> headers = new LinkedHashMap<>();
     address.headers().forEach((name, value) -> headers.put(name, secrets.expand(value)));
+    headers.forEach(HttpService::checkHeader);
     return new Address(secrets.expand(address.url()), headers, address.timeout());
   }
 
-  // The library's messages quote the URL or the header's value, so they are not passed on.
-  private static HttpRequest.Builder request(String url, Map<String, String> headers) {
-    HttpRequest.Builder request;
-    try {
-      URI uri = URI.create(url);
-      if (uri.getRawUserInfo() != null) {
-        throw new InvalidInputException("put credentials in an Authorization header, not the URL");
-      }
-      request = HttpRequest.newBuilder(uri).header("Accept", "application/json");
-    } catch (IllegalArgumentException e) {
-      throw new InvalidInputException("expected an http:// or https:// URL");
+  private static void checkHeader(String name, String value) {
+    if (!name.matches("[\\w-]+")
+        || RESERVED_HEADERS.contains(name.toLowerCase(Locale.ROOT))
+        || !value.matches("\\p{Print}*")) {
+      throw new InvalidInputException(
+          "the header " + Names.quote(name) + " cannot be set, or not to this value");
     }
-    headers.forEach((name, value) -> {
-      try {
-        request.setHeader(name, value);
-      } catch (IllegalArgumentException e) {
-        throw new InvalidInputException(
-            "the header " + Names.quote(name) + " cannot be set, or not to this value");
-      }
-    });
-    return request;
+  }
+
+  private static URI uri(String url) {
+    String expected = "expected an http:// or https:// URL";
+    URI uri;
+    try {
+      uri = new URI(url);
+    } catch (URISyntaxException e) {
+      // Its message quotes the URL.
+      throw new InvalidInputException(expected);
+    }
+    if (!(url.startsWith("http://") || url.startsWith("https://"))
+        || uri.getRawAuthority() == null) {
+      throw new InvalidInputException(expected);
+    }
+    if (uri.getRawAuthority().contains("@")) {
+      throw new InvalidInputException("put credentials in an Authorization header, not the URL");
+    }
+    return uri;
   }
 }
