@@ -1,6 +1,8 @@
 package io.freshet.testbed.faults;
 
 import java.util.ArrayList;
+import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,12 +62,23 @@ final class Summary {
     if (delays.isEmpty()) {
       return "not measured";
     }
-    return "median %s, p99 %s, worst %s, of %d watched changes"
+    Map<Group, String> worst = new EnumMap<>(Group.class);
+    for (Freshness.Delay delay : delays.reversed()) {
+      worst.computeIfAbsent(
+          delay.lane().group(),
+          group ->
+              "%s %s (at %d s)"
+                  .formatted(
+                      group.key(),
+                      Event.seconds(delay.nanos()),
+                      Duration.ofNanos(delay.acknowledgedAt()).toSeconds()));
+    }
+    return "median %s, p99 %s, of %d watched changes\n  worst      %s"
         .formatted(
             Event.seconds(delays.get(delays.size() / 2).nanos()),
             Event.seconds(delays.get(delays.size() * 99 / 100).nanos()),
-            Event.seconds(delays.getLast().nanos()),
-            delays.size());
+            delays.size(),
+            String.join(", ", worst.values()));
   }
 
   private static String gaps(Map<Integer, List<Long>> timesByNode, Set<Integer> struck) {
