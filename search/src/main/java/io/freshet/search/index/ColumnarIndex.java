@@ -132,7 +132,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private void upkeep() throws IOException {
     records.upkeep();
-    fields.upkeep(node.overlayBudget());
+    fields.upkeep(node.overlayBudget(columns.bytes()));
     if (checkpoint != null && checkpoint.isDone()) {
       finishCheckpoint(checkpoint);
     }

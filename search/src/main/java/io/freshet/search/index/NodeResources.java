@@ -6,8 +6,17 @@ import java.util.function.LongSupplier;
 
 /** What a node's indexes share: threads, a clock, and a heap that is divided among them. */
 final class NodeResources {
-  /** Overlays that are being drained, and those of old views, can take as much again. */
-  private static final double OVERLAY_SHARE = 0.10;
+  /** Of the heap, what columns and overlays should take together. */
+  private static final double INDEX_SHARE = 0.35;
+
+  private static final double LEAST_OVERLAY_SHARE = 0.02;
+  private static final double MOST_OVERLAY_SHARE = 0.10;
+
+  /**
+   * Spare room, overlays being drained, and old views bring an overlay's cost to this many times
+   * its size.
+   */
+  private static final double OVERLAY_OVERHEAD = 2.5;
 
   private static final int MIN_LOG_FILE_BYTES = 4 << 10;
   private static final int MAX_LOG_FILE_BYTES = 4 << 20;
@@ -25,9 +34,11 @@ final class NodeResources {
     this.vectors = vectors;
   }
 
-  /** How much the open overlays of one index may take. */
-  long overlayBudget() {
-    return (long) (OVERLAY_SHARE * heapBytes) / Math.max(1, openIndexes.get());
+  /** How much the open overlays of one index may hold. They give way as its columns grow. */
+  long overlayBudget(long columnBytes) {
+    double heap = (double) heapBytes / Math.max(1, openIndexes.get());
+    double left = (INDEX_SHARE * heap - columnBytes) / OVERLAY_OVERHEAD;
+    return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
   }
 
   int logFileBytes() {

@@ -33,7 +33,7 @@ public final class Column {
       owner.remember(id, ordinal, old);
       changes.add(ordinal);
       if (isBlank(ordinal >>> PAGE_BITS)) {
-        page = new long[PAGE_SIZE];
+        page = owner.newPage();
         pages[ordinal >>> PAGE_BITS] = page;
       }
       page[ordinal & PAGE_MASK] = value;

@@ -27,6 +27,7 @@ public final class Columns {
   private volatile long[][] stamps = new long[0][];
 
   private int items;
+  private long pageCount;
   private int itemsInSnapshots;
   private long nextSnapshot;
 
@@ -50,7 +51,7 @@ public final class Columns {
   public int addItem() {
     if ((items & PAGE_MASK) == 0) {
       long[][] grown = Arrays.copyOf(stamps, stamps.length + 1);
-      grown[grown.length - 1] = new long[PAGE_SIZE];
+      grown[grown.length - 1] = newPage();
       stamps = grown;
       byName.values().forEach(column -> column.growTo(grown.length));
     }
@@ -86,6 +87,16 @@ public final class Columns {
   /** Reads what any change of the item will read, and returns a number that means nothing. */
   public long touch(int ordinal) {
     return stamps[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+  }
+
+  /** The heap that the columns take. */
+  public long bytes() {
+    return pageCount * PAGE_SIZE * Long.BYTES;
+  }
+
+  long[] newPage() {
+    pageCount++;
+    return new long[PAGE_SIZE];
   }
 
   long[][] stamps() {

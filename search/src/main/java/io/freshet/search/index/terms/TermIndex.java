@@ -27,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 /** An inverted index with at most one current document for each item. Only the writer calls it. */
 public final class TermIndex implements Closeable {
 
+  /**
+   * A restart indexes an overlay's documents again. So one that has outlived some checkpoints is
+   * drained as soon as it is large enough to be worth a segment.
+   */
+  private static final int CHECKPOINTS_OF_AN_OLD_OVERLAY = 3;
+
+  private static final int DOCS_WORTH_A_SEGMENT = 32_768;
+
   /** The writer waits for the background threads rather than go past these. */
   private static final int MAX_DRAINS = 2;
 
@@ -47,6 +55,7 @@ public final class TermIndex implements Closeable {
   private final ArrayDeque<Rewrite> drains = new ArrayDeque<>();
   private @Nullable Rewrite merge;
   private int nextId = 1;
+  private int checkpointsOfOverlay;
 
   public TermIndex(Workspace space, String name) {
     this.space = space;
@@ -176,11 +185,16 @@ public final class TermIndex implements Closeable {
   }
 
   private void startOverlay(Overlay overlay) {
+    checkpointsOfOverlay = 0;
     segments.add(new Segment(nextId++, overlay, new int[0]));
   }
 
-  /** Takes in the drains and the merge that have ended, and starts a merge if one is due. */
+  /** Takes in the drains and the merge that have ended, and starts those that are due. */
   public void upkeep() throws IOException {
+    if (checkpointsOfOverlay > CHECKPOINTS_OF_AN_OLD_OVERLAY
+        && segments.getLast().currentCount() >= DOCS_WORTH_A_SEGMENT) {
+      drain();
+    }
     while (!drains.isEmpty() && drains.getFirst().result().isDone()) {
       install(drains.remove());
     }
@@ -239,6 +253,7 @@ public final class TermIndex implements Closeable {
 
   /** Describes the segments on the disk, which are durable already. */
   public void checkpoint(ByteWriter out) {
+    checkpointsOfOverlay++;
     List<Segment> durable = onDisk();
     out.varint(nextId).varint(durable.size());
     durable.forEach(segment -> out.varint(segment.id));
