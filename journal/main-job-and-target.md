@@ -41,3 +41,16 @@ due. It takes no memory under overload, and a probe cannot overtake it.
 deletions, lets the last write win, serves an old value under a new version, or has one lagging node. Each
 flaw must fail the check that is meant for it.
 
+## What went wrong
+
+- **The probes cost more than was claimed.** The bound above was 330 searches a second, and the first run under
+  load counted 460. Once a search took longer than the 5 ms between polls, several polls saw the same probe and
+  each confirmed it. At nearly 2 ms of CPU a search, that was perhaps a tenth of the cluster. Now a probe is in one poll at
+  a time, and the gap between polls is a tenth of the recent freshness.
+- **The search for the highest rate stopped too early.** Three tries with steps of 30% reported 25,863 changes/s
+  when the next rate up had been 36,767. It now closes in to about a tenth.
+- **A flood cannot be judged by the clock in CI.** On starved cores the defended cluster failed the freshness
+  limit too (p99 6.1 s, against 7.8 s without pacing). `BulkPacingTest` freezes the only search node instead, and
+  counts the rows that get ahead of a live edit: at most 4,000 of 80,000 with pacing, and all without.
+
+The generator offers 200,000 changes a second with 1.2 cores, measured against a server that only counts lines.

@@ -56,7 +56,8 @@ final class CompareCommand implements Subcommand {
 
   @Option(
       names = "--quick",
-      description = "200,000 items and 15 seconds a figure: about ten minutes.")
+      description =
+          "200,000 items, 12 seconds a figure, and only segment replication: about ten minutes.")
   private boolean quick;
 
   @Option(
@@ -68,7 +69,7 @@ final class CompareCommand implements Subcommand {
       names = "--side",
       split = ",",
       description = "Only some of: freshet, and OpenSearch with document or segment replication.")
-  private Set<Side> sides = EnumSet.allOf(Side.class);
+  private Set<Side> sides = EnumSet.noneOf(Side.class);
 
   @Option(
       names = "--measure",
@@ -101,7 +102,10 @@ final class CompareCommand implements Subcommand {
     Plan plan =
         new Plan(
             seed, items != null ? items : quick ? 200_000 : 500_000, 0, 1, LoadOptions.CONNECTIONS);
-    Duration length = Duration.ofSeconds(seconds != null ? seconds : quick ? 15 : 300);
+    Duration length = Duration.ofSeconds(seconds != null ? seconds : quick ? 12 : 300);
+    if (sides.isEmpty()) {
+      sides = quick ? EnumSet.of(Side.FRESHET, Side.SEGMENT) : EnumSet.allOf(Side.class);
+    }
     Path peer =
         sides.equals(Set.of(Side.FRESHET))
             ? null
@@ -201,7 +205,10 @@ final class CompareCommand implements Subcommand {
       double theirs =
           Double.isNaN(document) || measure.advantage(segment, document) > 1 ? segment : document;
       double ratio = measure.advantage(ours, theirs);
-      Measurement.put(result.withObjectProperty("freshet"), measure.figure, ours);
+      for (Side side : sides) {
+        Measurement.put(
+            result.withObjectProperty(side.label()), measure.figure, figure(side, measure));
+      }
       Measurement.put(result.withObjectProperty("opensearch"), measure.figure, theirs);
       Measurement.put(headline, measure.ratio, ratio);
       table.println(

@@ -31,7 +31,11 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   private static final double PROBES_AT_THE_LIMIT = 5;
 
   private static final Duration LONGEST_TRY = Duration.ofSeconds(20);
-  private static final Duration SHORTEST_CHURN = Duration.ofSeconds(35);
+  private static final Duration SHORTEST_CHURN = Duration.ofSeconds(20);
+
+  /** It makes fewer changes in a second, and takes longer to compile its code. */
+  private static final Duration PEERS_SHORTEST_CHURN = Duration.ofSeconds(60);
+
   private static final Duration WARM_UP_SLICE = Duration.ofSeconds(6);
   private static final int MOST_WARM_UP_SLICES = 30;
   private static final double STILL_RISING = 1.04;
@@ -70,10 +74,8 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
 
   /** Warms up the write path and ages the index, which flatters any system while it is young. */
   void churn() {
-    run(
-        "churn",
-        Phase.of(Mix.QUILLMARKET, FLAT_OUT, Duration.ZERO, Comparators.max(length, SHORTEST_CHURN)),
-        false);
+    Duration time = Comparators.max(length, heldToLimits ? SHORTEST_CHURN : PEERS_SHORTEST_CHURN);
+    run("churn", Phase.of(Mix.QUILLMARKET, FLAT_OUT, Duration.ZERO, time), false);
   }
 
   /** The phase that gives the measure's figure; null if no rate held within the limits. */
