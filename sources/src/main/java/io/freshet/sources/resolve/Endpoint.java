@@ -56,6 +56,13 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
+  /** A question waited for its turn for as long as it was allowed to. */
+  static final class ExpiredException extends UnavailableException {
+    ExpiredException(String message) {
+      super(message);
+    }
+  }
+
   private record Ask<Q, R>(
       Q question, Priority priority, long expiresAt, CompletableFuture<R> answer) {}
 
@@ -105,7 +112,7 @@ public final class Endpoint<Q, R> implements Running {
   private void dispatchUntilClosed() {
     try {
       while (true) {
-        fail(awaitQuestions(), busy());
+        fail(awaitQuestions(), new ExpiredException(name + " is over its budget, or too slow"));
         openRequests.acquire();
         if (limits.batchSize() > 1) {
           Thread.sleep(LINGER);
@@ -113,6 +120,7 @@ public final class Endpoint<Q, R> implements Running {
         boolean affordable = budget.awaitTurn();
         List<Ask<Q, R>> batch = nextBatch();
         if (affordable && !batch.isEmpty() && breaker.tryAcquirePermit()) {
+          budget.sent();
           Thread.startVirtualThread(() -> request(batch));
         } else {
           openRequests.release();
@@ -184,6 +192,7 @@ public final class Endpoint<Q, R> implements Running {
         fail(batch, new UnavailableException(lastFailure));
       }
     } finally {
+      budget.answered();
       openRequests.release();
     }
   }

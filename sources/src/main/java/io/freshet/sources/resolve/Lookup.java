@@ -26,11 +26,8 @@ public final class Lookup implements Payer, Running {
   /** How long an announcement waits for its value before it is staged without one. */
   public static final Duration QUICK = Duration.ofMillis(50);
 
-  private static final Duration REPLICA_PATIENCE = Duration.ofSeconds(2);
-  private static final Duration PRIMARY_PATIENCE = Duration.ofMillis(500);
-
-  /** A debt that the primary has left unpaid so long tries even a replica that is behind. */
-  private static final Duration OLD_DEBT = Duration.ofSeconds(2);
+  /** How long a debt waits for its turn. After that it tries even a replica that is behind. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Configuration configuration;
   private final int group;
@@ -92,9 +89,9 @@ public final class Lookup implements Payer, Running {
     Supplier<CompletableFuture<Change>> askPrimary =
         () ->
             fresher
-                .ask(id, claim.priority(), PRIMARY_PATIENCE)
+                .ask(id, claim.priority(), PATIENCE)
                 .thenApply(found -> fence(id, version, found));
-    if (lag.isBehind() && claim.age().compareTo(OLD_DEBT) < 0) {
+    if (lag.isBehind() && claim.age().compareTo(PATIENCE) < 0) {
       probe(id, version);
       return askPrimary.get();
     }
@@ -106,9 +103,7 @@ public final class Lookup implements Payer, Running {
 
   private CompletableFuture<Change> askReplica(
       ItemId id, Version version, Endpoint.Priority priority) {
-    return replica
-        .ask(id, priority, REPLICA_PATIENCE)
-        .thenApply(found -> fence(id, version, found));
+    return replica.ask(id, priority, PATIENCE).thenApply(found -> fence(id, version, found));
   }
 
   private CompletableFuture<Change> judged(CompletableFuture<Change> replicaAnswer) {

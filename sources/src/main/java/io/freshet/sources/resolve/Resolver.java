@@ -174,7 +174,7 @@ public final class Resolver implements Running {
     long now = System.nanoTime();
     long age = now - attempt.firstSeen;
     // A page that was read before the payment may still show the debt, so a paid one rests too.
-    attempt.dueAt = now + (failure == null ? SECOND_NANOS : Backoff.jitter(retryGap(age)));
+    attempt.dueAt = now + (failure == null ? SECOND_NANOS : retryGap(age, failure));
     attempt.inFlight = false;
     room.release();
     if (failure == null) {
@@ -188,9 +188,13 @@ public final class Resolver implements Running {
   }
 
   /** Grows with the debt's age: to a second while freshness is at stake, and to 30 s at last. */
-  private static long retryGap(long ageNanos) {
+  private static long retryGap(long ageNanos, Throwable failure) {
+    if (failure.getCause() instanceof Endpoint.ExpiredException) {
+      // It has waited already, and a further pause would leave the budget unused.
+      return 0;
+    }
     long longest = Math.clamp(ageNanos / 32, SECOND_NANOS, 30 * SECOND_NANOS);
-    return Math.clamp(ageNanos / 3, FIRST_RETRY_NANOS, longest);
+    return Backoff.jitter(Math.clamp(ageNanos / 3, FIRST_RETRY_NANOS, longest));
   }
 
   private long nanosToNextRetry() {
