@@ -29,6 +29,15 @@ public interface ShardIndex extends AutoCloseable {
    */
   void apply(Configuration configuration, List<ItemRecord> records, Progress progress);
 
+  /**
+   * Lets the index do its upkeep while no generation comes.
+   *
+   * @return whether a view opened now would answer faster than the last, at the same sequence
+   */
+  default boolean tidy() {
+    return false;
+  }
+
   /** A view of everything applied. It is asked for only while the progress is exact. */
   IndexView openView();
 

@@ -103,22 +103,40 @@ final class ColumnarIndex implements ShardIndex {
 
   @Override
   public void apply(Configuration configuration, List<ItemRecord> changed, Progress reached) {
-    throwIfFailed();
-    try {
+    change(() -> {
       if (configuration.version() != configurationVersion) {
         fields.extendTo(configuration);
         configurationVersion = configuration.version();
       }
-      int bytes = 0;
-      for (List<ItemRecord> batch : Lists.partition(changed, RecordWriter.BATCH)) {
-        bytes += writer.write(batch);
-        if (bytes > BYTES_BETWEEN_UPKEEP) {
-          upkeep();
-          bytes = 0;
-        }
-      }
-      changesSinceCheckpoint += changed.size();
+      write(changed);
       progress = reached;
+    });
+  }
+
+  private void write(List<ItemRecord> changed) throws IOException {
+    int bytes = 0;
+    for (List<ItemRecord> batch : Lists.partition(changed, RecordWriter.BATCH)) {
+      bytes += writer.write(batch);
+      if (bytes > BYTES_BETWEEN_UPKEEP) {
+        upkeep();
+        bytes = 0;
+      }
+    }
+    changesSinceCheckpoint += changed.size();
+  }
+
+  @Override
+  public boolean tidy() {
+    long before = fields.rewrites();
+    change(() -> {});
+    return fields.rewrites() != before;
+  }
+
+  /** Runs one step of the writer, and then whatever upkeep is due. */
+  private void change(IORunnable step) {
+    throwIfFailed();
+    try {
+      step.run();
       upkeep();
       if (checkpoint == null && isCheckpointDue()) {
         checkpoint = startCheckpoint();
@@ -132,7 +150,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private void upkeep() throws IOException {
     records.upkeep();
-    fields.upkeep(node.overlayBudget(columns.bytes()));
+    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(columns.bytes()));
     if (checkpoint != null && checkpoint.isDone()) {
       finishCheckpoint(checkpoint);
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -196,9 +197,14 @@ final class ColumnarView implements SearchView {
 
   @Override
   public @Nullable ItemRecord get(ItemId id) {
+    return get(id, _ -> true);
+  }
+
+  @Override
+  public @Nullable ItemRecord get(ItemId id, IntPredicate groups) {
     return read(() -> {
       RecordStore.Head head = records.find(id, snapshot);
-      return head == null ? null : records.complete(head, snapshot);
+      return head == null ? null : records.complete(head, groups, snapshot);
     });
   }
 
@@ -209,7 +215,7 @@ final class ColumnarView implements SearchView {
 
   @Override
   public ItemRecord record(int ordinal) {
-    return read(() -> records.complete(records.head(ordinal, snapshot), snapshot));
+    return read(() -> records.complete(records.head(ordinal, snapshot), _ -> true, snapshot));
   }
 
   @Override

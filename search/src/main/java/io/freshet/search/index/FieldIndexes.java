@@ -262,15 +262,19 @@ final class FieldIndexes implements Closeable {
   }
 
   /** Drains the largest overlay if together they take more than their share of the heap. */
-  void upkeep(long overlayBudget) throws IOException {
+  void upkeep(long nowNanos, long overlayBudget) throws IOException {
     long bytes = 0;
     for (TermIndex index : termIndexes) {
-      index.upkeep();
+      index.upkeep(nowNanos);
       bytes += index.overlayBytes();
     }
     if (bytes > overlayBudget) {
       Collections.max(termIndexes, Comparator.comparingLong(TermIndex::overlayBytes)).drain();
     }
+  }
+
+  long rewrites() {
+    return termIndexes.stream().mapToLong(TermIndex::rewrites).sum();
   }
 
   View view() {

@@ -8,6 +8,7 @@ import io.freshet.search.IndexView;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
@@ -61,6 +62,9 @@ public interface SearchView extends IndexView {
 
   /** The item's doc in {@link #reader}, or -1 if it is not visible in this view. */
   int doc(int ordinal);
+
+  /** As {@link #get(ItemId)}, but the other groups' large values are left out. */
+  @Nullable ItemRecord get(ItemId id, IntPredicate groups);
 
   /** The id of a visible item. */
   ItemId id(int ordinal);

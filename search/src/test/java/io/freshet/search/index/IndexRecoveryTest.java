@@ -56,6 +56,31 @@ class IndexRecoveryTest {
   }
 
   @Test
+  void aQuietIndexDrainsItsOverlayAndSavesItself() throws IOException {
+    Random random = new Random(16);
+    ModelShard shard = new ModelShard(random, 4000);
+    SteppedNode node = new SteppedNode(random, 1L << 30);
+    Path folder = root.resolve("quiet");
+    try (ShardIndex index = node.open(folder)) {
+      ModelShard.State state = shard.change(10_000);
+      ViewCheck busy = advance(index, state);
+      boolean improved = false;
+      for (int second = 0; second < 30; second++) {
+        node.step();
+        improved |= index.tidy();
+      }
+      assertThat(improved).isTrue();
+      assertThat(files(folder.resolve("text"))).isNotEmpty();
+      new ViewCheck((SearchView) index.openView(), state).run(shard);
+      busy.run(shard);
+      try (ShardIndex recovered =
+          node.open(SteppedNode.crashImage(folder, root.resolve("image")))) {
+        assertThat(recovered.progress()).isEqualTo(index.progress());
+      }
+    }
+  }
+
+  @Test
   void theDiskStaysFlatWhileItemsAreRewritten() throws IOException {
     Random random = new Random(13);
     ModelShard shard = new ModelShard(random, 200);

@@ -133,6 +133,12 @@ record ViewCheck(SearchView view, ModelShard.State state) {
     ItemRecord record = state.records().get(view.id(ordinal));
     assertThat(view.doc(ordinal)).isEqualTo(doc);
     assertThat(view.record(ordinal)).isEqualTo(record);
+    assertThat(view.get(record.id(), group -> group == 3).row())
+        .isEqualTo(
+            record
+                .row()
+                .withoutLargeValues()
+                .withValuesAfter(-1, group -> group == 3 ? record.row().cell(3).fields() : null));
     assertThat(view.value(ordinal, 0)).isEqualTo(record.row().cell(0).fields());
     assertThat(((ModelVectors.Snapshot) view.vectors()).vectors().get(ordinal))
         .isEqualTo(

@@ -17,6 +17,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -152,13 +153,17 @@ public final class RecordStore implements Closeable {
         : head(ordinal, snapshot).record().row().cell(group).fields();
   }
 
-  /** The head's record with every value. */
-  public ItemRecord complete(Head head, Snapshot snapshot) {
+  /** The head's record with the large values of some groups. */
+  public ItemRecord complete(Head head, IntPredicate groups, Snapshot snapshot) {
     ItemRecord record = head.record();
-    Row row =
-        record
-            .row()
-            .withValuesAfter(-1, group -> requireNonNull(value(head.ordinal(), group, snapshot)));
+    Row row = record.row();
+    for (Cell cell : row.cells()) {
+      if (cell.isLeftOut() && groups.test(cell.group())) {
+        row =
+            row.with(
+                cell.withFields(requireNonNull(value(head.ordinal(), cell.group(), snapshot))));
+      }
+    }
     return new ItemRecord(record.id(), record.visibility(), row);
   }
 

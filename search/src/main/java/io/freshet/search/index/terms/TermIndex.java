@@ -27,14 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** An inverted index with at most one current document for each item. Only the writer calls it. */
 public final class TermIndex implements Closeable {
 
-  /**
-   * A restart indexes an overlay's documents again. So one that has outlived some checkpoints is
-   * drained as soon as it is large enough to be worth a segment.
-   */
-  private static final int CHECKPOINTS_OF_AN_OLD_OVERLAY = 3;
-
-  private static final int DOCS_WORTH_A_SEGMENT = 32_768;
-
   /** The writer waits for the background threads rather than go past these. */
   private static final int MAX_DRAINS = 2;
 
@@ -55,7 +47,8 @@ public final class TermIndex implements Closeable {
   private final ArrayDeque<Rewrite> drains = new ArrayDeque<>();
   private @Nullable Rewrite merge;
   private int nextId = 1;
-  private int checkpointsOfOverlay;
+  private long rewrites;
+  private final DrainTiming timing = new DrainTiming();
 
   public TermIndex(Workspace space, String name) {
     this.space = space;
@@ -164,6 +157,11 @@ public final class TermIndex implements Closeable {
     return views;
   }
 
+  /** How many drains and merges have been taken in. */
+  public long rewrites() {
+    return rewrites;
+  }
+
   /** About how much heap the open overlay takes. */
   public long overlayBytes() {
     Segment overlay = segments.getLast();
@@ -172,11 +170,15 @@ public final class TermIndex implements Closeable {
 
   /** Starts a new overlay, and has the old one written to the disk. */
   public void drain() throws IOException {
+    drain(((Overlay) segments.getLast().postings).successor());
+  }
+
+  private void drain(Overlay next) throws IOException {
     if (drains.size() == MAX_DRAINS) {
       install(drains.remove());
     }
     Segment full = segments.getLast();
-    startOverlay(((Overlay) full.postings).successor());
+    startOverlay(next);
     if (full.currentCount() == 0) {
       retire(full);
     } else {
@@ -185,15 +187,15 @@ public final class TermIndex implements Closeable {
   }
 
   private void startOverlay(Overlay overlay) {
-    checkpointsOfOverlay = 0;
+    timing.restart();
     segments.add(new Segment(nextId++, overlay, new int[0]));
   }
 
   /** Takes in the drains and the merge that have ended, and starts those that are due. */
-  public void upkeep() throws IOException {
-    if (checkpointsOfOverlay > CHECKPOINTS_OF_AN_OLD_OVERLAY
-        && segments.getLast().currentCount() >= DOCS_WORTH_A_SEGMENT) {
-      drain();
+  public void upkeep(long nowNanos) throws IOException {
+    if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
+      // Its size says nothing of what the next overlay will need.
+      drain(new Overlay());
     }
     while (!drains.isEmpty() && drains.getFirst().result().isDone()) {
       install(drains.remove());
@@ -240,6 +242,7 @@ public final class TermIndex implements Closeable {
     }
     rewrite.sources().forEach(this::retire);
     segments.add(written);
+    rewrites++;
     // Largest first, so that a top-k search raises its bar early. The sort is stable.
     segments.sort(Comparator.comparingInt(s -> s.postings instanceof Overlay ? 0 : -s.maxDoc()));
   }
@@ -253,7 +256,7 @@ public final class TermIndex implements Closeable {
 
   /** Describes the segments on the disk, which are durable already. */
   public void checkpoint(ByteWriter out) {
-    checkpointsOfOverlay++;
+
     List<Segment> durable = onDisk();
     out.varint(nextId).varint(durable.size());
     durable.forEach(segment -> out.varint(segment.id));

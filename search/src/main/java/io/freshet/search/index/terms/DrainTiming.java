@@ -1,0 +1,42 @@
+package io.freshet.search.index.terms;
+
+import java.time.Duration;
+
+/**
+ * Says when an overlay that is not full should be drained all the same. Queries read a segment
+ * faster than an overlay, and a restart must index an overlay again. But small drains cost several
+ * times as much for each document, so under heavy writing the overlay is left to grow.
+ */
+final class DrainTiming {
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final int MOST_DOCS_IN_A_QUIET_PERIOD = 2500;
+  private static final int LEAST_DOCS = 2000;
+  private static final int MOST_PERIODS = 8;
+
+  private boolean started;
+  private long periodStartNanos;
+  private int docsAtPeriodStart;
+  private int periods;
+
+  /** A new overlay has begun. */
+  void restart() {
+    started = false;
+    periods = 0;
+  }
+
+  boolean isDue(long nowNanos, int docs) {
+    boolean due = false;
+    if (started) {
+      if (nowNanos - periodStartNanos < PERIOD.toNanos()) {
+        return false;
+      }
+      boolean quiet = docs - docsAtPeriodStart <= MOST_DOCS_IN_A_QUIET_PERIOD;
+      periods = quiet ? periods : periods + 1;
+      due = docs >= LEAST_DOCS && (quiet || periods >= MOST_PERIODS);
+    }
+    started = true;
+    periodStartNanos = nowNanos;
+    docsAtPeriodStart = docs;
+    return due;
+  }
+}
