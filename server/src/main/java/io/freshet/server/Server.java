@@ -20,6 +20,7 @@ import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
 import io.freshet.sources.Sources;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -96,7 +97,7 @@ public final class Server implements AutoCloseable {
   private synchronized void startParts(ServerSettings settings, Set<Defence> defences) {
     NodeCredentials credentials = settings.credentials();
     String adminDigest = credentials == null ? null : credentials.readAdminDigest();
-    measureProcess();
+    measureProcess(credentials);
 
     PeerTls tls =
         credentials == null
@@ -156,7 +157,11 @@ public final class Server implements AutoCloseable {
         sources);
   }
 
-  private void measureProcess() {
+  private void measureProcess(@Nullable NodeCredentials credentials) {
+    if (credentials != null) {
+      long expiry = credentials.expiry().getEpochSecond();
+      Gauge.builder("freshet.certificate.expiry.timestamp.seconds", () -> expiry).register(meters);
+    }
     new ProcessorMetrics().bindTo(meters);
     new FileDescriptorMetrics().bindTo(meters);
     new JvmMemoryMetrics().bindTo(meters);

@@ -33,6 +33,9 @@ public final class StatusCommand extends RemoteCommand {
                 status.path("shards").size(),
                 status.path("configuration").asLong()));
     status.path("problems").forEach(problem -> say("  ! " + problem.asString()));
+    if (status.path("partial").asBoolean()) {
+      say("  ! the figures leave out the shards that did not answer");
+    }
     List<ObjectNode> groups =
         status
             .path("groups")

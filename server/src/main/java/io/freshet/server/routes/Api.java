@@ -24,7 +24,7 @@ public final class Api {
     routes.addAll(new NodeRoutes(backend, meters).routes());
     routes.addAll(new StatusRoutes(backend).routes());
     if (roles.contains(Role.GATEWAY)) {
-      routes.addAll(new ChangeRoutes(backend).routes());
+      routes.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
       routes.addAll(new QueryRoutes(backend).routes());
       routes.addAll(new StagingRoutes(backend).routes());
       routes.addAll(new FeedRoutes(backend).routes());
@@ -33,6 +33,7 @@ public final class Api {
       routes.addAll(new ClusterRoutes(backend.admin()).routes());
       routes.addAll(new SourceRoutes(backend.sources()).routes());
       routes.addAll(new KeyRoutes(keys).routes());
+      routes.addAll(BundledFiles.routes());
     }
     return routes;
   }

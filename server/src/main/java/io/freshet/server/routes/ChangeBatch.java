@@ -21,13 +21,14 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.security.Grant;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -150,24 +151,31 @@ final class ChangeBatch {
     return change;
   }
 
-  Reply reply() {
-    Set<Outcome> seen = EnumSet.noneOf(Outcome.class);
+  /**
+   * @param tally is told how many lines had each outcome
+   */
+  Reply reply(Consumer<Map<Outcome, Integer>> tally) {
+    Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
     SortedMap<Integer, Long> token = new TreeMap<>();
     int failed = 0;
     for (Line line : lines) {
       WriteResult result = line.result;
-      seen.add(result.outcome());
+      counts.merge(result.outcome(), 1, Integer::sum);
       failed += result.outcome().isFailure() ? 1 : 0;
       if (result.sequence() > 0) {
         token.merge(result.shard(), result.sequence(), Math::max);
       }
     }
+    tally.accept(counts);
     Map<String, String> headers = new TreeMap<>(Map.of("Freshet-Failed", Integer.toString(failed)));
     if (!token.isEmpty()) {
       headers.put("Freshet-Token", new Fence(token).toString());
     }
     return new Reply(
-        status(seen), "application/x-ndjson", headers, () -> Json.renderLines(lines, this::write));
+        status(counts.keySet()),
+        "application/x-ndjson",
+        headers,
+        () -> Json.renderLines(lines, this::write));
   }
 
   private int status(Set<Outcome> seen) {

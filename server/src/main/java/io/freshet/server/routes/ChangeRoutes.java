@@ -26,11 +26,13 @@ final class ChangeRoutes {
   private static final int SLICE_BYTES = 2 << 20;
 
   private final Backend backend;
+  private final OutcomeCounters counters;
 
   /** Shards' sequences that staging has been seen to reach. */
   private volatile Fence reached = Fence.NONE;
 
-  ChangeRoutes(Backend backend) {
+  ChangeRoutes(Backend backend, OutcomeCounters counters) {
+    this.counters = counters;
     this.backend = backend;
   }
 
@@ -51,7 +53,7 @@ final class ChangeRoutes {
         .read()
         .thenCompose(lines ->
             requireReached(asOf).thenCompose(_ -> submit(call, configuration, origin, lines)))
-        .thenApply(_ -> batch.reply());
+        .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
   }
 
   private static Origin origin(Call call) {

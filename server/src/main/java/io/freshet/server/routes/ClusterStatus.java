@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  * The reply of {@code /v1/status}.
  *
  * @param healthy whether there are no problems
+ * @param partial whether a shard did not answer, so that the items and groups leave it out
  * @param configuration the version in force; 0 if there is none
  */
 record ClusterStatus(
     boolean healthy,
+    boolean partial,
     List<String> problems,
     String cluster,
     long configuration,
@@ -70,25 +72,15 @@ record ClusterStatus(
    */
   record Freshness(long unservedMs, long owed, long owedMs) {}
 
-  static ClusterStatus notJoined(NodeId self, ControlStatus control) {
+  static ClusterStatus notJoined(NodeRoutes.Usage self, ControlStatus control) {
     String why =
         control.problem() == null ? "this node has not joined its cluster yet" : control.problem();
     return new ClusterStatus(
-        false,
-        List.of(why),
-        "",
-        0,
-        0,
-        NodeRoutes.Usage.of(self),
-        null,
-        List.of(),
-        List.of(),
-        Map.of(),
-        List.of());
+        false, true, List.of(why), "", 0, 0, self, null, List.of(), List.of(), Map.of(), List.of());
   }
 
   static ClusterStatus of(
-      NodeId self,
+      NodeRoutes.Usage self,
       ClusterMap map,
       ControlStatus control,
       List<Optional<Staging.ShardStatus>> statuses,
@@ -116,11 +108,12 @@ record ClusterStatus(
             .toList();
     return new ClusterStatus(
         problems.isEmpty(),
+        answered.size() < statuses.size(),
         problems,
         map.clusterId(),
         configuration == null ? 0 : configuration.version(),
         answered.stream().mapToLong(Staging.ShardStatus::items).sum(),
-        NodeRoutes.Usage.of(self),
+        self,
         new Control(
             Objects.toString(control.leader(), null),
             control.stagingCopies(),
@@ -130,6 +123,10 @@ record ClusterStatus(
         shards,
         groups,
         sources == null ? List.of() : sources);
+  }
+
+  static boolean isWorking(SourceStatus source) {
+    return WORKING_SOURCE_STATES.contains(source.state());
   }
 
   private static Node node(NodeInfo info) {
@@ -154,7 +151,7 @@ record ClusterStatus(
             search);
   }
 
-  private static Freshness freshness(int group, List<Staging.ShardStatus> shards) {
+  static Freshness freshness(int group, List<Staging.ShardStatus> shards) {
     return new Freshness(
         shards.stream()
             .mapToLong(shard -> shard.unservedFor().getOrDefault(group, Duration.ZERO).toMillis())
@@ -210,7 +207,7 @@ record ClusterStatus(
     }
     List<String> problems = new ArrayList<>();
     for (SourceStatus source : sources) {
-      if (!WORKING_SOURCE_STATES.contains(source.state())) {
+      if (!isWorking(source)) {
         problems.add("source " + source.name() + " is " + source.state() + ": " + source.detail());
       }
       if (source.deadLetters() > 0) {

@@ -4,17 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.io.Resources;
 import io.freshet.model.Fence;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
-import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -23,48 +21,55 @@ import java.util.concurrent.CompletableFuture;
 
 /** What a node says about itself alone. */
 final class NodeRoutes {
-  /** This process's use of its machine. */
-  record Usage(String id, double cpuSeconds, long heapUsedBytes, double uptimeSeconds) {
-    static Usage of(NodeId self) {
+  /**
+   * This process's use of its machine.
+   *
+   * @param outcomes of the lines that it has answered as a gateway
+   */
+  record Usage(
+      String id,
+      double cpuSeconds,
+      long heapUsedBytes,
+      double uptimeSeconds,
+      Map<String, Long> outcomes) {
+    static Usage of(Environment environment) {
       Runtime jvm = Runtime.getRuntime();
       Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
       return new Usage(
-          self.address(),
+          environment.self().address(),
           cpu.toMillis() / 1e3,
           jvm.totalMemory() - jvm.freeMemory(),
-          ManagementFactory.getRuntimeMXBean().getUptime() / 1e3);
+          ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
+          OutcomeCounters.totals(environment.meters()));
     }
   }
 
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
+  private final ClusterMeters cluster;
 
   NodeRoutes(Backend backend, PrometheusMeterRegistry meters) {
     this.backend = backend;
     this.meters = meters;
+    cluster = new ClusterMeters(backend);
   }
 
   List<Route> routes() {
     return List.of(
         Route.get("/health/live", _ -> live()).allowEveryone(),
         Route.get("/health/ready", _ -> ready()).allowEveryone(),
-        Route.get(
-                "/v1/openapi.yaml",
-                _ -> completedFuture(Reply.of("application/yaml", NodeRoutes::openApi)))
-            .allowEveryone(),
-        Route.get(
-                "/v1/node",
-                _ -> completedFuture(Reply.value(Usage.of(backend.environment().self()))))
+        Route.get("/v1/node", _ -> completedFuture(Reply.value(Usage.of(backend.environment()))))
             .allow(Permission.MONITOR),
         Route.post("/v1/node/vouch", _ -> vouch()),
-        Route.get(
-                "/metrics",
-                _ ->
-                    completedFuture(
-                        Reply.of(
-                            "text/plain; version=0.0.4; charset=utf-8",
-                            () -> meters.scrape().getBytes(UTF_8))))
-            .allow(Permission.MONITOR));
+        Route.get("/metrics", this::metrics).allow(Permission.MONITOR));
+  }
+
+  private CompletableFuture<Reply> metrics(Call call) {
+    return cluster
+        .refresh(call.eventLoop())
+        .thenApply(_ ->
+            Reply.of(
+                "text/plain; version=0.0.4; charset=utf-8", () -> meters.scrape().getBytes(UTF_8)));
   }
 
   private CompletableFuture<Reply> vouch() {
@@ -101,13 +106,5 @@ final class NodeRoutes {
           }
           return Reply.value(Map.of(state, true));
         });
-  }
-
-  private static byte[] openApi() {
-    try {
-      return Resources.toByteArray(Resources.getResource(NodeRoutes.class, "openapi.yaml"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

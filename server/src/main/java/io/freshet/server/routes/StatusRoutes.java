@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
-import io.freshet.runtime.NodeId;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
@@ -26,7 +25,7 @@ final class StatusRoutes {
 
   private CompletableFuture<Reply> status(Call call) {
     ClusterMap map = backend.view().map();
-    NodeId self = backend.environment().self();
+    NodeRoutes.Usage self = NodeRoutes.Usage.of(backend.environment());
     ControlStatus control = backend.admin().status();
     if (map == null) {
       return completedFuture(Reply.value(ClusterStatus.notJoined(self, control)));

@@ -2,9 +2,14 @@ package io.freshet.server.security;
 
 import io.freshet.model.InvalidInputException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 
 /** The folder of files with which a node may listen beyond loopback. */
@@ -25,6 +30,17 @@ public record NodeCredentials(Path folder) {
   /** Holds the digest of the cluster's first admin key. */
   public Path adminDigest() {
     return folder.resolve("admin.sha256");
+  }
+
+  /** When the node's certificate stops being valid. */
+  public Instant expiry() {
+    try (InputStream pem = Files.newInputStream(certificate())) {
+      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem))
+          .getNotAfter()
+          .toInstant();
+    } catch (IOException | CertificateException e) {
+      throw new InvalidInputException(certificate() + " is not a certificate: " + e.getMessage());
+    }
   }
 
   /** Checks that every file is there, and gives the first admin key's digest. */

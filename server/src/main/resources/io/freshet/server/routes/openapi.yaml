@@ -449,6 +449,24 @@ paths:
       responses:
         "200": {description: OpenAPI 3.1., content: {application/yaml: {}}}
 
+  /:
+    get:
+      operationId: getConsole
+      summary: The web console. It asks for a key before it shows anything.
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+
+  /console/{name}:
+    get:
+      operationId: getConsoleFile
+      summary: One of the console's files.
+      security: []
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {description: The file., content: {text/javascript: {}, text/css: {}, image/svg+xml: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
 components:
   securitySchemes:
     key: {type: http, scheme: bearer}
@@ -692,12 +710,14 @@ components:
         cpu_seconds: {type: number}
         heap_used_bytes: {type: integer}
         uptime_seconds: {type: number}
+        outcomes: {type: object, additionalProperties: {type: integer}, description: Of the lines that this gateway has answered.}
     Status:
       type: object
       required: [healthy, problems, cluster, configuration, items, node, nodes, shards, groups, sources]
       additionalProperties: false
       properties:
         healthy: {type: boolean}
+        partial: {type: boolean, description: The items and groups leave out a shard that did not answer.}
         problems: {$ref: "#/components/schemas/Names"}
         cluster: {type: string}
         configuration: {type: integer}

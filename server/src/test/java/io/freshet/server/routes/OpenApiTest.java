@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,7 +25,12 @@ class OpenApiTest {
   void describesExactlyTheServedRoutesWithTheirRolesAndParameters() {
     Backend unused = new Backend(null, null, null, null, null, null, null, null);
     List<String> served =
-        Api.routes(unused, null, null, EnumSet.allOf(Role.class)).stream()
+        Api.routes(
+                unused,
+                null,
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                EnumSet.allOf(Role.class))
+            .stream()
             .map(OpenApiTest::describe)
             .toList();
     List<String> described = new ArrayList<>();

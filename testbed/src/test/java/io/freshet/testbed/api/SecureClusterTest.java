@@ -129,6 +129,17 @@ class SecureClusterTest {
   }
 
   @Test
+  void consoleAsksForAKeyAndKeepsToItsRole() {
+    try (Browser browser = Browser.openOrSkip()) {
+      browser.visit(URLS.get(0));
+      browser.type("#key", createKey("watcher", "--role", "monitor") + "\n");
+      browser.await("Freshness");
+      browser.click("nav a[href='#search']");
+      browser.await("lacks the role search");
+    }
+  }
+
+  @Test
   void writeKeyReachesOnlyItsGroups() {
     try (FreshetClient scorer =
         client(createKey("scorer", "--role", "write", "--group", "quality"))) {

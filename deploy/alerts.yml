@@ -1,0 +1,92 @@
+# Prometheus alert rules. Give each cluster a job of its own, whose name begins with "freshet".
+groups:
+  - name: freshet
+    rules:
+      - alert: FreshetStale
+        expr: max by (job, group) (freshet_group_unserved_seconds) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Changes to {{ $labels.group }} take over 5 s to become searchable."
+          runbook: docs/monitoring.md#freshetstale
+
+      - alert: FreshetLookupsStuck
+        expr: max by (job, group) (freshet_group_owed_seconds) > 5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Items have waited over 5 s for their {{ $labels.group }}."
+          runbook: docs/monitoring.md#freshetlookupsstuck
+
+      - alert: FreshetShardLeaderless
+        expr: max by (job) (freshet_shards_leaderless) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A shard takes no writes."
+          runbook: docs/monitoring.md#freshetshardleaderless
+
+      - alert: FreshetQueriesFailing
+        expr: sum by (job) (rate(freshet_http_requests_seconds_count{route="POST /v1/search", status=~"5.."}[5m]))
+          > 0.01 * sum by (job) (rate(freshet_http_requests_seconds_count{route="POST /v1/search"}[5m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of searches fail."
+          runbook: docs/monitoring.md#freshetqueriesfailing
+
+      - alert: FreshetSourceStopped
+        expr: min by (job, source) (freshet_source_working) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Source {{ $labels.source }} is paused or keeps failing."
+          runbook: docs/monitoring.md#freshetsourcestopped
+
+      - alert: FreshetControlUnreachable
+        expr: freshet_control_reachable == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear from the control group."
+          runbook: docs/monitoring.md#freshetcontrolunreachable
+
+      - alert: FreshetNodeDown
+        expr: max by (job) (freshet_nodes_down) > 0 or min by (job) (up{job=~"freshet.*"}) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node is down."
+          runbook: docs/monitoring.md#freshetnodedown
+
+      - alert: FreshetThrottling
+        expr: sum by (job) (rate(freshet_changes_total{kind="live", outcome="throttled"}[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Live writes are being throttled."
+          runbook: docs/monitoring.md#freshetthrottling
+
+      - alert: FreshetDeadLetters
+        expr: max by (job, source) (freshet_source_dead_letters) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Source {{ $labels.source }} has events that could not be used."
+          runbook: docs/monitoring.md#freshetdeadletters
+
+      - alert: FreshetDiskFilling
+        expr: freshet_disk_free_bytes < 1e9 or predict_linear(freshet_disk_free_bytes[2h], 12 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within 12 hours."
+          runbook: docs/monitoring.md#freshetdiskfilling
+
+      - alert: FreshetCertificateExpiring
+        expr: min by (job) (freshet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The node certificate expires within 30 days."
+          runbook: docs/monitoring.md#freshetcertificateexpiring

@@ -1,0 +1,55 @@
+// One cell for each node and each shard. Clicking a cell keeps its description on show.
+
+import { card, count, h, styled } from "./dom.js";
+
+const DENSE_ABOVE = 64;
+const MAX_ZONES = 8;
+const BUSY_BACKLOG = 50_000;
+
+let chosen;
+
+export function clusterMap(status) {
+  const descriptions = new Map();
+  const detail = h("p", { class: "quiet" });
+  const describe = () => (detail.textContent = descriptions.get(chosen) ?? "Choose a cell for its details.");
+  const cells = (all, members) =>
+    h("div", { class: all.length > DENSE_ABOVE ? "cells dense" : "cells" }, members.map(([key, style, text]) => {
+      descriptions.set(key, `${key}: ${text}`);
+      const click = () => {
+        chosen = key;
+        describe();
+      };
+      return h("button", { class: style, title: descriptions.get(key), click });
+    }));
+
+  const led = Map.groupBy(status.shards, (shard) => shard.leader);
+  const down = new Set(status.nodes.filter((node) => !node.alive).map((node) => node.id));
+  const zones = Map.groupBy(status.nodes, (node) => `Nodes in ${node.zone}`);
+  const rows = zones.size <= MAX_ZONES && zones.size < status.nodes.length ? zones : [["Nodes", status.nodes]];
+  const content = [
+    [...rows].flatMap(([title, nodes]) => [
+      styled("quiet", title),
+      cells(status.nodes, nodes.map((node) => nodeCell(node, led.get(node.id) ?? []))),
+    ]),
+    styled("quiet", "Shards"),
+    cells(status.shards, status.shards.map((shard) => shardCell(shard, down))),
+  ];
+  describe();
+  return card("Nodes and shards", "■ well  □ degraded  ● down", ...content, detail);
+}
+
+function nodeCell(node, led) {
+  const [style, state] = !node.alive ? ["bad", "down"] : node.draining ? ["warn", "draining"] : ["good", "up"];
+  return [`Node ${node.id}`, style, `${state}, leads ${led.length} shards, roles ${node.roles.join(", ")}`];
+}
+
+function shardCell(shard, down) {
+  const key = `Shard ${shard.shard}`;
+  const places = `staging on ${shard.staging.join(", ")}; search on ${shard.search.join(", ")}`;
+  if (!shard.leader) {
+    return [key, "bad", `no leader answers; ${places}`];
+  }
+  const backlog = shard.head - shard.cut;
+  const degraded = backlog > BUSY_BACKLOG || [...shard.staging, ...shard.search].some((node) => down.has(node));
+  return [key, degraded ? "warn" : "good", `${count(shard.items)} items, backlog ${count(backlog)}, led by ${shard.leader}; ${places}`];
+}

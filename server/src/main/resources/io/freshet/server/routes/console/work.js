@@ -1,0 +1,49 @@
+// Bulk jobs and dead letters, with the buttons that act on them.
+
+import { call } from "./api.js";
+import { card, count, h, link, styled, table } from "./dom.js";
+
+const SILENT_AFTER_MS = 60_000;
+const LETTERS_SHOWN = 50;
+
+export async function jobs(_, act) {
+  const reply = await call("GET", "v1/jobs");
+  const rows = reply.jobs.map((job) => [
+    job.name,
+    job.group,
+    state(job),
+    h("progress", { value: job.progress }),
+    count(job.rows),
+    Object.entries(job.outcomes).map(([outcome, rows]) => `${count(rows)} ${outcome}`).join(", "),
+    job.input,
+    job.state === "running" ? h("button", { click: act(() => call("POST", `v1/jobs/${job.name}/cancel`)) }, "Cancel") : "",
+  ]);
+  const list = table(["Job", "Group", "State", "Progress", "Rows", "Outcomes", "Input", ""], rows, "Input");
+  return { content: [card("Bulk jobs", "", rows.length ? list : styled("quiet", "None yet. Start one with freshet import."))], refreshMs: 2000 };
+}
+
+function state(job) {
+  const silent = job.state === "running" && Date.now() - Date.parse(job.updated_at) > SILENT_AFTER_MS;
+  return silent ? styled("warn", `silent since ${new Date(job.updated_at).toLocaleString()}`) : job.state;
+}
+
+export async function letters(_, act) {
+  const { sources } = await call("GET", "v1/sources");
+  const cards = await Promise.all(sources.filter((source) => source.dead_letters > 0).map((source) => lettersOf(source, act)));
+  return { content: cards.length ? cards : [card("Dead letters", "", styled("quiet", "None. Every event could be used."))], refreshMs: 10_000 };
+}
+
+async function lettersOf(source, act) {
+  const path = `v1/sources/${encodeURIComponent(source.name)}/dead-letters`;
+  const replay = (label, query) => h("button", { click: act(() => call("POST", `${path}/replay${query}`)) }, label);
+  const reply = await call("GET", `${path}?limit=${LETTERS_SHOWN}`);
+  const rows = reply.dead_letters.map((letter) => [
+    letter.position,
+    letter.item ? h("a", { href: link("item", letter.item) }, letter.item) : "–",
+    [h("div", {}, letter.reason), h("code", { class: "quiet" }, letter.event)],
+    replay("Replay", `?position=${encodeURIComponent(letter.position)}`),
+  ]);
+  return card(source.name, `${count(source.dead_letters)} dead letters; one that still cannot be used stays here`,
+    table(["Position", "Item", "Reason and event", ""], rows, "Reason and event"),
+    h("p", {}, replay("Replay all", "")));
+}

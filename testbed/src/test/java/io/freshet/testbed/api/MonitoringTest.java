@@ -1,0 +1,156 @@
+package io.freshet.testbed.api;
+
+import static io.freshet.testbed.api.Caller.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.testbed.sources.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console in a real browser, and the files that Prometheus and Grafana take. */
+@Timeout(300)
+class MonitoringTest {
+  private static final String MARKUP = "<img src=x onerror=document.title=1>";
+
+  private Browser browser;
+  private static PostgresServer postgres;
+  private static LocalCluster cluster;
+  private static Caller node;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws IOException {
+    postgres = PostgresServer.start();
+    postgres.execute(
+        PostgresServer.DATABASE, "CREATE TABLE scores (id text PRIMARY KEY, score text)");
+    String source =
+        "sources:\n  scores: {type: postgres, url: \"%s\", tables: [{table: scores, group: quality}]}\n"
+            .formatted(postgres.url(PostgresServer.DATABASE));
+    cluster =
+        LocalCluster.builder(dir)
+            .nodes(1)
+            .yaml(Caller.YAML + source)
+            .jvmOptions("-Xmx256m")
+            .start();
+    node = new Caller(cluster.url(0));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    for (AutoCloseable part : Stream.of(cluster, postgres).filter(Objects::nonNull).toList()) {
+      part.close();
+    }
+  }
+
+  @Test
+  void overviewShowsALookupThatBreaksThePromise() {
+    node.write("{'id':'late','group':'moderation','announce':3}");
+    open("overview");
+    browser.await("group moderation is owed for");
+    assertThat(browser.texts("td .bad")).isNotEmpty();
+  }
+
+  @Test
+  void searchLeadsToAnItemAndUsersTextStaysText() {
+    String token =
+        node.write(
+                put(MARKUP, "catalog", Long.MAX_VALUE, "{'title':'bagel " + MARKUP + "'}"),
+                "{'id':'" + MARKUP + "','group':'quality','announce':5}")
+            .token();
+    node.get("/v1/cut?timeout_ms=60000&wait_for=" + token);
+    open("search");
+    browser.type("main input", "bagel\n");
+    browser.await("bagel " + MARKUP);
+    browser.click("main h2 a");
+    browser.await("Announced");
+    assertThat(browser.texts("main td"))
+        .containsSubsequence("catalog", "9223372036854775807", "quality", "5", "5 pending");
+    assertThat(browser.texts("main img")).isEmpty();
+  }
+
+  @Test
+  void jobCanBeCancelled() {
+    node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1200,'progress':0.4}");
+    open("jobs");
+    browser.await("1,200");
+    browser.click("main button");
+    browser.await("cancelled");
+  }
+
+  @Test
+  void deadLetterIsShownAndItsReplayIsAnswered() {
+    postgres.execute(PostgresServer.DATABASE, "INSERT INTO scores VALUES ('spoilt', 'high')");
+    open("letters");
+    browser.await("'high' is not a double");
+    assertThat(node.command("dead-letters", "list", "scores").out()).contains("spoilt");
+    assertThat(node.get("/v1/sources/scores/dead-letters").status()).isEqualTo(200);
+    browser.click("main td button");
+    while (!node.get("/metrics").body().contains("dead-letters/replay\",status=\"200\"")) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+    assertThat(node.command("dead-letters", "discard", "scores", "--all").exitCode()).isZero();
+  }
+
+  @Test
+  void alertsAndDashboardUseMetricsThatExistAndEachAlertHasItsRunbook() throws IOException {
+    node.get("/v1/status");
+    String alerts = Files.readString(Path.of("../deploy/alerts.yml"));
+    String runbooks = Files.readString(Path.of("../docs/monitoring.md"));
+    String used = alerts + Files.readString(Path.of("../deploy/grafana-dashboard.json")) + runbooks;
+    // A node without credentials has no certificate to report.
+    assertThat(node.get("/metrics").body()).contains(matches("freshet_(?!certificate)\\w+", used));
+    assertThat(runbooks).contains(matches("(?<=alert:) \\w+\\n", alerts));
+  }
+
+  private void open(String page) {
+    browser = Browser.openOrSkip();
+    browser.visit(cluster.url(0) + "/#" + page);
+  }
+
+  @AfterEach
+  void closeBrowser() {
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  private static List<String> matches(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  @Test
+  void mapOfAThousandNodesFitsOneScreen() {
+    open("search");
+    browser.await("Dead letters");
+    List<?> heightAndDown =
+        (List<?>)
+            browser.run(
+                """
+                const ids = Array.from({length: 1000}, (_, n) => `node${n}:7500`);
+                const nodes = ids.map((id, n) => ({id, zone: `z${n % 3}`, alive: n !== 17, roles: []}));
+                const shards = ids.map((id, n) => ({shard: n, leader: id, head: 9, cut: 9, items: 5, staging: [id], search: [id]}));
+                const map = (await import("/console/map.js")).clusterMap({nodes, shards});
+                map.style.width = "560px";
+                document.body.append(map);
+                const found = [map.offsetHeight, map.querySelectorAll("button.bad").length];
+                map.remove();
+                return found;
+                """);
+    assertThat((Long) heightAndDown.get(0)).isLessThan(800);
+    assertThat(heightAndDown.get(1)).isEqualTo(1L);
+  }
+}
