@@ -60,10 +60,13 @@ class AgainstBruteForceTest {
 
   private final RandomSearches random;
   private final int searches;
+  private final double leastRecall;
 
   AgainstBruteForceTest(Layout layout) {
     random = new RandomSearches(SEED, layout.items);
     searches = EFFORT * layout.searches;
+    // Only full blocks are scanned by their bits, which is the one step that may miss a neighbour.
+    leastRecall = layout == Layout.SPREAD ? 1 : 0.98;
   }
 
   @BeforeParameterizedClassInvocation
@@ -72,14 +75,18 @@ class AgainstBruteForceTest {
         new TestCluster(
             SEED, folder.resolve(layout.name()), layout.nodes, layout.shards, layout.copies);
     RandomSearches changes = new RandomSearches(SEED, layout.items);
-    for (int size : new int[] {layout.items, layout.items, 300, 300, 40, 10, 3}) {
-      List<ItemRecord> changed = new ArrayList<>();
-      for (int i = 0; i < size; i++) {
-        changed.add(changes.change(cluster));
-        cluster.records.put(changed.getLast().id(), changed.getLast());
-      }
-      cluster.commit(changed);
+    for (int size : new int[] {layout.items, layout.items, 300, 300, 300, 300, 300, 40, 10, 3}) {
+      change(changes, size);
     }
+  }
+
+  private static void change(RandomSearches changes, int count) {
+    List<ItemRecord> changed = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      changed.add(changes.change(cluster));
+      cluster.records.put(changed.getLast().id(), changed.getLast());
+    }
+    cluster.commit(changed);
   }
 
   @AfterParameterizedClassInvocation
@@ -90,7 +97,12 @@ class AgainstBruteForceTest {
   @Test
   void cursorPagesListEveryMatchOnceInOrderWithItsScore() throws IOException {
     int withSeveralPages = 0;
+    boolean sawBothKindsOfLeaf = false;
     for (int i = 0; i < searches; i++) {
+      if (i % 5 == 0) {
+        change(random, 20);
+      }
+      sawBothKindsOfLeaf |= cluster.hasSegmentsAndFreshText();
       ObjectNode request = random.request();
       request.putArray("fields");
       BruteForce meaning = new BruteForce(request);
@@ -116,6 +128,7 @@ class AgainstBruteForceTest {
       }
       withSeveralPages += hits.size() > 6 ? 1 : 0;
     }
+    assertThat(sawBothKindsOfLeaf).isTrue();
     assertThat(withSeveralPages).isGreaterThan(searches / 3);
   }
 
@@ -180,6 +193,8 @@ class AgainstBruteForceTest {
 
   @Test
   void aVectorSearchGivesTheNearestItemsThatPassItsFilter() {
+    int wanted = 0;
+    int recalled = 0;
     for (int i = 0; i < searches / 2; i++) {
       float[] target = random.vector();
       ObjectNode request = Json.MAPPER.createObjectNode().put("limit", 20);
@@ -197,17 +212,22 @@ class AgainstBruteForceTest {
         }
       }
       JsonNode reply = search(request);
-      assertThat(TestCluster.ids(reply))
-          .isEqualTo(
-              cosines.keySet().stream()
-                  .sorted(Comparator.comparingDouble(id -> -cosines.get(id)))
-                  .limit(20)
-                  .toList());
+      Comparator<String> nearestFirst = Comparator.comparingDouble(id -> -cosines.get(id));
+      List<String> nearest = cosines.keySet().stream().sorted(nearestFirst).limit(20).toList();
+      List<String> found = TestCluster.ids(reply);
+      assertThat(cosines.keySet().containsAll(found)).as("%s", request).isTrue();
+      assertThat(found)
+          .hasSameSizeAs(nearest)
+          .doesNotHaveDuplicates()
+          .isSortedAccordingTo(nearestFirst);
+      wanted += nearest.size();
+      recalled += (int) found.stream().filter(nearest::contains).count();
       for (JsonNode hit : reply.get("hits")) {
         assertThat(hit.get("score").asDouble())
             .isCloseTo(cosines.get(hit.get("id").asString()), within(1e-6));
       }
     }
+    assertThat((double) recalled / wanted).isGreaterThanOrEqualTo(leastRecall);
   }
 
   private JsonNode search(JsonNode request) {

@@ -24,6 +24,7 @@ import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
+import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.simulation.SimulatedNode;
@@ -42,6 +43,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.SegmentReader;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -70,6 +73,9 @@ final class TestCluster implements AutoCloseable, ClusterView {
               fields: {vector: vector}
           """);
 
+  /** So little that even small shards move their text from the heap to segments. */
+  private static final long INDEX_HEAP_BYTES = 1 << 20;
+
   final World world;
   final List<Node> nodes = new ArrayList<>();
   final NavigableMap<ItemId, ItemRecord> records = new TreeMap<>();
@@ -89,7 +95,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
     Node(String name, Path folder) {
       process = world.node(name);
-      factory = new ShardIndexes(folder.resolve(name), 256 << 20, QuantizedVectors::open);
+      factory = new ShardIndexes(folder.resolve(name), INDEX_HEAP_BYTES, QuantizedVectors::open);
       queries =
           new QueryCoordinator(
               process.environment(),
@@ -169,6 +175,19 @@ final class TestCluster implements AutoCloseable, ClusterView {
     }
     map = new ClusterMap(1, "test", members, placements, CONFIGURATION, new TreeMap<>());
     commit(List.of());
+  }
+
+  /** Whether some replica's newest view has both a segment on disk and docs that are not in one. */
+  boolean hasSegmentsAndFreshText() {
+    return nodes.stream()
+        .flatMap(node -> node.views.values().stream())
+        .map(views -> ((SearchView) views.lastEntry().getValue()).reader().leaves())
+        .anyMatch(leaves ->
+            leaves.stream()
+                    .map(leaf -> FilterLeafReader.unwrap(leaf.reader()) instanceof SegmentReader)
+                    .distinct()
+                    .count()
+                == 2);
   }
 
   Node gateway() {

@@ -63,6 +63,10 @@ final class Bm25 extends IndexSearcher {
     return measured.build();
   }
 
+  WordStatistics statistics() {
+    return statistics;
+  }
+
   /** How a term or a phrase scores in a field. */
   SimScorer formula(TextField field, List<String> phrase) {
     String name = Segment.name(field.getField());

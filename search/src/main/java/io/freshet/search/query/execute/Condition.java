@@ -16,10 +16,11 @@ record Condition(List<Way> ways, Use use) {
    * @param unscored finds the matches
    * @param scored finds the same ones, with scores; null if this way earns nothing
    * @param ceiling no score is higher
+   * @param word if it is one field of a common word, whose digests bound its scores more tightly
    */
-  record Way(Part unscored, @Nullable Part scored, float ceiling) {
+  record Way(Part unscored, @Nullable Part scored, float ceiling, @Nullable CommonWord word) {
     static Way plain(Part part) {
-      return new Way(part, null, 0);
+      return new Way(part, null, 0, null);
     }
   }
 }

@@ -10,14 +10,9 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.DocIdSet;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
@@ -71,21 +66,7 @@ final class LooseWord {
                 DocIdSet::ramBytesUsed);
     return segment -> {
       Optional<DocIdSet> docs = holders.get(segment.number());
-      return docs.isPresent() ? scoring(docs.get().iterator(), score) : null;
-    };
-  }
-
-  private static ScorerSupplier scoring(DocIdSetIterator docs, float score) {
-    return new ScorerSupplier() {
-      @Override
-      public Scorer get(long leadCost) {
-        return new ConstantScoreScorer(score, ScoreMode.COMPLETE, docs);
-      }
-
-      @Override
-      public long cost() {
-        return docs.cost();
-      }
+      return docs.isPresent() ? Part.constant(docs.get().iterator(), score) : null;
     };
   }
 

@@ -11,7 +11,6 @@ import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -86,7 +85,6 @@ public final class NodeSearch {
         wanted.stream()
             .flatMap(condition -> condition.ways().stream())
             .filter(way -> way.scored() != null)
-            .sorted(Comparator.comparingDouble(Way::ceiling).reversed())
             .toList();
     Matcher matcher = matcher(shards, wanted);
     if (search.getSortCount() == 0) {

@@ -1,6 +1,10 @@
 package io.freshet.search.query.execute;
 
 import java.io.IOException;
+import org.apache.lucene.search.ConstantScoreScorer;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
@@ -12,5 +16,20 @@ interface Part {
 
   static Part of(Weight weight) {
     return segment -> weight.scorerSupplier(segment.inAll());
+  }
+
+  /** Matches that all earn the same score. */
+  static ScorerSupplier constant(DocIdSetIterator docs, float score) {
+    return new ScorerSupplier() {
+      @Override
+      public Scorer get(long leadCost) {
+        return new ConstantScoreScorer(score, ScoreMode.COMPLETE, docs);
+      }
+
+      @Override
+      public long cost() {
+        return docs.cost();
+      }
+    };
   }
 }

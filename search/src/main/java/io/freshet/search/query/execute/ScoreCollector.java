@@ -15,6 +15,7 @@ final class ScoreCollector implements MatchCollector {
   private final Boosts.Factors boosts;
   private final NumericDocValues idHashes;
   private final Batch batch;
+  private final float boostCeiling;
 
   ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts, Batch batch)
       throws IOException {
@@ -24,6 +25,7 @@ final class ScoreCollector implements MatchCollector {
     this.boosts = boosts.in(segment);
     this.idHashes = segment.numbers(IndexFields.ID_HASH);
     this.batch = batch;
+    this.boostCeiling = boosts.ceiling();
   }
 
   /** What words must score for a hit with this boost to get in. */
@@ -33,16 +35,8 @@ final class ScoreCollector implements MatchCollector {
 
   @Override
   public void collect(int[] docs, int count) throws IOException {
+    int kept = score(docs, keepHopeful(docs, count));
     float[] scores = batch.scores();
-    boosts.read(docs, count, scores);
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      float score = words.of(docs[i], leastUseful(top, scores[i])) * scores[i];
-      if (score >= top.worstScore()) {
-        docs[kept] = docs[i];
-        scores[kept++] = score;
-      }
-    }
     long[] hashes = batch.numbers();
     idHashes.longValues(kept, docs, hashes, 0);
     for (int i = 0; i < kept; i++) {
@@ -51,5 +45,35 @@ final class ScoreCollector implements MatchCollector {
             scores[i], (int) hashes[i], segment.shard(), segment.view(), segment.ordinal(docs[i]));
       }
     }
+  }
+
+  /** Keeps the docs that the highest boost could still carry in, each with its bound. */
+  private int keepHopeful(int[] docs, int count) {
+    float[] bounds = batch.bounds();
+    words.bound(docs, count, bounds);
+    float needed = leastUseful(top, boostCeiling);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      docs[kept] = docs[i];
+      bounds[kept] = bounds[i];
+      kept += bounds[i] >= needed ? 1 : 0;
+    }
+    return kept;
+  }
+
+  /** Keeps the docs that score at least as high as the last hit, each with its score. */
+  private int score(int[] docs, int count) throws IOException {
+    float[] scores = batch.scores();
+    boosts.read(docs, count, scores);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      float needed = leastUseful(top, scores[i]);
+      if (batch.bounds()[i] >= needed) {
+        scores[kept] = words.of(docs[i], needed) * scores[i];
+        docs[kept] = docs[i];
+        kept += scores[kept] >= top.worstScore() ? 1 : 0;
+      }
+    }
+    return kept;
   }
 }

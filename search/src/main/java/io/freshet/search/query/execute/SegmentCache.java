@@ -11,13 +11,14 @@ import java.util.function.ToLongFunction;
 import org.apache.lucene.util.IOFunction;
 
 /**
- * Remembers what term dictionaries said, from view to view. Any thread may call.
+ * Remembers what was read from term dictionaries and postings, from view to view. Any thread may
+ * call.
  *
  * <p>A segment's postings never change, only which of its docs count, so nothing here can be stale.
  * An entry covers one shard, and forgets a segment as soon as it is asked without it.
  */
 public final class SegmentCache {
-  private static final int HEAP_SHARE_DIVISOR = 50;
+  private static final int HEAP_SHARE_DIVISOR = 25;
   private static final int BYTES_PER_SEGMENT = 32;
   private static final int BYTES_PER_ENTRY = 256;
 
@@ -26,15 +27,21 @@ public final class SegmentCache {
   private record Entry(List<Object> segments, List<Optional<?>> answers, int bytes) {}
 
   private final Cache<Key, Entry> entries;
+  private final long capacityBytes;
 
-  /** Takes at most a fiftieth of this heap. */
+  /** Takes at most a twenty-fifth of this heap. */
   public SegmentCache(long heapBytes) {
+    capacityBytes = heapBytes / HEAP_SHARE_DIVISOR;
     entries =
         Caffeine.newBuilder()
-            .maximumWeight(heapBytes / HEAP_SHARE_DIVISOR)
+            .maximumWeight(capacityBytes)
             .<Key, Entry>weigher((_, entry) -> entry.bytes())
             .executor(Runnable::run)
             .build();
+  }
+
+  long capacityBytes() {
+    return capacityBytes;
   }
 
   /**

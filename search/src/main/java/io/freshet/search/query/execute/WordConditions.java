@@ -73,20 +73,38 @@ final class WordConditions {
     List<Way> ways = new ArrayList<>();
     for (Clause clause : clauses) {
       List<LooseWord> loose = LooseWord.of(clause);
+      if (clause.getTermsCount() == 1) {
+        ways.addAll(word(clause.getTerms(0), scoring));
+      }
       for (TextField field : words.getFieldsList()) {
-        if (clause.getTermsCount() == 1) {
-          ways.add(term(clause.getTerms(0), field, scoring));
-        } else if (field.getPhrases()) {
+        if (clause.getTermsCount() > 1 && field.getPhrases()) {
           ways.add(phrase(clause, field, scoring));
         }
         for (LooseWord word : loose) {
           float score = field.getWeight() * LOOSE_MATCH_SCORE;
           Part part = word.in(shards, Segment.name(field.getField()), score);
-          ways.add(scoring == null ? Way.plain(part) : new Way(part, part, score));
+          ways.add(scoring == null ? Way.plain(part) : new Way(part, part, score, null));
         }
       }
     }
     return ways;
+  }
+
+  private List<Way> word(String text, @Nullable Bm25 scoring) throws IOException {
+    List<Way> fields = new ArrayList<>();
+    float ceiling = 0;
+    for (TextField field : words.getFieldsList()) {
+      fields.add(term(text, field, scoring));
+      ceiling += fields.getLast().ceiling();
+    }
+    CommonWord common =
+        scoring == null ? null : CommonWord.of(text, ceiling, words, shards, scoring);
+    if (common != null) {
+      fields.replaceAll(
+          way -> new Way(common.undigested(way.unscored()), way.scored(), way.ceiling(), common));
+      fields.add(new Way(common.digested(), null, ceiling, null));
+    }
+    return fields;
   }
 
   private Way term(String text, TextField field, @Nullable Bm25 scoring) throws IOException {
@@ -95,7 +113,7 @@ final class WordConditions {
       return Way.plain(found.part(null));
     }
     SimScorer formula = scoring.formula(field, List.of(text));
-    return new Way(found.part(null), found.part(formula), ceiling(formula));
+    return new Way(found.part(null), found.part(formula), ceiling(formula), null);
   }
 
   private Way phrase(Clause clause, TextField field, @Nullable Bm25 scoring) throws IOException {
@@ -110,7 +128,7 @@ final class WordConditions {
     }
     Part scored =
         Part.of(scoring.createWeight(builder.build(), ScoreMode.COMPLETE, field.getWeight()));
-    return new Way(unscored, scored, ceiling(scoring.formula(field, clause.getTermsList())));
+    return new Way(unscored, scored, ceiling(scoring.formula(field, clause.getTermsList())), null);
   }
 
   private static float ceiling(SimScorer formula) {

@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.search.query.execute.Condition.Way;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
@@ -18,6 +22,8 @@ final class WordScores {
   private static final float WITHOUT_WORDS = 1;
 
   private final boolean hasWords;
+  private final Map<CommonWord, CommonWord.Digest> digests = new LinkedHashMap<>();
+  private float undigestedCeiling;
   private final ScorerSupplier[] suppliers;
   private final @Nullable Scorer[] scorers;
 
@@ -25,26 +31,41 @@ final class WordScores {
   private final double[] remaining;
 
   /**
-   * @param ways the scored ones, highest ceiling first
+   * @param ways the scored ones
    */
   WordScores(Segment segment, List<Way> ways) throws IOException {
 
     this.hasWords = !ways.isEmpty();
-    List<ScorerSupplier> present = new ArrayList<>();
-    List<Float> ceilings = new ArrayList<>();
+    List<Present> present = new ArrayList<>();
     for (Way way : ways) {
       ScorerSupplier supplier = requireNonNull(way.scored()).matches(segment);
       if (supplier != null) {
-        present.add(supplier);
-        ceilings.add(way.ceiling());
+        present.add(new Present(supplier, way.ceiling(), supplier.cost()));
+        CommonWord word = way.word();
+        CommonWord.Digest digest = word == null ? null : word.in(segment);
+        if (word != null && digest != null) {
+          digests.put(word, digest);
+        } else {
+          undigestedCeiling += way.ceiling();
+        }
       }
     }
-    suppliers = present.toArray(ScorerSupplier[]::new);
+    // A way that is worth much and seldom met lowers the bound soonest.
+    present.sort(Comparator.comparingDouble(way -> -way.ceiling() / (way.cost() + 1.0)));
+    suppliers = present.stream().map(Present::supplier).toArray(ScorerSupplier[]::new);
     scorers = new Scorer[suppliers.length];
     remaining = new double[suppliers.length + 1];
     for (int i = suppliers.length - 1; i >= 0; i--) {
-      remaining[i] = remaining[i + 1] + ceilings.get(i);
+      remaining[i] = remaining[i + 1] + present.get(i).ceiling();
     }
+  }
+
+  private record Present(ScorerSupplier supplier, float ceiling, long cost) {}
+
+  /** Gives each doc a score that its own does not exceed, without reading any postings. */
+  void bound(int[] docs, int count, float[] bounds) {
+    Arrays.fill(bounds, 0, count, hasWords ? undigestedCeiling : WITHOUT_WORDS);
+    digests.forEach((word, digest) -> digest.addBounds(docs, count, word.ceiling(), bounds));
   }
 
   /** The doc's score; or, as soon as that is sure to be below {@code needed}, any lower one. */
