@@ -163,6 +163,17 @@ class SearchFeaturesTest {
   }
 
   @Test
+  void aFieldCanBeHighlightedWithoutBeingReturned() {
+    titles("a title that is long enough to be stored apart from its record's row");
+    JsonNode hit =
+        cluster
+            .search("{'q':'stored','fields':['counts'],'highlight':['catalog.title']}")
+            .at("/hits/0");
+    assertThat(hit.get("groups").propertyNames()).containsExactly("counts");
+    assertThat(hit.at("/highlights/catalog.title/1/text").asString()).isEqualTo("stored");
+  }
+
+  @Test
   void scoreCanBreakTheTiesOfASort() {
     cluster.commit(
         List.of(

@@ -104,8 +104,12 @@ public final class NodeSearch {
         segment, top, search.getSortList(), new WordScores(segment, scored), boosts, batch);
   }
 
+  /** It reads no score, but the statistics lead it to the digests that ranked searches use. */
   private Matcher unscoredMatcher() throws IOException {
-    return matcher(all, new WordConditions(words, all).wanted(null));
+    return matcher(
+        all,
+        new WordConditions(words, all)
+            .wanted(new Bm25(all.reader(), words, Bm25.measure(all, words))));
   }
 
   /** Matches what meets these conditions and the filter, and has no unwanted word. */

@@ -8,6 +8,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.search.IndexView;
+import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.FieldId;
@@ -27,6 +28,7 @@ public final class RecordFetcher {
   private final Deadline deadline;
   private final @Nullable Highlighter highlighter;
   private final Map<Integer, BitSet> chosen = new HashMap<>();
+  private final BitSet neededGroups = new BitSet();
   private long bytes;
 
   public RecordFetcher(Fetch fetch, Deadline deadline) {
@@ -35,7 +37,12 @@ public final class RecordFetcher {
     this.highlighter = fetch.hasHighlight() ? new Highlighter(fetch.getHighlight()) : null;
     for (FieldId field : fetch.getChosen().getFieldsList()) {
       chosen.computeIfAbsent(field.getGroup(), _ -> new BitSet()).set(field.getField());
+      neededGroups.set(field.getGroup());
     }
+    fetch
+        .getHighlight()
+        .getFieldsList()
+        .forEach(text -> neededGroups.set(text.getField().getGroup()));
   }
 
   /** The record that {@link #fetch} sent. */
@@ -57,7 +64,11 @@ public final class RecordFetcher {
    */
   public Optional<FetchedItem> fetch(IndexView view, ByteString id) {
     deadline.check();
-    ItemRecord record = view.get(ItemId.fromUtf8(id.toByteArray()));
+    ItemId wanted = ItemId.fromUtf8(id.toByteArray());
+    ItemRecord record =
+        fetch.hasChosen() && view instanceof SearchView search
+            ? search.get(wanted, neededGroups::get)
+            : view.get(wanted);
     if (record == null
         || (record.visibility() != ItemRecord.Visibility.VISIBLE && !fetch.getUnserved())) {
       return Optional.empty();

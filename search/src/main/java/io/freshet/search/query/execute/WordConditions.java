@@ -34,10 +34,7 @@ final class WordConditions {
     this.shards = shards;
   }
 
-  /**
-   * @param scoring null if no score will be read
-   */
-  List<Condition> wanted(@Nullable Bm25 scoring) throws IOException {
+  List<Condition> wanted(Bm25 scoring) throws IOException {
     List<Clause> clauses = words.getWantedList();
     if (words.getAny() && clauses.size() > 1) {
       return List.of(new Condition(ways(clauses, scoring), Use.REQUIRED));
