@@ -31,6 +31,7 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   private static final double PROBES_AT_THE_LIMIT = 5;
 
   private static final Duration LONGEST_TRY = Duration.ofSeconds(20);
+  private static final Duration LONGEST_CHURN = Duration.ofSeconds(90);
   private static final Duration SHORTEST_CHURN = Duration.ofSeconds(20);
 
   /** It makes fewer changes in a second, and takes longer to compile its code. */
@@ -74,7 +75,10 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
 
   /** Warms up the write path and ages the index, which flatters any system while it is young. */
   void churn() {
-    Duration time = Comparators.max(length, heldToLimits ? SHORTEST_CHURN : PEERS_SHORTEST_CHURN);
+    Duration time =
+        Comparators.max(
+            Comparators.min(length, LONGEST_CHURN),
+            heldToLimits ? SHORTEST_CHURN : PEERS_SHORTEST_CHURN);
     run("churn", Phase.of(Mix.QUILLMARKET, FLAT_OUT, Duration.ZERO, time), false);
   }
 
@@ -132,21 +136,30 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
         run(name, Phase.of(mix, FLAT_OUT, SHORT_WARM_UP, eachTry.dividedBy(2)), false);
     Measurement best =
         RateSearch.highest(
-            flatOut.perSecond(Measurement.CHANGES),
-            rate ->
-                run(
-                    name,
-                    Phase.of(mix, rate, SHORT_WARM_UP, eachTry).withProbes(PROBES_AT_THE_LIMIT),
-                    false));
+            flatOut.perSecond(Measurement.CHANGES), rate -> attempt(name, mix, rate, eachTry));
     return best == null || brief
         ? best
         : RateSearch.confirm(
-            best.figure(Measurement.OFFERED),
-            rate ->
-                run(
-                    name,
-                    Phase.of(mix, rate, SHORT_WARM_UP, length).withProbes(PROBES_AT_THE_LIMIT),
-                    false));
+            best.figure(Measurement.OFFERED), rate -> attempt(name, mix, rate, length));
+  }
+
+  /** Runs a rate, and ends as soon as so many probes were late that it cannot hold any more. */
+  private Measurement attempt(String name, Mix mix, double rate, Duration time) {
+    Phase phase = Phase.of(mix, rate, SHORT_WARM_UP, time).withProbes(PROBES_AT_THE_LIMIT);
+    double mayBeLate = 1 + PROBES_AT_THE_LIMIT * time.toSeconds() / 100;
+    return report(
+        name,
+        phase,
+        driver.run(
+            phase,
+            window -> {
+              while (!window.timeIsUp()) {
+                Tasks.sleep(Duration.ofMillis(100));
+                if (window.measurement().mostProbesOver(RateSearch.P99_LIMIT_MILLIS) > mayBeLate) {
+                  window.endEarly();
+                }
+              }
+            }));
   }
 
   private @Nullable Measurement bulk() {
@@ -163,9 +176,13 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
                 window ->
                     driver.bulkLoad(window, Driver.UNTIL_TIME_IS_UP, LoadOptions.BULK_CONNECTIONS))
             : driver.run(phase);
+    return report(name, phase, result);
+  }
+
+  private Measurement report(String name, Phase phase, Measurement result) {
     Measurement.Times freshness = result.freshness();
     progress.accept(
-        "%-9s %,8.0f changes/s (%s), %,.0f bulk rows/s, %,.0f queries/s, %.1f cores busy%s"
+        "%-9s %,8.0f changes/s (%s), %,.0f bulk rows/s, %,.0f queries/s, %.1f cores busy for %.0f s%s"
             .formatted(
                 name,
                 result.perSecond(Measurement.CHANGES),
@@ -173,6 +190,7 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
                 result.perSecond(Measurement.BULK_ROWS),
                 result.perSecond(Measurement.QUERIES),
                 result.figure(Measurement.NODE_CORES),
+                result.figure(Measurement.SECONDS),
                 freshness == null
                     ? ""
                     : ", freshness p99 %,.0f ms, max %,.0f"

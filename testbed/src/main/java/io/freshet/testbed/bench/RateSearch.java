@@ -56,9 +56,9 @@ public final class RateSearch {
     return best;
   }
 
-  /** Runs a rate that held briefly for longer, a tenth lower each time that it fails. */
+  /** Runs a rate that held briefly for longer, 15% lower each time that it fails. */
   static @Nullable Measurement confirm(double rate, DoubleFunction<Measurement> run) {
-    return Stream.iterate(rate, higher -> 0.9 * higher)
+    return Stream.iterate(rate, higher -> 0.85 * higher)
         .limit(MOST_TRIES)
         .map(run::apply)
         .filter(RateSearch::isWithinLimits)

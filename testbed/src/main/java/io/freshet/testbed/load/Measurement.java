@@ -123,6 +123,18 @@ public final class Measurement {
         .orElse(null);
   }
 
+  /** How many probes took longer than this, in the source that has the most of them. */
+  public long mostProbesOver(double millis) {
+    return microseconds.entrySet().stream()
+        .filter(named -> named.getKey().startsWith(FRESHNESS))
+        .map(Map.Entry::getValue)
+        .mapToLong(all ->
+            all.getCountBetweenValues(
+                all.nextNonEquivalentValue((long) (millis * 1000)), all.getMaxValue()))
+        .max()
+        .orElse(0);
+  }
+
   /** The CPU time of all nodes, whatever they spent it on, over the changes and bulk rows. */
   public double cpuMicrosPerChange() {
     return figure(NODE_CORES) * 1e6 / (perSecond(CHANGES) + perSecond(BULK_ROWS));

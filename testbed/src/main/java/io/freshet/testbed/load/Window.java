@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 public final class Window {
   private final long start = System.nanoTime();
   private final long opens;
-  private final long plannedEnd;
+  private volatile long plannedEnd;
   private final Measurement measurement = new Measurement();
   private volatile long closed = Long.MAX_VALUE;
 
@@ -26,6 +26,11 @@ public final class Window {
   /** Whether the planned time has passed. */
   public boolean timeIsUp() {
     return System.nanoTime() >= plannedEnd;
+  }
+
+  /** Declares the time up. */
+  public void endEarly() {
+    plannedEnd = System.nanoTime();
   }
 
   /** Adds to a counter, if the window is open. */
