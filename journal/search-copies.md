@@ -14,10 +14,10 @@ busy machine.
 
 | What is copied | Rate | A copy that indexes | A follower that copies | Network |
 |---|---|---|---|---|
-| Every refresh, with Lucene's own writer | 4,444/s | 363 µs | 150 µs, before its columns and records | About 3 KB a change |
+| Every refresh, with Lucene's own writer | 4,444/s | 436 µs | 150 µs, before its columns and records | About 1.8 KB a change |
 | Only drained and merged segments | 50,000/s | 15.6 µs, of which drains and merges are 3.0 | 12.9 µs, of which copying is 0.25 | Under 60 bytes a change |
 
-Copying every refresh does halve that layout's cost, but a follower still pays four times what a copy with an overlay
+Copying every refresh does cut that layout's cost to a third, but a follower still pays four times what a copy with an overlay
 pays to do everything (36 µs at that rate). It also puts a second hop before the cut.
 
 With an overlay, a follower must still invert fresh text, and keep its own columns and records. It saves only drains and
