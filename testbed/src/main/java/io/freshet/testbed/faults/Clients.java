@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  */
 final class Clients implements AutoCloseable {
   private static final int OPEN_REQUESTS = 64;
+  private static final int CHASE_READS = 100;
+  private static final int CHASE_SIGHTINGS = 3;
   private static final long DELETE_VERSION = 1_000_000;
   private static final Duration LOAD_TICK = Duration.ofMillis(25);
 
@@ -88,6 +90,7 @@ final class Clients implements AutoCloseable {
     write(Duration.ofMillis(30), this::editWatched);
     write(Duration.ofMillis(30), this::editNumbered);
     write(Duration.ofMillis(200), this::editCreator);
+    write(Duration.ofMillis(200), this::chase);
     write(Duration.ofMillis(100), this::importAsOf);
     write(expected.dividedBy(Pool.DOOMED.size), this::delete);
     write(LOAD_TICK, this::load);
@@ -177,6 +180,26 @@ final class Clients implements AutoCloseable {
     }
     Collections.shuffle(changes, random);
     return () -> readOwnWrite(recorder.deliver("", changes));
+  }
+
+  /**
+   * Reads an edit through one node after another, with no pause, until just after it appears. Copies
+   * differ only for a few milliseconds, which readers at a steady pace would seldom meet.
+   */
+  private Runnable chase(Random random) {
+    Change change = edit(any(Pool.PLAIN, random));
+    Question get = new Question(Question.Kind.GET, List.of(change.item()), 0);
+    int first = random.nextInt(http.nodes());
+    return () -> {
+      recorder.deliver("", List.of(change));
+      for (int i = 0, sightings = 0; i < CHASE_READS && sightings < CHASE_SIGHTINGS; i++) {
+        Event.Read read = recorder.ask((first + i) % http.nodes(), get);
+        if (read.status() == 200
+            && Shown.of(read.json()).version(Group.CATALOG) >= change.version()) {
+          sightings++;
+        }
+      }
+    };
   }
 
   /** Sends some of them a second time, as a client does that lost the answer. */
