@@ -31,6 +31,7 @@ final class Checker {
     AnswerCheck answers = new AnswerCheck(ledger, findings);
     QueryCheck queries = new QueryCheck(staged, ledger, freshness, findings);
     NumberingCheck numbering = new NumberingCheck(writes, findings);
+    CutCheck cuts = new CutCheck(findings);
     FinalCheck finalState = new FinalCheck(ledger, findings);
 
     for (Event event : events) {
@@ -46,6 +47,7 @@ final class Checker {
           staging.check(read, records);
         } else {
           queries.check(read, json, records);
+          cuts.check(read, json, records);
         }
         if (read.question().last()) {
           finalState.check(read, records);

@@ -183,19 +183,18 @@ final class Clients implements AutoCloseable {
   }
 
   /**
-   * Reads an edit through one node after another, with no pause, until just after it appears. Copies
-   * differ only for a few milliseconds, which readers at a steady pace would seldom meet.
+   * Reads an edit through one node after another, with no pause, until just after it appears.
+   * Copies differ only for a few milliseconds, which readers at a steady pace would seldom meet.
    */
   private Runnable chase(Random random) {
     Change change = edit(any(Pool.PLAIN, random));
-    Question get = new Question(Question.Kind.GET, List.of(change.item()), 0);
+    Question search = new Question(Question.Kind.BY_IDS, List.of(change.item()), 0);
     int first = random.nextInt(http.nodes());
     return () -> {
       recorder.deliver("", List.of(change));
       for (int i = 0, sightings = 0; i < CHASE_READS && sightings < CHASE_SIGHTINGS; i++) {
-        Event.Read read = recorder.ask((first + i) % http.nodes(), get);
-        if (read.status() == 200
-            && Shown.of(read.json()).version(Group.CATALOG) >= change.version()) {
+        Event.Read read = recorder.ask((first + i) % http.nodes(), search);
+        if (read.isAnswered() && read.shown(read.json()).stream().anyMatch(hit -> hit.version(Group.CATALOG) >= change.version())) {
           sightings++;
         }
       }

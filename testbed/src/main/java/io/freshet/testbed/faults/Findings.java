@@ -12,6 +12,7 @@ final class Findings {
     DURABLE("an acknowledged write is never lost"),
     BULK_LOSES("a bulk row never replaces a newer value"),
     MONOTONIC("reads never go back"),
+    EXACT_CUT("a search answers at exactly the cut that it names"),
     TRUE_ANSWERS("an answer holds only what was written, and agrees with its query"),
     NOT_OLDER_THAN_ANNOUNCED("a value is never older than announced"),
     STAYS_DELETED("a deleted item never returns"),

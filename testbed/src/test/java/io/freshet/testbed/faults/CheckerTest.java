@@ -82,6 +82,14 @@ class CheckerTest {
   }
 
   @Test
+  void findsTwoVersionsAtOneCut() {
+    Question search = new Question(Kind.BY_IDS, List.of(A), 0);
+    String answer = "{\"hits\":[%s],\"total\":1,\"cut\":\"0.7\"}";
+    twoVersions().read(search, 200, answer.formatted(record(A, 1)));
+    breaks(Promise.EXACT_CUT, () -> history.read(search, 200, answer.formatted(record(A, 2))));
+  }
+
+  @Test
   void findsHitsOutOfOrder() {
     Question both = new Question(Kind.POOL, List.of(A, B), 0);
     twoVersions().applied(Change.put(B, 1)).finds(both, 2, record(A, 2), record(B, 1));
