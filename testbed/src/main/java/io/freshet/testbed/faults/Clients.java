@@ -194,7 +194,9 @@ final class Clients implements AutoCloseable {
       recorder.deliver("", List.of(change));
       for (int i = 0, sightings = 0; i < CHASE_READS && sightings < CHASE_SIGHTINGS; i++) {
         Event.Read read = recorder.ask((first + i) % http.nodes(), search);
-        if (read.isAnswered() && read.shown(read.json()).stream().anyMatch(hit -> hit.version(Group.CATALOG) >= change.version())) {
+        if (read.isAnswered()
+            && read.shown(read.json()).stream()
+                .anyMatch(hit -> hit.version(Group.CATALOG) >= change.version())) {
           sightings++;
         }
       }

@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
+
 /**
- * Two answers that name the same cut must show an item alike. A replica that serves past the cut makes
- * reads go back only if it is ahead for longer than a request takes, but it breaks this at once.
+ * Two answers that name the same cut must show an item alike. A replica that serves past the cut
+ * makes reads go back only if it is ahead for longer than a request takes, but it breaks this at
+ * once.
  */
 final class CutCheck {
   private record Key(String cut, Item item) {}
