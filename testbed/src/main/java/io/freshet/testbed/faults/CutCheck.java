@@ -25,7 +25,7 @@ final class CutCheck {
   void check(Event.Read read, JsonNode json, List<Shown> hits) {
     String cut = json.path("cut").asString("");
     for (Shown hit : cut.isEmpty() ? List.<Shown>of() : hits) {
-      Sighting sighting = new Sighting(hit.json().path("groups").hashCode(), read);
+      Sighting sighting = new Sighting(hit.json().path("groups").toString().hashCode(), read);
       Sighting other = first.putIfAbsent(new Key(cut, hit.item()), sighting);
       if (other != null && other.groupsHash() != sighting.groupsHash()) {
         findings.add(
