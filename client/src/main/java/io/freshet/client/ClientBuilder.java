@@ -64,7 +64,7 @@ public final class ClientBuilder {
     }
   }
 
-  /** How long one attempt may take; 40 s unless set. A frozen node holds a call up for so long. */
+  /** How long one attempt may take; 40 s unless set. */
   public ClientBuilder timeout(Duration limit) {
     timeout = limit;
     return this;

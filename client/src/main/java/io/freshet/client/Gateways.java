@@ -2,10 +2,12 @@ package io.freshet.client;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Collections;
@@ -13,6 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +30,9 @@ import tools.jackson.databind.JsonNode;
 final class Gateways implements AutoCloseable {
   /** How long a node that failed is passed over, while there are others. */
   private static final Duration SHUN_TIME = Duration.ofSeconds(10);
+
+  private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final HttpClient http;
   private final List<URI> urls;
@@ -103,7 +112,7 @@ final class Gateways implements AutoCloseable {
       body.write('\n');
     }
     try {
-      HttpResponse<byte[]> response = attempt(request.withBody(body.toByteArray()));
+      HttpResponse<byte[]> response = attempt(request.withBody(body.toByteArray()).safeToRepeat());
       if (!response
           .headers()
           .firstValue("Content-Type")
@@ -140,14 +149,12 @@ final class Gateways implements AutoCloseable {
     URI url = nextUrl();
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(url + request.target()))
-            .timeout(timeout)
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     if (apiKey != null) {
       builder.header("Authorization", "Bearer " + apiKey);
     }
     try {
-      HttpResponse<byte[]> response =
-          http.send(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> response = exchange(url, builder.build(), request.repeatable());
       if (response.statusCode() == 503) {
         failedAt.put(url, System.nanoTime());
       }
@@ -157,6 +164,37 @@ final class Gateways implements AutoCloseable {
       throw unreachable(url, e);
     } catch (InterruptedException e) {
       throw FreshetException.interrupted();
+    }
+  }
+
+  /**
+   * A slow answer may be a long wait that was asked for, or a frozen node. Its liveness tells them
+   * apart long before the timeout would.
+   */
+  private HttpResponse<byte[]> exchange(URI url, HttpRequest request, boolean repeatable)
+      throws IOException, InterruptedException {
+    Future<HttpResponse<byte[]>> answer =
+        http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    long deadline = System.nanoTime() + timeout.toNanos();
+    try {
+      while (System.nanoTime() - deadline < 0) {
+        try {
+          return answer.get(PROBE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException slow) {
+          if (repeatable && urls.size() > 1) {
+            http.send(
+                HttpRequest.newBuilder(URI.create(url + "/health/live"))
+                    .timeout(PROBE_TIMEOUT)
+                    .build(),
+                HttpResponse.BodyHandlers.discarding());
+          }
+        }
+      }
+      throw new HttpTimeoutException("no answer within " + timeout.toSeconds() + " s");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } finally {
+      answer.cancel(true);
     }
   }
 
@@ -181,7 +219,13 @@ final class Gateways implements AutoCloseable {
           false);
     }
     String why = Objects.requireNonNullElse(failure.getMessage(), "no connection");
-    return new FreshetException("unreachable", "cannot reach " + url + ": " + why, true);
+    // A node with credentials hangs up on plain HTTP.
+    boolean hungUp =
+        failure.getCause() != null
+            && !(failure instanceof ConnectException || failure instanceof HttpTimeoutException);
+    String hint =
+        hungUp && url.getScheme().equals("http") ? "; if it has credentials, use https://" : "";
+    return new FreshetException("unreachable", "cannot reach " + url + ": " + why + hint, true);
   }
 
   private static FreshetException error(HttpResponse<byte[]> response) {

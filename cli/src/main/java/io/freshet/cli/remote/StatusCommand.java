@@ -57,12 +57,20 @@ public final class StatusCommand extends RemoteCommand {
             .column(
                 "state",
                 node ->
-                    (node.path("alive").asBoolean() ? "up" : "down")
+                    liveness(status, node)
                         + (node.path("draining").asBoolean() ? ", draining" : ""))
             .properties("url", "zone", "roles"));
     section(
         status.path("shards"),
         new TextTable().properties("shard", "leader", "items", "head", "cut", "search"));
+  }
+
+  /** Only the control group finds out who is alive. */
+  private static String liveness(JsonNode status, JsonNode node) {
+    if (!status.path("control").has("leader")) {
+      return "unknown";
+    }
+    return node.path("alive").asBoolean() ? "up" : "down";
   }
 
   private void section(Iterable<? extends JsonNode> rows, TextTable table) {

@@ -16,6 +16,7 @@ import io.freshet.client.WriteResult;
 import io.freshet.model.Fence;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +73,25 @@ class ClientTest {
     }
     cluster.restart(0);
     cluster.awaitServing();
+  }
+
+  @Test
+  void frozenGatewayIsLeftWithoutWaitingForTheTimeout() {
+    cluster.pause(2);
+    try (FreshetClient patient =
+        FreshetClient.builder(cluster.url(2), cluster.url(1)).timeout(Duration.ofDays(1)).build()) {
+      assertThat(
+              patient
+                  .write(Change.add("frozen", "engagement", Map.of("views", 1)))
+                  .outcome()
+                  .isFailure())
+          .isFalse();
+    } finally {
+      cluster.resume(2);
+    }
+    cluster.awaitServing();
+    assertThat(client.stagingRow("frozen").orElseThrow().field("engagement", "views").asInt())
+        .isEqualTo(1);
   }
 
   @Test

@@ -143,7 +143,7 @@ class MonitoringTest {
                 const ids = Array.from({length: 1000}, (_, n) => `node${n}:7500`);
                 const nodes = ids.map((id, n) => ({id, zone: `z${n % 3}`, alive: n !== 17, roles: []}));
                 const shards = ids.map((id, n) => ({shard: n, leader: id, head: 9, cut: 9, items: 5, staging: [id], search: [id]}));
-                const map = (await import("/console/map.js")).clusterMap({nodes, shards});
+                const map = (await import("/console/map.js")).clusterMap({nodes, shards, control: {leader: ids[0]}});
                 map.style.width = "560px";
                 document.body.append(map);
                 const found = [map.offsetHeight, map.querySelectorAll("button.bad").length];

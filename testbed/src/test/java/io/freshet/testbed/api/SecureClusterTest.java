@@ -105,6 +105,8 @@ class SecureClusterTest {
   @Test
   void callerNeedsTheAuthorityAndAKey() {
     assertThat(Caller.freshet("status", "--url", URLS.get(0)).err()).contains("--ca");
+    assertThat(Caller.freshet("status", "--url", URLS.get(0).replace("https", "http")).err())
+        .contains("use https://");
     try (FreshetClient anonymous = builder().build();
         FreshetClient guessing = client("freshet_guess")) {
       assertRefused(() -> anonymous.search(Map.of()), "unauthenticated");
@@ -197,7 +199,7 @@ class SecureClusterTest {
             FreshetException.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
   }
 
-  private static int[] freePorts(int count) throws IOException {
+  static int[] freePorts(int count) throws IOException {
     List<ServerSocket> held = new ArrayList<>();
     while (held.size() < count) {
       held.add(new ServerSocket(0, 1, LOOPBACK));

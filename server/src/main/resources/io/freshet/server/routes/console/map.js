@@ -29,7 +29,7 @@ export function clusterMap(status) {
   const content = [
     [...rows].flatMap(([title, nodes]) => [
       styled("quiet", title),
-      cells(status.nodes, nodes.map((node) => nodeCell(node, led.get(node.id) ?? []))),
+      cells(status.nodes, nodes.map((node) => nodeCell(node, led.get(node.id) ?? [], status.control?.leader))),
     ]),
     styled("quiet", "Shards"),
     cells(status.shards, status.shards.map((shard) => shardCell(shard, down))),
@@ -38,7 +38,10 @@ export function clusterMap(status) {
   return card("Nodes and shards", "■ well  □ degraded  ● down", ...content, detail);
 }
 
-function nodeCell(node, led) {
+function nodeCell(node, led, controlLeader) {
+  if (!controlLeader) {
+    return [`Node ${node.id}`, "warn", "unknown, since the control group does not answer"];
+  }
   const [style, state] = !node.alive ? ["bad", "down"] : node.draining ? ["warn", "draining"] : ["good", "up"];
   return [`Node ${node.id}`, style, `${state}, leads ${led.length} shards, roles ${node.roles.join(", ")}`];
 }
