@@ -38,8 +38,14 @@ public final class ByteReader {
   }
 
   public long varint() {
-    long value = 0;
-    for (int shift = 0; ; shift += 7) {
+    byte first = bytes[position++];
+    return first >= 0 ? first : longVarint(first);
+  }
+
+  /** Apart, so that the common case of one byte is small enough to be inlined everywhere. */
+  private long longVarint(byte first) {
+    long value = first & 0x7F;
+    for (int shift = 7; ; shift += 7) {
       byte next = bytes[position++];
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {

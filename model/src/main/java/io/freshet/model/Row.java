@@ -72,20 +72,21 @@ public final class Row {
   public List<Cell> cellsChangedAfter(long sequence) {
     List<Cell> cells = new ArrayList<>(4);
     for (Cursor at = new Cursor(); at.next(); ) {
-      if (at.changedAt > sequence) {
+      if (at.changedAt() > sequence) {
         cells.add(at.cell());
       }
     }
     return cells;
   }
 
-  /** The cells that carry a value too large to be stored inside the row. */
-  public List<Cell> cellsWithLargeValues() {
-    return cellsFlagged(Cell.HAS_LARGE_FIELDS);
-  }
-
   public List<Cell> owedCells() {
-    return cellsFlagged(Cell.HAS_OWED);
+    List<Cell> cells = new ArrayList<>();
+    for (Cursor at = new Cursor(); at.next(); ) {
+      if ((at.flags() & Cell.HAS_OWED) != 0) {
+        cells.add(at.cell());
+      }
+    }
+    return cells;
   }
 
   /** This row with the cell in place of its group's. */
@@ -114,20 +115,15 @@ public final class Row {
             .toByteArray());
   }
 
-  /** This row without the large values that last changed at or before {@code sequence}. */
-  public Row withoutLargeValuesThrough(long sequence) {
+  /** This row as it is stored: every version, and only the small values. */
+  public Row withoutLargeValues() {
     Row row = this;
     for (Cursor at = new Cursor(); at.next(); ) {
-      if (at.changedAt <= sequence && (at.flags & Cell.HAS_LARGE_FIELDS) != 0) {
+      if ((at.flags() & Cell.HAS_LARGE_FIELDS) != 0) {
         row = row.with(at.cell().withFields(null));
       }
     }
     return row;
-  }
-
-  /** This row as it is stored: every version, and only the small values. */
-  public Row withoutLargeValues() {
-    return withoutLargeValuesThrough(Long.MAX_VALUE);
   }
 
   /**
@@ -138,22 +134,12 @@ public final class Row {
   public Row withValuesAfter(long sequence, IntFunction<Fields> largeValues) {
     Row row = this;
     for (Cursor at = new Cursor(); at.next(); ) {
-      if (at.changedAt > sequence
-          && (at.flags & (Cell.HAS_VERSION | Cell.HAS_FIELDS)) == Cell.HAS_VERSION) {
+      if ((at.flags() & (Cell.HAS_VERSION | Cell.HAS_FIELDS)) == Cell.HAS_VERSION
+          && at.changedAt() > sequence) {
         row = row.with(at.cell().withFields(largeValues.apply(at.group)));
       }
     }
     return row;
-  }
-
-  private List<Cell> cellsFlagged(int flag) {
-    List<Cell> cells = new ArrayList<>();
-    for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags & flag) != 0) {
-        cells.add(at.cell());
-      }
-    }
-    return cells;
   }
 
   @Override
@@ -178,8 +164,6 @@ public final class Row {
     int start;
     int end;
     int group;
-    long changedAt;
-    int flags;
 
     Cursor() {
       in.varint();
@@ -190,21 +174,32 @@ public final class Row {
       if (end == bytes.length) {
         return false;
       }
-      in.skip(end - in.position());
+      in.seek(end);
       start = end;
       group = in.varint32();
       int length = in.varint32();
       body = in.position();
       end = body + length;
-      changedAt = in.varint();
-      flags = in.varint32();
       return true;
     }
 
+    long changedAt() {
+      in.seek(body);
+      return in.varint();
+    }
+
+    /** They follow the sequence, and fit in one byte. */
+    int flags() {
+      int at = body;
+      while (bytes[at] < 0) {
+        at++;
+      }
+      return bytes[at + 1];
+    }
+
     Cell cell() {
-      ByteReader cell = new ByteReader(bytes);
-      cell.skip(body);
-      return Cell.readFrom(group, cell);
+      in.seek(body);
+      return Cell.readFrom(group, in);
     }
   }
 }

@@ -36,7 +36,7 @@ class RowTest {
   void largeValuesCanBeLeftOutAndPutBack() {
     Row whole =
         Row.EMPTY.with(cell(0, 1, LARGE)).with(cell(1, 2, Fields.of(5L))).with(cell(2, 3, LARGE));
-    assertThat(whole.withoutLargeValuesThrough(2).cells())
+    assertThat(whole.withoutLargeValues().withValuesAfter(2, _ -> LARGE).cells())
         .extracting(Cell::isLeftOut)
         .containsExactly(true, false, false);
     assertThat(whole.withoutLargeValues().withValuesAfter(0, _ -> LARGE)).isEqualTo(whole);
