@@ -19,7 +19,7 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
   static final int MESSAGE_BYTES = 1 << 20;
 
   /** The log's length, in segments, past which checkpoints free it. It bounds a restart's work. */
-  static final int SEGMENTS = 8;
+  static final int SEGMENTS = 16;
 
   static Limits forHeap(long heapBytes) {
     return new Limits(Math.min(8 << 20, heapBytes / 64), heapBytes / 8, heapBytes / 16);
@@ -27,6 +27,6 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
 
   /** The free space under which followers take no entries. Leaders stop at twice as much. */
   long reserveBytes() {
-    return SEGMENTS * segmentBytes;
+    return SEGMENTS / 2 * segmentBytes;
   }
 }

@@ -14,7 +14,14 @@ import java.util.Deque;
 final class Pacer {
   static final int MIN_BULK_WINDOW = 128;
   private static final int MAX_BULK_WINDOW = 32_768;
-  private static final Duration TARGET_BESIDE_LIVE = Duration.ofMillis(110);
+
+  /**
+   * In parts, the window keeps every stage busy at once, and a live write waits behind only one
+   * part.
+   */
+  private static final int ENTRIES_PER_WINDOW = 3;
+
+  private static final Duration TARGET_BESIDE_LIVE = Duration.ofMillis(55);
   private static final Duration TARGET_ALONE = Duration.ofMillis(400);
   private static final Duration LIVE_MEMORY = Duration.ofSeconds(5);
 
@@ -43,8 +50,10 @@ final class Pacer {
     return backlog < LIVE_WINDOW && (backlog < SMALL_BACKLOG || lagNanos < MAX_LAG.toNanos());
   }
 
+  /** How many paced rows the next entry may take. */
   long bulkRoom() {
-    return (long) bulkWindow - unreleasedBulkRows;
+    return (long)
+        Math.min(bulkWindow - (double) unreleasedBulkRows, bulkWindow / ENTRIES_PER_WINDOW);
   }
 
   void tookLive(long nowNanos) {

@@ -161,7 +161,7 @@ final class Shard implements StateMachine<List<ByteString>> {
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
-    if (rows.changedBytes() > budget / 4) {
+    if (rows.changedBytes() > budget / 2) {
       writeBack.request();
     }
 

@@ -75,14 +75,15 @@ class AdmissionTest {
     for (long nanosPerRow : List.of(10_000L, 100_000L)) {
       long lag = 0;
       for (int cycle = 0; cycle < 100; cycle++) {
-        long rows = pacer.bulkRoom();
-        sequence += rows;
-        lag = rows * nanosPerRow;
-        pacer.tookBulk(sequence, rows);
-        assertThat(pacer.bulkRoom()).isZero();
+        long start = sequence;
+        for (long rows = pacer.bulkRoom(); rows > 0; rows = pacer.bulkRoom()) {
+          sequence += rows;
+          pacer.tookBulk(sequence, rows);
+        }
+        lag = (sequence - start) * nanosPerRow;
         pacer.released(sequence, lag, true, 0);
       }
-      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(50), Duration.ofMillis(150));
+      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(45), Duration.ofMillis(65));
     }
   }
 }

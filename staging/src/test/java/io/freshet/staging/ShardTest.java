@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -121,7 +122,10 @@ class ShardTest {
     List<byte[]> largeValues = new ArrayList<>();
     store.scan(new byte[] {'v'}, new byte[] {'w'}, (key, _) -> largeValues.add(key));
     assertThat(largeValues)
-        .hasSize(model.values().stream().mapToInt(row -> row.cellsWithLargeValues().size()).sum());
+        .hasSize(
+            model.values().stream()
+                .mapToInt(row -> (int) row.cells().stream().filter(Cell::carriesLargeValue).count())
+                .sum());
   }
 
   private static Change randomChange(Random random, ItemId id, Row row, int step) {

@@ -53,6 +53,8 @@ final class RocksStores implements AutoCloseable {
             // list.
             .setAllowConcurrentMemtableWrite(false)
             .setCompactionStyle(CompactionStyle.LEVEL)
+            // Keys are hashes, so each compaction out of level 0 rewrites the whole next level.
+            .setLevel0FileNumCompactionTrigger(8)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setMaxBackgroundJobs(2)
             .setMaxFileOpeningThreads(1)
