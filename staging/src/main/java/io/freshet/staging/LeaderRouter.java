@@ -13,11 +13,14 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.wire.Redirect;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a call to a shard's leader, whoever that is by now. This is the one place that retries. */
@@ -25,11 +28,13 @@ final class LeaderRouter {
   /** Long enough for a failover, and short enough that a caller hears of an outage promptly. */
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
   private static final int PAUSE_MILLIS = 20;
 
   /**
    * One call.
    *
+   * @param relayed the request in the form that asks a follower to pass it on
    * @param timeout for each attempt
    * @param repeatable whether it may be sent again when an attempt's fate is unknown
    * @param redirect the reply's redirect, if it is one
@@ -38,6 +43,7 @@ final class LeaderRouter {
       int shard,
       Rpc.Method<Q, R> method,
       Q request,
+      Supplier<Q> relayed,
       Duration timeout,
       boolean repeatable,
       Function<R, @Nullable Redirect> redirect) {}
@@ -46,59 +52,125 @@ final class LeaderRouter {
   private final ClusterView cluster;
   private final IntFunction<@Nullable NodeId> knownLocally;
   private final Map<Integer, NodeId> guesses = new HashMap<>();
+  private final Set<Delivery<?, ?>> underWay = new LinkedHashSet<>();
 
   LeaderRouter(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLocally) {
     this.env = env;
     this.cluster = cluster;
     this.knownLocally = knownLocally;
+    env.loop()
+        .repeat(WATCH_PERIOD, () -> List.copyOf(underWay).forEach(Delivery::giveUpOnLostLeader));
   }
 
   /** Any thread may call. Fails with {@link UnavailableException}. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(Call<Q, R> call) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    long deadline = env.loop().nanoTime() + PATIENCE.toNanos();
-    env.loop().execute(() -> attempt(call, result, deadline, 0));
-    return result;
+    Delivery<Q, R> delivery = new Delivery<>(call);
+    env.loop().execute(delivery::attempt);
+    return delivery.result;
   }
 
-  private <Q extends MessageLite, R extends MessageLite> void attempt(
-      Call<Q, R> call, CompletableFuture<R> result, long deadline, int tries) {
-    ClusterMap map = cluster.map();
-    if (map == null || call.shard() < 0 || call.shard() >= map.shards().size()) {
-      result.completeExceptionally(
-          new UnavailableException("this node does not know shard " + call.shard() + " yet"));
-      return;
+  /** One call's attempts. */
+  private final class Delivery<Q extends MessageLite, R extends MessageLite> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final Call<Q, R> call;
+    private final long deadline = env.loop().nanoTime() + PATIENCE.toNanos();
+    private CompletableFuture<R> reply = new CompletableFuture<>();
+    private NodeId target = env.self();
+    private @Nullable NodeId unreachable;
+    private @Nullable NodeId leaderWhenSent;
+    private boolean aliveWhenSent;
+    private long sentAtNanos;
+    private int tries;
+
+    Delivery(Call<Q, R> call) {
+      this.call = call;
     }
-    List<NodeId> replicas = map.placement(call.shard()).staging();
-    NodeId local = knownLocally.apply(call.shard());
-    NodeId target = local != null ? local : guesses.getOrDefault(call.shard(), replicas.getFirst());
-    Futures.guard(
-        env.loop(),
-        env.rpc()
-            .call(target, call.method(), call.request(), call.timeout())
-            .handle((reply, failure) -> {
-              Redirect redirect = failure == null ? call.redirect().apply(reply) : null;
-              if (failure == null && redirect == null) {
-                return result.complete(reply);
-              }
-              boolean hinted = redirect != null && !redirect.getLeader().isEmpty();
-              if (hinted) {
-                guesses.put(call.shard(), new NodeId(requireNonNull(redirect).getLeader()));
-              } else if (target.equals(guesses.getOrDefault(call.shard(), target))) {
-                guesses.put(
-                    call.shard(), replicas.get((replicas.indexOf(target) + 1) % replicas.size()));
-              }
-              if ((failure != null && !call.repeatable()) || env.loop().nanoTime() - deadline > 0) {
-                String why =
-                    failure == null ? "it has no leader" : Futures.cause(failure).getMessage();
-                return result.completeExceptionally(
-                    new UnavailableException("shard " + call.shard() + " is unavailable: " + why));
-              }
-              int pause = tries == 0 ? 0 : PAUSE_MILLIS + env.loop().random().nextInt(PAUSE_MILLIS);
-              env.loop()
-                  .schedule(
-                      Duration.ofMillis(pause), () -> attempt(call, result, deadline, tries + 1));
-              return false;
-            }));
+
+    void attempt() {
+      ClusterMap map = cluster.map();
+      if (map == null || call.shard() < 0 || call.shard() >= map.shards().size()) {
+        result.completeExceptionally(
+            new UnavailableException("this node does not know shard " + call.shard() + " yet"));
+        return;
+      }
+      List<NodeId> replicas = map.placement(call.shard()).staging();
+      leaderWhenSent = knownLocally.apply(call.shard());
+      target =
+          leaderWhenSent != null
+              ? leaderWhenSent
+              : guesses.getOrDefault(call.shard(), replicas.getFirst());
+      // Only the link to the leader may be down, so every other try goes by way of another replica.
+      boolean relay = target.equals(unreachable);
+      if (relay) {
+        target = another(replicas);
+        unreachable = null;
+      }
+      aliveWhenSent = map.isAlive(target);
+      sentAtNanos = env.loop().nanoTime();
+      reply = new CompletableFuture<>();
+      Futures.forward(
+          env.rpc()
+              .call(
+                  target,
+                  call.method(),
+                  relay ? call.relayed().get() : call.request(),
+                  call.timeout()),
+          reply);
+      underWay.add(this);
+      Futures.guard(
+          env.loop(),
+          reply.handle((answer, failure) -> {
+            underWay.remove(this);
+            Redirect redirect = failure == null ? call.redirect().apply(answer) : null;
+            if (failure == null && redirect == null) {
+              return result.complete(answer);
+            }
+            unreachable = failure != null && !relay ? target : unreachable;
+            guessAgain(redirect, replicas);
+            return retry(failure);
+          }));
+    }
+
+    /**
+     * A frozen leader never answers, and the news of its successor comes sooner than the timeout.
+     */
+    void giveUpOnLostLeader() {
+      NodeId leader = knownLocally.apply(call.shard());
+      boolean deposed = leader != null && !leader.equals(leaderWhenSent) && !leader.equals(target);
+      boolean died =
+          aliveWhenSent && leader == null && !requireNonNull(cluster.map()).isAlive(target);
+      if (call.repeatable()
+          && (deposed || died)
+          && env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos()) {
+        reply.completeExceptionally(new UnavailableException(target + " no longer leads it"));
+      }
+    }
+
+    private void guessAgain(@Nullable Redirect redirect, List<NodeId> replicas) {
+      if (redirect != null && !redirect.getLeader().isEmpty()) {
+        guesses.put(call.shard(), new NodeId(redirect.getLeader()));
+      } else if (target.equals(guesses.getOrDefault(call.shard(), target))) {
+        guesses.put(call.shard(), another(replicas));
+      }
+    }
+
+    /** The next replica after the target. This node's own is of no use as a way round. */
+    private NodeId another(List<NodeId> replicas) {
+      int next = replicas.indexOf(target) + 1;
+      return replicas.get(
+          (replicas.get(next % replicas.size()).equals(env.self()) ? next + 1 : next)
+              % replicas.size());
+    }
+
+    private boolean retry(@Nullable Throwable failure) {
+      if ((failure != null && !call.repeatable()) || env.loop().nanoTime() - deadline > 0) {
+        String why = failure == null ? "it has no leader" : Futures.cause(failure).getMessage();
+        return result.completeExceptionally(
+            new UnavailableException("shard " + call.shard() + " is unavailable: " + why));
+      }
+      int pause = tries++ == 0 ? 0 : PAUSE_MILLIS + env.loop().random().nextInt(PAUSE_MILLIS);
+      env.loop().schedule(Duration.ofMillis(pause), this::attempt);
+      return false;
+    }
   }
 }

@@ -164,6 +164,7 @@ final class ShardWrite {
         request.getShard(),
         bulk ? StagingMethods.WRITE_BULK : StagingMethods.WRITE,
         request,
+        () -> request.toBuilder().setRelay(true).build(),
         timeout,
         repeatable,
         ShardWrite::redirectOf);

@@ -270,6 +270,7 @@ final class StagingClient implements Staging {
             request.getShard(),
             method,
             request.build(),
+            () -> request.clone().setRelay(true).build(),
             method.large() ? SCAN_TIMEOUT : READ_TIMEOUT,
             true,
             StagingClient::redirectOf));

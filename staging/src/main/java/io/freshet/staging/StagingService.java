@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's staging role: its shard replicas, and the calls that they answer. Made on the loop. */
 public final class StagingService {
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FENCE_POLL = Duration.ofMillis(2);
   private static final int FENCE_POLLS = 25;
   private static final int ROWS_PER_CATCH_UP_PAGE = 20_000;
@@ -63,8 +64,8 @@ public final class StagingService {
         host.host((_, store) -> new Shard(env, store, writer, this::cacheBytesPerShard));
     this.client = new StagingClient(env, cluster, this::knownLeader);
     Rpc rpc = env.rpc();
-    rpc.serve(StagingMethods.WRITE, (_, request) -> write(request));
-    rpc.serve(StagingMethods.WRITE_BULK, (_, request) -> write(request));
+    serveWrite(StagingMethods.WRITE);
+    serveWrite(StagingMethods.WRITE_BULK);
     rpc.serve(StagingMethods.FETCH, (_, request) -> fetch(request, FENCE_POLLS));
     rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetch(request, FENCE_POLLS));
     rpc.listen(
@@ -146,6 +147,24 @@ public final class StagingService {
     return leader;
   }
 
+  private void serveWrite(Rpc.Method<WriteRequest, WriteReply> method) {
+    env.rpc()
+        .serve(
+            method,
+            (_, request) -> {
+              NodeId next = request.getRelay() ? otherLeader(request.getShard()) : null;
+              return next == null
+                  ? write(request)
+                  : env.rpc()
+                      .call(next, method, request.toBuilder().clearRelay().build(), RELAY_TIMEOUT);
+            });
+  }
+
+  private @Nullable NodeId otherLeader(int shard) {
+    NodeId leader = knownLeader(shard);
+    return env.self().equals(leader) ? null : leader;
+  }
+
   private CompletableFuture<WriteReply> write(WriteRequest request) {
     ShardLeader leader = leader(request.getShard());
     // A leader that has not heard of the sender's configuration soon will, so the sender tries
@@ -166,6 +185,11 @@ public final class StagingService {
         .serve(
             method,
             (_, request) -> {
+              NodeId next = request.getRelay() ? otherLeader(request.getShard()) : null;
+              if (next != null) {
+                return env.rpc()
+                    .call(next, method, request.toBuilder().clearRelay().build(), RELAY_TIMEOUT);
+              }
               ShardLeader leader = leader(request.getShard());
               return leader != null
                   ? read.apply(leader, request)

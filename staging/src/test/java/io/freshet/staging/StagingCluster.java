@@ -85,6 +85,10 @@ final class StagingCluster {
     world.await(controls[0].admin().apply(yaml));
   }
 
+  SimulatedNode node(int node) {
+    return world.node(NODES.get(node));
+  }
+
   void crashAndRestart(int node) {
     SimulatedNode crashed = world.node(NODES.get(node));
     crashed.crash();
