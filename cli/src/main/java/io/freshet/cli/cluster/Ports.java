@@ -25,11 +25,11 @@ public record Ports(int first) {
   /** Ports that are free now, below the range that systems give to outgoing connections. */
   public static Ports free(int nodes) {
     return ThreadLocalRandom.current()
-        .ints(100, 10_000, 19_000)
+        .ints(100, 10_000, 15_000)
         .mapToObj(Ports::new)
         .filter(ports -> IntStream.range(0, nodes).allMatch(node -> ports.taken(node).isEmpty()))
         .findFirst()
-        .orElseThrow(() -> new CommandException("no free ports were found from 10000 to 19999"));
+        .orElseThrow(() -> new CommandException("no free ports were found from 10000 to 15999"));
   }
 
   public int httpPort(int node) {

@@ -74,7 +74,8 @@ public final class DemoCommand implements Subcommand {
       out.printf("%n%d. %s%n", ++number, suggestion.what());
       suggestion.commands().forEach(command -> out.println("   " + command));
     }
-    out.printf("%nCtrl-C stops the demo and deletes its data.%n%n");
+    out.printf("%nThe console is at %s/%n", cluster.url(0));
+    out.printf("Ctrl-C stops the demo and deletes its data.%n%n");
   }
 
   /** On a terminal the status line is rewritten in place. Elsewhere it is printed once. */
