@@ -1,9 +1,14 @@
 package io.freshet.assembly;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.assembly.wire.BuildQuestion;
+import io.freshet.assembly.wire.BuildStanding;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Rpc;
 import io.freshet.staging.StagingMethods;
 import java.time.Duration;
 import java.util.SortedMap;
@@ -13,6 +18,9 @@ import java.util.TreeMap;
  * A node's assembler role. It assembles each shard whose leader sends it notices. Made on the loop.
  */
 public final class Assemblers {
+  static final Rpc.Method<BuildQuestion, BuildStanding> STANDING =
+      new Rpc.Method<>("assembly.standing", BuildQuestion.parser(), BuildStanding.parser());
+
   private static final Duration TICK = Duration.ofMillis(100);
 
   private final SortedMap<Integer, ShardAssembler> shards = new TreeMap<>();
@@ -26,7 +34,9 @@ public final class Assemblers {
             StagingMethods.NOTICED,
             (leader, notices) -> {
               ClusterMap map = cluster.map();
-              if (map != null && notices.getShard() < map.shards().size()) {
+              if (map != null
+                  && map.configuration() != null
+                  && notices.getShard() < map.shards().size()) {
                 assemblers
                     .shards
                     .computeIfAbsent(
@@ -35,6 +45,12 @@ public final class Assemblers {
                     .notice(leader, notices);
               }
             });
+    env.rpc().serve(STANDING, (_, question) -> completedFuture(assemblers.standing(question)));
     env.loop().repeat(TICK, () -> assemblers.shards.values().removeIf(shard -> !shard.tick()));
+  }
+
+  private BuildStanding standing(BuildQuestion question) {
+    ShardAssembler shard = shards.get(question.getShard());
+    return shard == null ? BuildStanding.getDefaultInstance() : shard.standing(question.getIndex());
   }
 }

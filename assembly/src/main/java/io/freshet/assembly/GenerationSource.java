@@ -4,17 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
-import io.freshet.model.ByteReader;
-import io.freshet.model.ItemId;
-import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.search.replica.RecordBatch;
-import io.freshet.search.replica.wire.Generation;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
@@ -23,10 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/**
- * Fetches one shard's rows from a staging replica that has reached the fence, and builds their
- * records.
- */
+/** Fetches one shard's rows from a staging replica that has reached the fence. */
 final class GenerationSource {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
@@ -63,23 +55,6 @@ final class GenerationSource {
 
   CompletableFuture<FetchReply> catchUp(FetchRequest.Builder request) {
     return call(StagingMethods.CATCH_UP, request, CATCH_UP_TIMEOUT);
-  }
-
-  /**
-   * @param reply one that this source gave
-   */
-  Generation.Builder build(long after, FetchReply reply) {
-    RecordBuilder builder = new RecordBuilder(requireNonNull(map().configuration()));
-    RecordBatch records = new RecordBatch(reply.getRows().size() * 33 / 32 + 16);
-    for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
-      records.add(builder.build(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized())));
-    }
-    return Generation.newBuilder()
-        .setAfter(after)
-        .setThrough(reply.getThrough())
-        .setAsOf(reply.getAsOf())
-        .setConfiguration(reply.getConfiguration())
-        .setRecords(records.encoded());
   }
 
   private CompletableFuture<FetchReply> call(

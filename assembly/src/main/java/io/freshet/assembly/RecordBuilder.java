@@ -3,12 +3,14 @@ package io.freshet.assembly;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class RecordBuilder {
   private final Configuration configuration;
   private final List<GroupSpec> deciding;
+  private final List<GroupSpec> retyped;
 
   public RecordBuilder(Configuration configuration) {
     this.configuration = configuration;
+    this.retyped = configuration.groups().stream().filter(configuration::isRetyped).toList();
     this.deciding =
         configuration.groups().stream()
             .filter(group -> isNeeded(group) || group.canHide())
@@ -26,13 +30,14 @@ public final class RecordBuilder {
   }
 
   /**
-   * @param row with the value of every group that can hide the item
+   * @param row with the values of {@link Configuration#groupsSentWhole}
    */
   public ItemRecord build(ItemId id, Row row) {
     if (row.isDeleted()) {
       return new ItemRecord(id, Visibility.DELETED, row);
     }
-    Row served = row;
+    Row converted = converted(row);
+    Row served = converted;
     for (Cell cell : row.owedCells()) {
       // A value older than the one announced never leaves the assembler.
       GroupSpec group = configuration.group(cell.group());
@@ -43,11 +48,29 @@ public final class RecordBuilder {
       }
     }
     return new ItemRecord(
-        id, whyHidden(row) == null ? Visibility.VISIBLE : Visibility.HIDDEN, served);
+        id,
+        whyConvertedIsHidden(converted) == null ? Visibility.VISIBLE : Visibility.HIDDEN,
+        served);
   }
 
   /** Why queries do not see an item that is not deleted, or null if they do. */
   public @Nullable String whyHidden(Row row) {
+    return whyConvertedIsHidden(converted(row));
+  }
+
+  private Row converted(Row row) {
+    Row converted = row;
+    for (GroupSpec group : retyped) {
+      Cell cell = row.cell(group.id());
+      Fields stored = cell.fields();
+      if (stored != null) {
+        converted = converted.with(cell.withFields(Conversions.convert(group, stored)));
+      }
+    }
+    return converted;
+  }
+
+  private @Nullable String whyConvertedIsHidden(Row row) {
     for (GroupSpec group : deciding) {
       Cell cell = row.cell(group.id());
       if (cell.version() == null && isNeeded(group)) {

@@ -1,6 +1,7 @@
 package io.freshet.assembly;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.ItemId;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -34,6 +35,7 @@ final class ReplicaLink {
   private static final Duration OVERDUE = Duration.ofMillis(800);
   private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
+  private static final Duration LONGEST_YIELD = Duration.ofSeconds(1);
   private static final int MAX_IN_FLIGHT = 32;
   private static final long MAX_BYTES_IN_FLIGHT = 16 << 20;
   private static final long OUT_OF_STEP = -1;
@@ -43,13 +45,15 @@ final class ReplicaLink {
   /**
    * A scan for the rows changed after a sequence.
    *
+   * @param fence the least that each page must reflect
    * @param through the oldest sequence that any of its pages so far reflects
    */
-  private record Scan(long incarnation, long after, long through, ByteString next) {}
+  private record Scan(long incarnation, long after, long fence, long through, ByteString next) {}
 
   private final Environment env;
   private final NodeId node;
   private final GenerationSource source;
+  private final IndexLinks index;
   private final Supplier<Publication.Builder> publications;
   private final Runnable changed;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
@@ -73,11 +77,13 @@ final class ReplicaLink {
       Environment env,
       NodeId node,
       GenerationSource source,
+      IndexLinks index,
       Supplier<Publication.Builder> publications,
       Runnable changed) {
     this.env = env;
     this.node = node;
     this.source = source;
+    this.index = index;
     this.publications = publications;
     this.changed = changed;
     this.pausedUntilNanos = env.loop().nanoTime();
@@ -110,6 +116,13 @@ final class ReplicaLink {
     return state == null ? List.of() : state.getViewsList();
   }
 
+  /** Where its scan goes on; null before the first page and after the last. */
+  @Nullable ItemId scanPosition() {
+    return scan == null || scan.next().isEmpty()
+        ? null
+        : ItemId.fromUtf8(scan.next().toByteArray());
+  }
+
   void publish(Generation generation) {
     promised = Math.max(promised, generation.getThrough());
     send(ReplicaMethods.PUBLISH, publications.get().setGeneration(generation).build());
@@ -118,10 +131,15 @@ final class ReplicaLink {
   /**
    * When the link is idle: catches the replica up if it is behind the front, and else checks on it
    * now and then.
+   *
+   * @param yielding whether a scan must leave room for live changes
    */
-  void step(long front) {
+  void step(long front, boolean yielding) {
     long now = env.loop().nanoTime();
     if (fetching || !inFlight.isEmpty() || now - pausedUntilNanos < 0) {
+      return;
+    }
+    if (yielding && scan != null && now - lastSentNanos < LONGEST_YIELD.toNanos()) {
       return;
     }
     ReplicaState known = state;
@@ -138,7 +156,10 @@ final class ReplicaLink {
     FetchRequest.Builder request =
         FetchRequest.newBuilder().setAfter(after).setFence(Math.max(front, known.getNewest()));
     if (running != null) {
-      request.setScan(true).setFrom(running.next());
+      request
+          .setFence(Math.max(request.getFence(), running.fence()))
+          .setScan(true)
+          .setFrom(running.next());
     }
     fetching = true;
     Futures.guard(
@@ -147,32 +168,53 @@ final class ReplicaLink {
             .catchUp(request)
             .handle((reply, failure) -> {
               fetching = false;
-              if (failure != null) {
+              if (failure != null || !index.isKnownTo(reply)) {
                 pause();
               } else if (running != null) {
                 publishPage(running, reply);
               } else if (reply.getTooOld()) {
-                scan = new Scan(known.getIncarnation(), after, Long.MAX_VALUE, ByteString.EMPTY);
-              } else if (reply.getThrough() == reply.getAsOf()) {
-                publish(source.build(after, reply).build());
+                scan =
+                    new Scan(
+                        known.getIncarnation(),
+                        after,
+                        reply.getAsOf(),
+                        Long.MAX_VALUE,
+                        ByteString.EMPTY);
               } else {
-                publishPiece(source.build(after, reply));
+                publishNoticed(after, reply);
               }
               changed.run();
               return true;
             }));
   }
 
+  private void publishNoticed(long after, FetchReply reply) {
+    Generation.Builder generation = index.build(after, reply);
+    if (generation == null) {
+      pause();
+    } else if (reply.getThrough() == reply.getAsOf()) {
+      publish(generation.build());
+    } else {
+      publishPiece(generation);
+    }
+  }
+
   /** Only the last page moves the replica on, since only all of them together cover the range. */
   private void publishPage(Scan running, FetchReply page) {
+    Generation.Builder piece = index.build(running.after(), page);
+    if (piece == null) {
+      pause();
+      return;
+    }
     long through = Math.min(running.through(), page.getAsOf());
     boolean last = page.getNext().isEmpty();
-    scan = last ? null : new Scan(running.incarnation(), running.after(), through, page.getNext());
+    scan =
+        last
+            ? null
+            : new Scan(
+                running.incarnation(), running.after(), running.fence(), through, page.getNext());
     publishPiece(
-        source
-            .build(running.after(), page)
-            .setIncarnation(running.incarnation())
-            .setThrough(last ? through : running.after()));
+        piece.setIncarnation(running.incarnation()).setThrough(last ? through : running.after()));
   }
 
   private void publishPiece(Generation.Builder piece) {

@@ -2,8 +2,11 @@ package io.freshet.assembly;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.assembly.wire.BuildStanding;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -16,10 +19,11 @@ import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.Released;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,9 @@ final class ShardAssembler {
   private static final Duration PERIOD = Duration.ofMillis(50);
   private static final Duration URGENT_PERIOD = Duration.ofMillis(20);
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
-  private static final int COPIES_BEFORE_RELEASE = 2;
+
+  /** While the cut has stood still for this long with changes waiting, a build holds back. */
+  private static final Duration LATE = Duration.ofMillis(120);
 
   /** Without notices for this long, it stops as soon as it sees another assembler's work. */
   private static final Duration SILENCE = Duration.ofMillis(600);
@@ -43,7 +49,7 @@ final class ShardAssembler {
   private final Cuts cuts;
   private final int shard;
   private final GenerationSource source;
-  private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
+  private final List<IndexLinks> indexes = new ArrayList<>();
   private final Deque<Long> unreleased = new ArrayDeque<>();
   private NodeId leader;
   private long noticed;
@@ -55,6 +61,7 @@ final class ShardAssembler {
 
   private long closedAtNanos;
   private long cut;
+  private long waitingSinceNanos;
   private boolean fetching;
   private boolean releasing;
   private long wakeAtNanos;
@@ -75,6 +82,9 @@ final class ShardAssembler {
 
   void notice(NodeId from, Noticed notices) {
     noticedAtNanos = env.loop().nanoTime();
+    if (noticed <= cut) {
+      waitingSinceNanos = noticedAtNanos;
+    }
     if (notices.getSequence() >= noticed) {
       boolean repeated = notices.getSequence() == noticed || !from.equals(leader);
       noticed = notices.getSequence();
@@ -97,26 +107,44 @@ final class ShardAssembler {
     stopped =
         silence > LONGEST_SILENCE.toNanos()
             || (silence > SILENCE.toNanos()
-                && links.values().stream().anyMatch(link -> link.hasApplied(ownWork + 1)));
+                && links().anyMatch(link -> link.hasApplied(ownWork + 1)));
     followPlacement();
     step();
     return !stopped;
   }
 
+  /** How far an index that is being built has come, if this is the shard's present assembler. */
+  BuildStanding standing(long number) {
+    boolean current = env.loop().nanoTime() - noticedAtNanos < SILENCE.toNanos();
+    return indexes.stream()
+        .filter(index -> current && index.index == number)
+        .map(index -> index.standing(front, cut).setNoticed(noticed).build())
+        .findAny()
+        .orElse(BuildStanding.getDefaultInstance());
+  }
+
   private void followPlacement() {
-    List<NodeId> replicas = requireNonNull(cluster.map()).placement(shard).search();
-    links.keySet().retainAll(replicas);
-    for (NodeId node : replicas) {
-      links.computeIfAbsent(
-          node,
-          _ ->
-              new ReplicaLink(
-                  env,
-                  node,
-                  source,
-                  () -> Publication.newBuilder().setShard(shard).setCut(cut),
-                  this::step));
+    ClusterMap map = requireNonNull(cluster.map());
+    Configuration configuration = requireNonNull(map.configuration());
+    indexes.removeIf(index -> configuration.ofIndex(index.index) == null);
+    for (Configuration wanted : configuration.indexes()) {
+      if (indexes.stream().noneMatch(index -> index.index == wanted.index())) {
+        indexes.add(new IndexLinks(cluster, shard, wanted.index()));
+      }
     }
+    for (IndexLinks index : indexes) {
+      index.follow(map.placement(shard).search(), node -> link(index, node));
+    }
+  }
+
+  private ReplicaLink link(IndexLinks index, NodeId node) {
+    return new ReplicaLink(
+        env,
+        node,
+        source,
+        index,
+        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut),
+        this::step);
   }
 
   private void step() {
@@ -125,30 +153,40 @@ final class ShardAssembler {
     }
     if (!fetching) {
       // What every follower already has need not be fetched.
-      front = followers().stream().mapToLong(ReplicaLink::promised).min().orElse(front);
+      front =
+          links()
+              .filter(link -> link.follows(front))
+              .mapToLong(ReplicaLink::promised)
+              .min()
+              .orElse(front);
     }
     release();
     closeGeneration();
-    links.values().forEach(link -> link.step(front));
+    boolean late = noticed > cut && env.loop().nanoTime() - waitingSinceNanos > LATE.toNanos();
+    for (IndexLinks index : indexes) {
+      index.stream().forEach(link -> link.step(front, late && index.isBeingBuilt()));
+    }
   }
 
-  private List<ReplicaLink> followers() {
-    return links.values().stream().filter(link -> link.follows(front)).toList();
+  private Stream<ReplicaLink> links() {
+    return indexes.stream().flatMap(IndexLinks::stream);
   }
 
-  /** Two, unless only one replica is alive and in step. */
-  private long copiesNeeded() {
-    return Math.clamp(
-        links.values().stream().filter(link -> link.isPrompt(front)).count(),
-        1,
-        COPIES_BEFORE_RELEASE);
+  /** Whether enough replicas of each index pass the test. */
+  private boolean inEveryIndex(Predicate<ReplicaLink> test) {
+    for (IndexLinks index : indexes) {
+      if (index.stream().filter(test).count() < index.copiesNeeded(front, cut)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void closeGeneration() {
     if (fetching
         || noticed <= front
         || (releasing && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)
-        || followers().stream().filter(link -> link.hasApplied(front)).count() < copiesNeeded()) {
+        || !inEveryIndex(link -> link.follows(front) && link.hasApplied(front))) {
       return;
     }
     long now = env.loop().nanoTime();
@@ -180,10 +218,16 @@ final class ShardAssembler {
       front = reply.getAsOf();
       return;
     }
-    Generation generation = source.build(front, reply).build();
-    followers().forEach(link -> link.publish(generation));
-    front = generation.getThrough();
-    if (generation.getThrough() == generation.getAsOf() && front > cut) {
+    for (IndexLinks index : indexes) {
+      List<ReplicaLink> followers = index.stream().filter(link -> link.follows(front)).toList();
+      Generation.Builder records = followers.isEmpty() ? null : index.build(front, reply);
+      if (records != null) {
+        Generation generation = records.build();
+        followers.forEach(link -> link.publish(generation));
+      }
+    }
+    front = reply.getThrough();
+    if (front == reply.getAsOf() && front > cut) {
       unreleased.add(front);
     }
   }
@@ -211,17 +255,11 @@ final class ShardAssembler {
     if (releasing) {
       return;
     }
-    long copies = copiesNeeded();
-    long highest = cut;
-    for (ReplicaLink link : links.values()) {
-      for (long view : link.views()) {
-        if (view > highest
-            && links.values().stream().filter(other -> other.views().contains(view)).count()
-                >= copies) {
-          highest = view;
-        }
-      }
-    }
+    long highest =
+        links()
+            .flatMap(link -> link.views().stream())
+            .filter(view -> view > cut && inEveryIndex(link -> link.views().contains(view)))
+            .reduce(cut, Math::max);
     if (highest == cut) {
       return;
     }
@@ -234,6 +272,7 @@ final class ShardAssembler {
               // After a failure, the next tick or reply tries again.
               if (failure == null) {
                 cut = Math.max(cut, released);
+                waitingSinceNanos = env.loop().nanoTime();
                 unreleased.removeIf(sequence -> sequence <= cut);
                 tellLeader();
                 step();

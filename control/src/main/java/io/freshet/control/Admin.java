@@ -1,5 +1,6 @@
 package io.freshet.control;
 
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Plan;
 import io.freshet.runtime.NodeId;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +14,22 @@ public interface Admin {
   /** What applying this text would do. It changes nothing. */
   CompletableFuture<Plan> plan(String yaml);
 
-  /** Applies a configuration that needs no rebuild, and completes once every live node has it. */
-  CompletableFuture<Plan> apply(String yaml);
+  /** What returning to the configuration that the present one replaced would do. */
+  CompletableFuture<Plan> planRollback();
+
+  /** The present configuration, read linearizably. */
+  CompletableFuture<Configuration> configuration();
+
+  /**
+   * Makes this the configuration, if it is the present one or has the next version. Completes once
+   * every live node has it.
+   */
+  CompletableFuture<Void> install(Configuration next);
+
+  /** Plans and installs. A change that needs a second index has then only begun. */
+  default CompletableFuture<Plan> apply(String yaml) {
+    return plan(yaml).thenCompose(plan -> install(plan.next()).thenApply(_ -> plan));
+  }
 
   /**
    * Starts to move everything off a node. Once it holds nothing and is stopped, the cluster forgets

@@ -52,8 +52,8 @@ class ConfiguringTest {
   @Test
   void aRefusedConfigurationChangesNothing() {
     Admin admin = cluster.any().admin();
-    assertThatThrownBy(() -> world.await(admin.apply(YAML.replace("text", "keyword"))))
-        .hasMessageContaining("change type of a.title");
+    assertThatThrownBy(() -> world.await(admin.apply(YAML.replace("text", "vector"))))
+        .hasMessageContaining("convert the stored values of a.title");
     assertThatThrownBy(() -> world.await(admin.apply(YAML + "sources: {bad: {type: t}}")))
         .isInstanceOf(InvalidInputException.class)
         .hasMessage("the source is bad");

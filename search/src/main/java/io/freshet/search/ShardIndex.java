@@ -11,11 +11,14 @@ import java.util.List;
 public interface ShardIndex extends AutoCloseable {
   /** Opens and removes a node's indexes. */
   interface Factory {
-    /** Opens what the disk holds of the shard, or an empty index. */
+    /** Opens what the disk holds of the shard in the configuration's index, or an empty one. */
     ShardIndex open(int shard, Configuration configuration);
 
     /** Removes a closed index from the disk. */
-    void delete(int shard);
+    void delete(int shard, long index);
+
+    /** The numbers of the indexes that the disk holds of a shard. */
+    List<Long> stored(int shard);
   }
 
   /** What the last apply gave; after a restart, what was last made durable. */

@@ -1,6 +1,7 @@
 package io.freshet.server;
 
 import io.freshet.assembly.Assemblers;
+import io.freshet.assembly.Rebuilds;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ClusterView;
@@ -33,6 +34,7 @@ public final class Node {
   private final Staging staging;
   private final SearchReplicas search;
   private final QueryCoordinator queries;
+  private final Rebuilds rebuilds;
 
   /**
    * Starts the node. Call it on the loop.
@@ -54,6 +56,7 @@ public final class Node {
     control.recoverCutFrom(staging::fence);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
+    rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new QueryServer(env, search);
     queries = new QueryCoordinator(env, view, control.cuts(), staging::settle);
   }
@@ -68,6 +71,10 @@ public final class Node {
 
   public Staging staging() {
     return staging;
+  }
+
+  public Rebuilds rebuilds() {
+    return rebuilds;
   }
 
   public Views views() {

@@ -151,6 +151,7 @@ public final class Server implements AutoCloseable {
         node.consensus(),
         control.view(),
         control.admin(),
+        node.rebuilds(),
         control.metadata(),
         node.staging(),
         node.queries(),

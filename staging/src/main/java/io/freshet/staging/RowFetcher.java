@@ -9,7 +9,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
-import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
@@ -76,7 +76,8 @@ final class RowFetcher {
   }
 
   private static int[] hidingGroups(Shard shard) {
-    return shard.groups().stream().filter(GroupSpec::canHide).mapToInt(GroupSpec::id).toArray();
+    Configuration configuration = shard.configuration();
+    return configuration == null ? new int[0] : configuration.groupsSentWhole();
   }
 
   private static void write(

@@ -13,6 +13,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -133,7 +134,7 @@ public final class WriteRules {
       return Decision.unchanged(Outcome.SUPERSEDED, stored);
     }
     if (order == 0 && !winsTieWithBulk) {
-      if (fields.equals(valueOf(cell))) {
+      if (asConfigured(cell.group(), fields).equals(valueOf(cell))) {
         return Decision.unchanged(Outcome.DUPLICATE, stored);
       }
       return bulk
@@ -178,7 +179,8 @@ public final class WriteRules {
 
   private Decision add(Cell cell, Fields amounts) {
     try {
-      return renumber(cell, FieldEdits.add(valueOf(cell), amounts), sequence);
+      return renumber(
+          cell, FieldEdits.add(valueOf(cell), asConfigured(cell.group(), amounts)), sequence);
     } catch (InvalidInputException e) {
       return Decision.invalid(requireNonNull(e.getMessage()));
     }
@@ -193,7 +195,9 @@ public final class WriteRules {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
     }
     boolean resent =
-        cell.bulk() && asOf.fence() == cell.precedence() && asOf.fields().equals(valueOf(cell));
+        cell.bulk()
+            && asOf.fence() == cell.precedence()
+            && asConfigured(cell.group(), asOf.fields()).equals(valueOf(cell));
     return resent
         ? Decision.unchanged(Outcome.DUPLICATE, cell.version())
         : renumber(cell, asOf.fields(), asOf.fence());
@@ -238,6 +242,10 @@ public final class WriteRules {
    * changed is owed.
    */
   private Decision store(Cell before, Cell after) {
+    String misfit = misfit(after);
+    if (misfit != null) {
+      return Decision.invalid(misfit);
+    }
     Version version = requireNonNull(after.version());
     Row changed = row.with(after);
     for (GroupSpec group : configuration.groups()) {
@@ -294,7 +302,31 @@ public final class WriteRules {
   }
 
   private Fields valueOf(Cell cell) {
-    return cell.valueOrEmpty(largeValues);
+    return asConfigured(cell.group(), cell.valueOrEmpty(largeValues));
+  }
+
+  /** A stored value, or a slow sender's, may have been checked under an earlier configuration. */
+  private Fields asConfigured(int groupId, Fields value) {
+    return configuration.indexing().reshaped().contains(groupId)
+        ? Conversions.convert(requireNonNull(configuration.group(groupId)), value)
+        : value;
+  }
+
+  /** Why some index that is kept current could not take the cell's value; null if all can. */
+  private @Nullable String misfit(Cell cell) {
+    for (Configuration index : configuration.indexes()) {
+      GroupSpec group =
+          index.indexing().reshaped().contains(cell.group()) ? index.group(cell.group()) : null;
+      String misfit =
+          group == null ? null : Conversions.misfit(group, requireNonNull(cell.fields()));
+      if (misfit != null) {
+        return configuration.transition().second() == null
+            ? misfit
+            : misfit
+                + "; while the configuration changes, a value must fit both the old and the new";
+      }
+    }
+    return null;
   }
 
   private static Decision applied(Version version, Row changed) {

@@ -1,11 +1,15 @@
 package io.freshet.cli.remote;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.cli.CommandException;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -16,45 +20,114 @@ import tools.jackson.databind.JsonNode;
     subcommands = {
       ConfigCommand.Apply.class,
       ConfigCommand.Preview.class,
-      ConfigCommand.Show.class
+      ConfigCommand.Show.class,
+      ConfigCommand.Progress.class,
+      ConfigCommand.Cancel.class,
+      ConfigCommand.Rollback.class
     })
 public final class ConfigCommand extends CommandGroup {
-  /** Sends a file, and prints the steps from the present configuration to it. */
-  @SuppressWarnings("NullAway.Init") // picocli sets the field
-  abstract static class WithFile extends RemoteCommand {
-    @Parameters(paramLabel = "FILE", description = "The whole configuration, as YAML.")
-    private Path file;
+  private static final String CHANGE = "/v1/config/change";
+  private static final Request PLAN = Request.of("POST", "/v1/config/plan").safeToRepeat();
+  private static final String FILE = "The whole configuration, as YAML.";
 
-    final int send(FreshetClient client, Request request) throws IOException {
-      return print(
-          client.call(request.withBody(Files.readAllBytes(file))),
-          plan -> {
-            for (JsonNode step : plan.path("steps")) {
-              say(
-                  "- "
-                      + step.path("description").asString()
-                      + (step.path("needs_rebuild").asBoolean()
-                          ? " (alters existing records)"
-                          : ""));
-            }
-            if (plan.path("steps").isEmpty()) {
-              say("Nothing changes.");
-            }
-            if (plan.path("applied").asBoolean()) {
-              say("Configuration " + plan.path("version") + " is in force.");
-            }
-          });
+  /** A command that speaks of plans and of the change under way. */
+  abstract static class Changing extends RemoteCommand {
+    final void saySteps(JsonNode plan) {
+      for (JsonNode step : plan.path("steps")) {
+        boolean rebuilds = step.path("needs_rebuild").asBoolean();
+        say(
+            "- "
+                + step.path("description").asString()
+                + (rebuilds ? " (builds a second index)" : ""));
+      }
+      if (plan.path("steps").isEmpty()) {
+        say("Nothing changes.");
+      }
+    }
+
+    final int printChange(JsonNode change) {
+      return print(change, _ -> say(describe(change)));
+    }
+
+    static String describe(JsonNode change) {
+      JsonNode building = change.path("building");
+      return switch (change.path("state").asString()) {
+        case "building" ->
+            "Building the new index: %s%%, with %s of %s shards ready."
+                .formatted(
+                    building.path("percent"),
+                    building.path("shards_ready"),
+                    building.path("shards"));
+        case "switching" -> "Switching to the new index.";
+        default ->
+            "Configuration "
+                + change.path("version")
+                + " is in force."
+                + (change.has("abandoned")
+                    ? " The last build was given up: " + change.path("abandoned").asString() + "."
+                    : "");
+      };
+    }
+  }
+
+  /** A command that starts a change, and follows it to its end. */
+  abstract static class Applying extends Changing {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    /** A build outlasts elections and restarts, and so does the wait for it. */
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    @Option(names = "--no-wait", description = "Returns once a new index has begun to be built.")
+    private boolean noWait;
+
+    final int follow(JsonNode plan) throws IOException {
+      try (FreshetClient client = connect(PATIENCE)) {
+        String told = "";
+        JsonNode change = client.call(Request.of("GET", CHANGE));
+        while (!noWait && !change.path("state").asString().equals("settled")) {
+          if (!told.equals(describe(change))) {
+            told = describe(change);
+            err().println(told);
+          }
+          Uninterruptibles.sleepUninterruptibly(POLL);
+          change = client.call(Request.of("GET", CHANGE));
+        }
+        if (!noWait && !change.path("index").equals(plan.path("index"))) {
+          throw new CommandException(
+              "the change was not made. " + TextTable.printable(describe(change)));
+        }
+        return printChange(change);
+      }
     }
   }
 
   @Command(
       name = "apply",
-      header = "Applies a configuration, and returns when it is in force.",
+      header = "Shows the plan, applies it, and returns when it is in force.",
       description = "Example: freshet config apply freshet.yaml")
-  static final class Apply extends WithFile {
+  @SuppressWarnings("NullAway.Init") // picocli sets the field
+  static final class Apply extends Applying {
+    @Parameters(paramLabel = "FILE", description = FILE)
+    private Path file;
+
     @Override
     protected int run(FreshetClient client) throws IOException {
-      return send(client, Request.of("PUT", "/v1/config"));
+      byte[] yaml = Files.readAllBytes(file);
+      print(client.call(PLAN.withBody(yaml)), this::saySteps);
+      return follow(client.call(Request.of("PUT", "/v1/config").withBody(yaml)));
+    }
+  }
+
+  @Command(
+      name = "rollback",
+      header = "Returns to the configuration that the present one replaced.",
+      description = "Example: freshet config rollback")
+  static final class Rollback extends Applying {
+    @Override
+    protected int run(FreshetClient client) throws IOException {
+      JsonNode plan = client.call(Request.of("POST", "/v1/config/rollback"));
+      print(plan, this::saySteps);
+      return follow(plan);
     }
   }
 
@@ -62,10 +135,36 @@ public final class ConfigCommand extends CommandGroup {
       name = "plan",
       header = "Says what applying a configuration would do.",
       description = "Example: freshet config plan freshet.yaml")
-  static final class Preview extends WithFile {
+  @SuppressWarnings("NullAway.Init") // picocli sets the field
+  static final class Preview extends Changing {
+    @Parameters(paramLabel = "FILE", description = FILE)
+    private Path file;
+
     @Override
     protected int run(FreshetClient client) throws IOException {
-      return send(client, Request.of("POST", "/v1/config/plan").safeToRepeat());
+      return print(client.call(PLAN.withBody(Files.readAllBytes(file))), this::saySteps);
+    }
+  }
+
+  @Command(
+      name = "progress",
+      header = "Says how far a new index is.",
+      description = "Example: freshet config progress")
+  static final class Progress extends Changing {
+    @Override
+    protected int run(FreshetClient client) {
+      return printChange(client.call(Request.of("GET", CHANGE)));
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      header = "Gives up the index that is being built.",
+      description = "Example: freshet config cancel")
+  static final class Cancel extends Changing {
+    @Override
+    protected int run(FreshetClient client) {
+      return printChange(client.call(Request.of("DELETE", CHANGE)));
     }
   }
 

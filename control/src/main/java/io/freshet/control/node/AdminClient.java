@@ -59,33 +59,54 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Plan> plan(String yaml) {
+    return plan(
+        present -> present == null ? Plan.first(Configuration.parse(yaml)) : present.next(yaml));
+  }
+
+  private CompletableFuture<Plan> plan(Function<@Nullable Configuration, Plan> planner) {
     return Futures.onLoop(env.loop(), this::refresh)
         .thenComposeAsync(
             _ -> {
               Configuration present = local.configuration();
-              return Futures.supply(env.loop(), local.worker(), () -> check(present, yaml));
+              return Futures.supply(
+                  env.loop(), local.worker(), () -> valid(planner.apply(present)));
             },
             env.loop());
   }
 
-  private Plan check(@Nullable Configuration present, String yaml) {
-    Plan plan = present == null ? Plan.first(Configuration.parse(yaml)) : present.next(yaml);
-    validator.accept(plan.next());
+  private Plan valid(Plan plan) {
+    validator.accept(plan.target());
     return plan;
   }
 
   @Override
-  public CompletableFuture<Plan> apply(String yaml) {
-    return plan(yaml)
-        .thenComposeAsync(
-            plan -> {
-              plan.requireNoRebuild();
-              long deadline = env.loop().nanoTime() + SPREAD_LIMIT.toNanos();
-              return edit(layout -> configured(layout, plan.next()), MAX_ATTEMPTS)
-                  .thenCompose(version -> awaitEverywhere(version, deadline))
-                  .thenApply(_ -> plan);
-            },
-            env.loop());
+  public CompletableFuture<Plan> planRollback() {
+    return plan(present -> existing(present).rollback());
+  }
+
+  @Override
+  public CompletableFuture<Configuration> configuration() {
+    return Futures.onLoop(env.loop(), this::refresh)
+        .thenApply(_ -> existing(local.configuration()));
+  }
+
+  private static Configuration existing(@Nullable Configuration present) {
+    if (present == null) {
+      throw new InvalidInputException("the cluster has no configuration yet");
+    }
+    return present;
+  }
+
+  @Override
+  public CompletableFuture<Void> install(Configuration next) {
+    return Futures.onLoop(
+        env.loop(),
+        () -> {
+          long deadline = env.loop().nanoTime() + SPREAD_LIMIT.toNanos();
+          return edit(layout -> configured(layout, next), MAX_ATTEMPTS)
+              .thenCompose(version -> awaitEverywhere(version, deadline))
+              .thenRun(() -> {});
+        });
   }
 
   private Delta.Builder configured(Layout layout, Configuration next) {

@@ -3,6 +3,7 @@ package io.freshet.model.config;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.InvalidInputException;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,10 @@ public record Configuration(
     List<GroupSpec> groups,
     SortedMap<String, JsonNode> sources,
     String yaml,
-    List<Integer> fieldIdsUsed) {
-  private static final int FORMAT = 1;
+    List<Integer> fieldIdsUsed,
+    Indexing indexing,
+    Transition transition) {
+  private static final int FORMAT = 2;
 
   public @Nullable GroupSpec group(String name) {
     for (GroupSpec group : groups) {
@@ -48,23 +51,104 @@ public record Configuration(
   /**
    * Reads a cluster's first configuration. Groups and fields get ids from 0, in the file's order.
    *
-   * @throws io.freshet.model.InvalidInputException naming the cause and the place
+   * @throws InvalidInputException naming the cause and the place
    */
   public static Configuration parse(String yaml) {
     return ConfigurationReader.read(1, yaml, new Ids());
   }
 
+  /** The number of the index that queries use. */
+  public long index() {
+    return indexing.index();
+  }
+
+  /** The configuration of each index that is kept current: this one, then any second. */
+  public List<Configuration> indexes() {
+    Configuration second = transition.second();
+    return second == null ? List.of(this) : List.of(this, second);
+  }
+
+  /** The configuration of one of those indexes; null for any other. */
+  public @Nullable Configuration ofIndex(long index) {
+    Configuration second = transition.second();
+    return index == index() ? this : second != null && second.index() == index ? second : null;
+  }
+
+  /** The configuration whose index is being built, if one is. */
+  public @Nullable Configuration building() {
+    Configuration second = transition.second();
+    return second != null && second.index() > index() ? second : null;
+  }
+
+  /** Whether the group's stored values may have other fields or types than it has now. */
+  public boolean isReshaped(GroupSpec group) {
+    return indexing.reshaped().contains(group.id());
+  }
+
+  public boolean isRetyped(GroupSpec group) {
+    return indexing.retyped().contains(group.id());
+  }
+
+  /**
+   * The groups whose values an assembler needs even if they did not change: those that can hide an
+   * item, and those that it converts, since a large value may become one that the record carries.
+   */
+  public int[] groupsSentWhole() {
+    return indexes().stream()
+        .flatMap(index ->
+            index.groups.stream().filter(group -> group.canHide() || index.isRetyped(group)))
+        .mapToInt(GroupSpec::id)
+        .distinct()
+        .toArray();
+  }
+
   /**
    * What it would mean to replace this configuration with another text.
    *
-   * @throws io.freshet.model.InvalidInputException naming the cause and the place
+   * @throws InvalidInputException naming the cause and the place
    */
   public Plan next(String nextYaml) {
-    Configuration next =
-        nextYaml.equals(yaml)
-            ? this
-            : ConfigurationReader.read(version + 1, nextYaml, new Ids(this));
-    return new Plan(next, Differences.between(this, next));
+    return next(nextYaml, new Ids(this));
+  }
+
+  /**
+   * What it would mean to return to the configuration that this one replaced.
+   *
+   * @throws InvalidInputException if there is none, or the way back is closed
+   */
+  public Plan rollback() {
+    Configuration previous = transition.previous();
+    if (previous == null) {
+      throw new InvalidInputException("there is no earlier configuration to return to");
+    }
+    return next(previous.yaml, new Ids(this).withFieldsOf(previous));
+  }
+
+  private Plan next(String nextYaml, Ids ids) {
+    Configuration building = building();
+    if (building != null && nextYaml.equals(building.yaml)) {
+      return new Plan(this, Differences.between(this, building));
+    }
+    if (building == null && nextYaml.equals(yaml)) {
+      return new Plan(this, List.of());
+    }
+    if (transition.second() != null) {
+      throw new InvalidInputException(
+          "another change is under way; wait for it, or end it with `freshet config cancel`");
+    }
+    Configuration target = ConfigurationReader.read(version + 1, nextYaml, ids);
+    List<Plan.Step> steps = Differences.between(this, target);
+    return new Plan(
+        steps.stream().anyMatch(Plan.Step::needsRebuild)
+            ? Transition.begin(this, target)
+            : Transition.inPlace(this, target),
+        steps);
+  }
+
+  /** The same groups and sources at another point of the cluster's history. */
+  Configuration at(long newVersion, Indexing newIndexing, Transition newTransition) {
+    return new Configuration(
+        newVersion, owner, groups, sources, yaml, fieldIdsUsed, newIndexing, newTransition);
   }
 
   /** Reads what {@link #encode} wrote. */
@@ -75,14 +159,25 @@ public record Configuration(
       throw new IllegalStateException(
           "the stored configuration has format " + format + ", but this release reads " + FORMAT);
     }
-    return ConfigurationReader.read(in.varint(), in.string(), new Ids(in));
+    return readFrom(in);
   }
 
   /** The configuration with its version and ids, for logs and the network. */
   public ByteString encode() {
-    ByteWriter out = new ByteWriter(2 * yaml.length()).varint(FORMAT).varint(version).string(yaml);
-    new Ids(this).writeTo(out);
+    ByteWriter out = new ByteWriter(2 * yaml.length()).varint(FORMAT);
+    writeTo(out);
     return out.toByteString();
+  }
+
+  static Configuration readFrom(ByteReader in) {
+    Configuration read = ConfigurationReader.read(in.varint(), in.string(), new Ids(in));
+    return read.at(read.version, Indexing.readFrom(in), Transition.readFrom(in));
+  }
+
+  void writeTo(ByteWriter out) {
+    new Ids(this).writeTo(out.varint(version).string(yaml));
+    indexing.writeTo(out);
+    transition.writeTo(out);
   }
 
   @Override

@@ -60,7 +60,14 @@ final class ConfigurationReader {
             .toList();
     int owner = reader.writtenGroup(root.get("owner"), root.get("owner").text());
     return new Configuration(
-        version, owner, groups, sources(root.get("sources")), yaml, ids.fieldIdsUsed());
+        version,
+        owner,
+        groups,
+        sources(root.get("sources")),
+        yaml,
+        ids.fieldIdsUsed(),
+        Indexing.FIRST,
+        Transition.NONE);
   }
 
   private static SortedMap<String, JsonNode> sources(Setting sources) {

@@ -2,6 +2,8 @@ package io.freshet.model.config;
 
 import io.freshet.model.InvalidInputException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +27,7 @@ final class Differences {
       after.groups().forEach(group -> found.inPlace("add group " + group.name()));
       found.sources(Map.of(), after.sources());
     } else {
-      found.rebuildIf(before.owner() != after.owner(), "change the owner");
+      refuseIf(before.owner() != after.owner(), "change the owner");
       found.groups(before, after);
       found.sources(before.sources(), after.sources());
     }
@@ -40,7 +42,7 @@ final class Differences {
       GroupSpec was = before.group(group.id());
       if (was != null) {
         options(was, group);
-        fields(was, group);
+        fields(was, group, before);
       } else if (group.required()) {
         rebuildIf(true, "add required group " + group.name());
       } else {
@@ -51,18 +53,18 @@ final class Differences {
 
   private void options(GroupSpec was, GroupSpec now) {
     String of = " of " + now.name();
-    rebuildIf(was.numberedByStaging() != now.numberedByStaging(), "change versions" + of);
+    refuseIf(was.numberedByStaging() != now.numberedByStaging(), "change versions" + of);
     rebuildIf(!was.hideWhen().equals(now.hideWhen()), "change hide_when" + of);
     rebuildIf(was.required() != now.required(), "change required" + of);
     rebuildIf(was.serveStale() != now.serveStale(), "change serve_stale" + of);
-    rebuildIf(!Objects.equals(was.link(), now.link()), "change link" + of);
+    refuseIf(!Objects.equals(was.link(), now.link()), "change link" + of);
     if (!Objects.equals(was.lookup(), now.lookup())) {
       inPlace("change lookup" + of);
     }
     if (was.derive() != null && now.derive() != null) {
       derivation(now.name(), was.derive(), now.derive());
     } else {
-      rebuildIf(!Objects.equals(was.derive(), now.derive()), "add or remove derive" + of);
+      refuseIf(!Objects.equals(was.derive(), now.derive()), "add or remove derive" + of);
     }
   }
 
@@ -75,9 +77,8 @@ final class Differences {
               + was.model()
               + ", and can only rise: results of a lower one would lose");
     }
-    if (was.inputGroup() != now.inputGroup()) {
-      rebuildIf(true, "derive " + group + " from another group");
-    } else if (now.model() > was.model()) {
+    refuseIf(was.inputGroup() != now.inputGroup(), "derive " + group + " from another group");
+    if (now.model() > was.model()) {
       inPlace("derive " + group + " again for every item, with model " + now.model());
     } else if (!Set.copyOf(was.from()).equals(Set.copyOf(now.from()))) {
       throw new InvalidInputException(
@@ -87,7 +88,7 @@ final class Differences {
     }
   }
 
-  private void fields(GroupSpec before, GroupSpec after) {
+  private void fields(GroupSpec before, GroupSpec after, Configuration present) {
     String prefix = after.name() + ".";
     for (FieldSpec field : before.fields()) {
       rebuildIf(after.field(field.name()) == null, "remove field " + prefix + field.name());
@@ -95,10 +96,14 @@ final class Differences {
     for (FieldSpec now : after.fields()) {
       FieldSpec was = before.field(now.name());
       if (was == null) {
-        inPlace("add field " + prefix + now.name());
+        boolean hasValues = now.id() < present.fieldIdsUsed().get(after.id());
+        steps.add(
+            new Plan.Step(
+                (hasValues ? "restore field " : "add field ") + prefix + now.name(), hasValues));
         continue;
       }
       String of = " of " + prefix + now.name();
+      refuseIf(!converts(present, before, was, now), "convert the stored values" + of);
       rebuildIf(was.type() != now.type(), "change type" + of + " to " + now.type().label());
       rebuildIf(was.indexed() != now.indexed(), "change index" + of);
       rebuildIf(was.phrases() != now.phrases(), "change phrases" + of);
@@ -106,6 +111,34 @@ final class Differences {
       if (was.weight() != now.weight()) {
         inPlace("change weight" + of + " to " + now.weight());
       }
+    }
+  }
+
+  /**
+   * Parents are not checked by a build, and a derivation reads its inputs as they are stored, so
+   * those allow less.
+   */
+  private static boolean converts(
+      Configuration present, GroupSpec group, FieldSpec was, FieldSpec now) {
+    if (was.type() == now.type()) {
+      return group.link() == null || now.dimensions() == was.dimensions() || now.dimensions() == 0;
+    }
+    Set<FieldType> types = EnumSet.of(was.type(), now.type());
+    FieldRef field = new FieldRef(group.id(), was.id());
+    boolean isInput =
+        present.groups().stream()
+            .anyMatch(other -> other.derive() != null && other.derive().from().contains(field));
+    return group.link() == null
+        && Collections.disjoint(types, EnumSet.of(FieldType.VECTOR, FieldType.JSON))
+        && (!isInput || types.equals(EnumSet.of(FieldType.TEXT, FieldType.KEYWORD)));
+  }
+
+  private static void refuseIf(boolean differs, String description) {
+    if (differs) {
+      throw new InvalidInputException(
+          "nothing was applied, because no rebuild can "
+              + description
+              + ". Add a group or a field under a new name, fill it, and then remove the old one");
     }
   }
 

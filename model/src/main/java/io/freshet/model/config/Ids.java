@@ -34,6 +34,21 @@ final class Ids {
     }
   }
 
+  /**
+   * Gives removed fields their old ids, and so their stored values. A removed group stays new: its
+   * writes were refused meanwhile, so what is stored of it may be stale.
+   */
+  Ids withFieldsOf(Configuration earlier) {
+    for (GroupSpec group : earlier.groups()) {
+      if (byName.getOrDefault(group.name(), -1) == group.id()) {
+        group
+            .fields()
+            .forEach(field -> byName.putIfAbsent(group.name() + "." + field.name(), field.id()));
+      }
+    }
+    return this;
+  }
+
   void writeTo(ByteWriter out) {
     out.varint(fieldIdsUsed.size());
     fieldIdsUsed.forEach(out::varint);

@@ -1,13 +1,14 @@
 package io.freshet.model.config;
 
-import io.freshet.model.InvalidInputException;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * What applying a new text would do.
  *
- * @param next the configuration afterwards; the present one if the text is the same
+ * @param next the configuration to install: the present one if the text is the same, and one that
+ *     only starts to build an index if a step needs that
  * @param steps each difference, in words that hold no source's settings
  */
 public record Plan(Configuration next, List<Step> steps) {
@@ -23,25 +24,8 @@ public record Plan(Configuration next, List<Step> steps) {
     return new Plan(first, Differences.between(null, first));
   }
 
-  public boolean needsRebuild() {
-    return steps.stream().anyMatch(Step::needsRebuild);
-  }
-
-  /**
-   * @throws InvalidInputException naming the steps that need a rebuild, if there are any
-   */
-  public void requireNoRebuild() {
-    if (needsRebuild()) {
-      throw new InvalidInputException(
-          steps.stream()
-              .filter(Step::needsRebuild)
-              .map(Step::description)
-              .collect(
-                  Collectors.joining(
-                      "; ",
-                      "nothing was applied, because these changes alter existing records and a"
-                          + " running cluster cannot rebuild its index: ",
-                      ". Add a group or a field under a new name instead")));
-    }
+  /** The configuration that will be in force in the end. */
+  public Configuration target() {
+    return requireNonNullElse(next.building(), next);
   }
 }

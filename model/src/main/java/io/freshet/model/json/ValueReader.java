@@ -148,7 +148,7 @@ public final class ValueReader {
     return inRange(Instant.ofEpochMilli(integer(in)));
   }
 
-  private static Instant inRange(Instant time) {
+  static Instant inRange(Instant time) {
     if (time.isBefore(FIRST_TIME) || time.isAfter(LAST_TIME)) {
       throw new InvalidInputException("the time " + time + " is outside the years 0 to 9999");
     }

@@ -138,7 +138,7 @@ class ConfigurationTest {
   @Test
   void aRemovedFieldsIdIsNeverGivenAgain() {
     Configuration without =
-        Configuration.decode(FIRST.next(edited(", raw: json", "")).next().encode());
+        Configuration.decode(FIRST.next(edited(", raw: json", "")).target().encode());
     assertThat(without.next(YAML).next().group("engagement").field("raw").id()).isEqualTo(2);
   }
 
@@ -158,16 +158,53 @@ class ConfigurationTest {
           hunter2 | other | change source db | false
           views: long | views: double | change type of engagement.views to double | true
           strikes: 3 | strikes: 4 | change hide_when of moderation | true
-          versions: staging | versions: source | change versions of engagement | true
-          owner: catalog | owner: moderation | change the owner | true
           , raw: json | '' | remove field engagement.raw | true
           """)
   void classesEachChange(String from, String to, String description, boolean rebuild) {
     Plan plan = FIRST.next(edited(from, to));
     assertThat(plan.steps()).containsExactly(new Plan.Step(description, rebuild));
-    if (rebuild) {
-      assertThatThrownBy(plan::requireNoRebuild).hasMessageContaining(description);
-    }
+    assertThat(plan.next().building() != null).isEqualTo(rebuild);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          versions: staging | versions: source | change versions of engagement
+          owner: catalog | owner: moderation | change the owner
+          raw: json | raw: text | convert the stored values of engagement.raw
+          """)
+  void refusesWhatNoRebuildCanDo(String from, String to, String description) {
+    assertThatThrownBy(() -> FIRST.next(edited(from, to))).hasMessageContaining(description);
+  }
+
+  @Test
+  void aRebuildIsBuiltThenSwitchedToThenRetired() {
+    Configuration building = FIRST.next(edited("views: long", "views: double")).next();
+    Configuration switched = Transition.switchOver(building);
+    Configuration retired = Transition.retire(switched);
+
+    assertThat(building.yaml()).isEqualTo(YAML);
+    assertThat(building.indexes()).extracting(Configuration::index).containsExactly(0L, 2L);
+    assertThat(switched.indexes()).extracting(Configuration::index).containsExactly(2L, 0L);
+    assertThat(switched.indexes()).allMatch(index -> index.isRetyped(index.group("engagement")));
+    assertThat(retired.indexes()).containsExactly(retired);
+    assertThat(List.of(building, switched, retired))
+        .allSatisfy(step -> assertThat(Configuration.decode(step.encode())).isEqualTo(step));
+    assertThat(building.next(retired.yaml()).next()).isEqualTo(building);
+    assertThatThrownBy(() -> building.next(edited("weight: 3", "weight: 2")))
+        .hasMessageContaining("under way");
+  }
+
+  @Test
+  void aRollbackBringsARemovedFieldsValuesBack() {
+    Configuration building = FIRST.next(edited(", raw: json", "")).next();
+    Plan back = Transition.retire(Transition.switchOver(building)).rollback();
+
+    assertThat(back.steps()).containsExactly(new Plan.Step("restore field engagement.raw", true));
+    assertThat(back.target().groups()).isEqualTo(FIRST.groups());
+    assertThatThrownBy(FIRST::rollback).hasMessageContaining("no earlier configuration");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.search.ShardIndex;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
 /** A node's indexes, each in a folder of its own, and the background threads that they share. */
@@ -40,20 +43,30 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
 
   @Override
   public ShardIndex open(int shard, Configuration configuration) {
+    Path folder = folder(shard, configuration.index());
     try {
-      return new ColumnarIndex(resources, folder(shard), configuration);
+      return new ColumnarIndex(resources, folder, configuration);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot open the index in " + folder(shard) + ": " + e, e);
+      throw new UncheckedIOException("cannot open the index in " + folder + ": " + e, e);
     }
   }
 
   @Override
-  public void delete(int shard) {
+  public void delete(int shard, long index) {
     try {
-      IOUtils.rm(folder(shard));
+      IOUtils.rm(folder(shard, index));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public List<Long> stored(int shard) {
+    String prefix = prefix(shard);
+    return Stream.of(requireNonNullElse(root.toFile().list(), new String[0]))
+        .filter(name -> name.matches(prefix + "\\d{1,18}"))
+        .map(name -> Long.valueOf(name.substring(prefix.length())))
+        .toList();
   }
 
   /** Close the indexes first. */
@@ -62,7 +75,11 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     threads.forEach(ExecutorService::close);
   }
 
-  private Path folder(int shard) {
-    return root.resolve("shard-" + shard);
+  private Path folder(int shard, long index) {
+    return root.resolve(prefix(shard) + index);
+  }
+
+  private static String prefix(int shard) {
+    return "shard-" + shard + "-index-";
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -77,7 +78,14 @@ public final class QueryCoordinator {
     return atCut(
         request.waitFor(),
         request.timeout(),
-        attempt -> new SearchRun(request, replicas, attempt).run());
+        attempt -> new SearchRun(forIndexOf(attempt, request, body), replicas, attempt).run());
+  }
+
+  /** A search that is open while the cluster switches to a new index is read anew for that one. */
+  private static SearchRequest forIndexOf(Attempt attempt, SearchRequest request, JsonNode body) {
+    return attempt.index() == request.configuration().index()
+        ? request
+        : RequestParser.parse(body, requireNonNull(attempt.map().configuration()));
   }
 
   /** The served record: none if the item is absent, hidden or deleted. */

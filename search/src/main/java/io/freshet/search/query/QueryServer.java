@@ -63,7 +63,7 @@ public final class QueryServer {
     QueryReply.Builder reply = QueryReply.newBuilder();
     SortedMap<Integer, IndexView> held = new TreeMap<>();
     for (ShardCut cut : request.getShardsList()) {
-      IndexView view = views.acquire(cut.getShard(), cut.getSequence());
+      IndexView view = views.acquire(cut.getShard(), request.getIndex(), cut.getSequence());
       if (view == null) {
         reply.addMissingShards(cut.getShard());
       } else {

@@ -27,6 +27,7 @@ final class SearchReplica {
 
   private final Loop loop;
   private final int shard;
+  private final long indexNumber;
   private final ShardIndex.Factory indexes;
   private final Executor worker;
   private final AtomicInteger waitingGenerations = new AtomicInteger();
@@ -36,9 +37,11 @@ final class SearchReplica {
   private long incarnation;
   private long closedUntilNanos;
 
-  SearchReplica(Loop loop, int shard, ShardIndex.Factory indexes, Executor worker) {
+  SearchReplica(
+      Loop loop, int shard, long indexNumber, ShardIndex.Factory indexes, Executor worker) {
     this.loop = loop;
     this.shard = shard;
+    this.indexNumber = indexNumber;
     this.indexes = indexes;
     this.worker = worker;
     this.incarnation = loop.random().nextLong(1, Long.MAX_VALUE / 2);
@@ -130,7 +133,8 @@ final class SearchReplica {
   }
 
   private void dropIndex() {
-    for (Runnable step : List.<Runnable>of(this::closeIndex, () -> indexes.delete(shard))) {
+    for (Runnable step :
+        List.<Runnable>of(this::closeIndex, () -> indexes.delete(shard, indexNumber))) {
       try {
         step.run();
       } catch (RuntimeException e) {

@@ -16,31 +16,47 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A node's search role: it holds the replicas that placement gives the node. Made on the loop. */
+/**
+ * A node's search role. For each shard that placement gives the node, it holds a replica of each
+ * index that the configuration names. Made on the loop.
+ */
 public final class SearchReplicas implements Views {
+  private static final Logger LOG = LoggerFactory.getLogger(SearchReplicas.class);
+
   /** Hears when a replica has caught up with the cut, and when it has lost its index. */
   public interface Readiness {
     void searchReady(int shard, boolean ready);
+  }
+
+  private record Key(int shard, long index) {
+    static final Comparator<Key> ORDER =
+        Comparator.comparingInt(Key::shard).thenComparingLong(Key::index);
   }
 
   private final Environment env;
   private final ClusterView cluster;
   private final ShardIndex.Factory indexes;
   private final Readiness readiness;
-  private final Map<Integer, SearchReplica> replicas =
-      new java.util.concurrent.ConcurrentSkipListMap<>();
+  private final Map<Key, SearchReplica> replicas = new ConcurrentSkipListMap<>(Key.ORDER);
 
-  /** A shard keeps its worker, so that removing its index comes before opening it again. */
-  private final Map<Integer, Executor> workers = new HashMap<>();
+  /** An index keeps its worker, so that removing it comes before opening it again. */
+  private final Map<Key, Executor> workers = new HashMap<>();
 
+  private final Set<Integer> tidied = new HashSet<>();
   private final Set<Integer> ready = new HashSet<>();
   private boolean closed;
 
@@ -56,8 +72,8 @@ public final class SearchReplicas implements Views {
   }
 
   @Override
-  public @Nullable IndexView acquire(int shard, long sequence) {
-    SearchReplica replica = replicas.get(shard);
+  public @Nullable IndexView acquire(int shard, long index, long sequence) {
+    SearchReplica replica = replicas.get(new Key(shard, index));
     if (replica == null) {
       return null;
     }
@@ -77,42 +93,77 @@ public final class SearchReplicas implements Views {
     if (closed || configuration == null) {
       return;
     }
+    for (Key key : List.copyOf(replicas.keySet())) {
+      boolean placedHere = map.placement(key.shard()).search().contains(env.self());
+      if (!placedHere || configuration.ofIndex(key.index()) == null) {
+        requireNonNull(replicas.remove(key)).delete();
+      }
+      if (!placedHere) {
+        report(key.shard(), false);
+      }
+    }
     for (Placement placement : map.shards()) {
-      int shard = placement.shard();
-      boolean wanted = placement.search().contains(env.self());
-      if (wanted && !replicas.containsKey(shard)) {
-        SearchReplica replica =
-            new SearchReplica(
-                env.loop(),
-                shard,
-                indexes,
-                workers.computeIfAbsent(shard, _ -> env.workers().serial("index-" + shard)));
-        replicas.put(shard, replica);
-        // Opens the index now, so that it can serve the cut even while no assembler runs.
-        Futures.guard(env.loop(), replica.receive(Publication.getDefaultInstance(), configuration));
-      } else if (!wanted && replicas.containsKey(shard)) {
-        requireNonNull(replicas.remove(shard)).delete();
-        report(shard, false);
+      if (placement.search().contains(env.self())) {
+        if (tidied.add(placement.shard())) {
+          removeLeftovers(placement.shard(), configuration);
+        }
+        configuration.indexes().forEach(index -> open(placement.shard(), index));
       }
     }
   }
 
+  private void open(int shard, Configuration configuration) {
+    Key key = new Key(shard, configuration.index());
+    if (!replicas.containsKey(key)) {
+      SearchReplica replica =
+          new SearchReplica(env.loop(), shard, key.index(), indexes, workerOf(key));
+      replicas.put(key, replica);
+      // Opens the index now, so that it can serve the cut even while no assembler runs.
+      Futures.guard(env.loop(), replica.receive(Publication.getDefaultInstance(), configuration));
+    }
+  }
+
+  /** An index that was given up or retired while this node was down never comes back. */
+  private void removeLeftovers(int shard, Configuration configuration) {
+    workerOf(new Key(shard, configuration.index()))
+        .execute(() -> {
+          try {
+            for (long index : indexes.stored(shard)) {
+              if (index <= configuration.version() && configuration.ofIndex(index) == null) {
+                indexes.delete(shard, index);
+              }
+            }
+          } catch (UncheckedIOException e) {
+            LOG.warn("An old search index of shard {} was not removed: {}", shard, e.toString());
+          }
+        });
+  }
+
+  private Executor workerOf(Key key) {
+    return workers.computeIfAbsent(key, _ -> env.workers().serial("index-" + key.shard()));
+  }
+
   private CompletableFuture<ReplicaState> receive(Publication publication) {
     int shard = publication.getShard();
-    SearchReplica replica = replicas.get(shard);
+    Key key = new Key(shard, publication.getIndex());
+    SearchReplica replica = replicas.get(key);
     ClusterMap map = cluster.map();
-    if (closed || replica == null || map == null || map.configuration() == null) {
+    Configuration present = map == null ? null : map.configuration();
+    Configuration configuration = present == null ? null : present.ofIndex(key.index());
+    if (closed || replica == null || present == null || configuration == null) {
       return failedFuture(
           new UnavailableException(env.self() + " has no search replica of shard " + shard));
     }
-    return replica
-        .receive(publication, map.configuration())
-        .whenComplete((state, failure) -> {
-          if (failure != null) {
+    CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
+    // Only the index that serves can let another node's replica go.
+    return key.index() != present.index()
+        ? answer
+        : answer.whenComplete((state, failure) -> {
+          if (failure != null || state.getNewest() == 0) {
             report(shard, false);
           } else if (publication.getCut() > 0
               && state.getViewsCount() > 0
-              && replica.equals(replicas.get(shard))) {
+              && replica.equals(replicas.get(key))) {
             report(shard, true);
           }
         });

@@ -113,7 +113,7 @@ class ShardIndexTest {
         assertThat(index.progress()).isEqualTo(mixed);
         advance(index, shard.change(100)).run(shard);
       }
-      indexes.delete(0);
+      indexes.delete(0, 0);
       try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
         assertThat(index.progress()).isEqualTo(Progress.EMPTY);
       }

@@ -106,7 +106,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     }
 
     @Override
-    public @Nullable IndexView acquire(int shard, long at) {
+    public @Nullable IndexView acquire(int shard, long index, long at) {
       IndexView view = views.getOrDefault(shard, new TreeMap<>()).get(at);
       return view != null && view.tryRetain() ? view : null;
     }

@@ -1,5 +1,6 @@
 package io.freshet.server.routes;
 
+import io.freshet.assembly.Rebuilds;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
@@ -25,6 +26,7 @@ public record Backend(
     Consensus consensus,
     ClusterView view,
     Admin admin,
+    Rebuilds rebuilds,
     Metadata metadata,
     Staging staging,
     QueryCoordinator queries,

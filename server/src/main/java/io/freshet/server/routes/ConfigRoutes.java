@@ -5,20 +5,24 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
+import io.freshet.assembly.Rebuilds;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
+import io.freshet.model.config.Transition;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Reading and changing the configuration. */
@@ -26,7 +30,10 @@ final class ConfigRoutes {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
-  private record Outline(long version, boolean applied, List<Plan.Step> steps) {}
+  /**
+   * @param index the one that serves the planned configuration; a new one if a step needs that
+   */
+  private record Outline(long version, boolean applied, long index, List<Plan.Step> steps) {}
 
   private final Backend backend;
 
@@ -38,12 +45,19 @@ final class ConfigRoutes {
     return List.of(
         Route.get("/v1/config", _ -> completedFuture(schema(backend.configuration())))
             .allowAnyKey(),
-        Route.put("/v1/config", call -> yaml(call).thenCompose(this::apply)),
+        Route.put(
+            "/v1/config",
+            call -> yaml(call).thenCompose(backend.rebuilds()::apply).thenCompose(this::applied)),
+        Route.post(
+            "/v1/config/rollback", _ -> backend.rebuilds().rollBack().thenCompose(this::applied)),
+        Route.get("/v1/config/change", _ -> change()).allow(Permission.MONITOR, Permission.ADMIN),
+        Route.delete(
+            "/v1/config/change", _ -> backend.rebuilds().cancel().thenCompose(_ -> change())),
         Route.post(
             "/v1/config/plan",
             call ->
                 yaml(call)
-                    .thenCompose(backend.admin()::plan)
+                    .thenCompose(backend.rebuilds()::plan)
                     .thenApply(plan -> outline(plan, false))));
   }
 
@@ -57,14 +71,46 @@ final class ConfigRoutes {
         });
   }
 
-  private CompletableFuture<Reply> apply(String yaml) {
+  private CompletableFuture<Reply> applied(Plan plan) {
+    return awaitInForce(plan, backend.environment().loop().nanoTime() + MAX_WAIT.toNanos());
+  }
+
+  private CompletableFuture<Reply> change() {
     return backend
         .admin()
-        .apply(yaml)
-        .thenCompose(plan -> {
-          long deadline = backend.environment().loop().nanoTime() + MAX_WAIT.toNanos();
-          return awaitInForce(plan, deadline);
+        .configuration()
+        .thenCompose(present -> {
+          Configuration target = present.building();
+          return target == null
+              ? completedFuture(change(present, null))
+              : backend
+                  .rebuilds()
+                  .standing(target.index())
+                  .thenApply(standing -> change(present, standing));
         });
+  }
+
+  private static Reply change(Configuration present, Rebuilds.@Nullable Standing standing) {
+    Configuration target = present.building();
+    Transition transition = present.transition();
+    return Reply.object(out -> {
+      out.writeNumberProperty("version", present.version());
+      out.writeNumberProperty("index", present.index());
+      out.writeStringProperty(
+          "state",
+          transition.second() == null ? "settled" : target == null ? "switching" : "building");
+      if (target != null && standing != null) {
+        out.writeObjectPropertyStart("building");
+        out.writeNumberProperty("index", target.index());
+        out.writeNumberProperty("percent", (int) (100 * standing.share()));
+        out.writeNumberProperty("shards_ready", standing.shardsReady());
+        out.writeNumberProperty("shards", standing.shards());
+        out.writeEndObject();
+      }
+      if (!transition.abandoned().isEmpty()) {
+        out.writeStringProperty("abandoned", transition.abandoned());
+      }
+    });
   }
 
   /** A configuration is in force once every shard's log holds it. */
@@ -75,7 +121,7 @@ final class ConfigRoutes {
         .thenCompose(statuses -> {
           if (statuses.stream()
               .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {
-            return completedFuture(outline(plan, true));
+            return completedFuture(outline(plan, plan.next().building() == null));
           }
           if (backend.environment().loop().nanoTime() - deadline > 0) {
             throw new Refusal(
@@ -89,7 +135,8 @@ final class ConfigRoutes {
   }
 
   private static Reply outline(Plan plan, boolean applied) {
-    return Reply.value(new Outline(plan.next().version(), applied, plan.steps()));
+    return Reply.value(
+        new Outline(plan.next().version(), applied, plan.target().index(), plan.steps()));
   }
 
   /** Groups and fields only: the settings of sources and lookups may hold secrets. */

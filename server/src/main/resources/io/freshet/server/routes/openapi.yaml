@@ -219,9 +219,34 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: applyConfiguration
-      summary: Applies a configuration, and answers once it is in force.
+      summary: Applies a configuration. Answers once it is in force, or its index is being built.
       x-roles: [admin]
       requestBody: {$ref: "#/components/requestBodies/Configuration"}
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config/change:
+    get:
+      operationId: getConfigurationChange
+      summary: How far a change that builds an index has come.
+      x-roles: [monitor, admin]
+      responses:
+        "200": {$ref: "#/components/responses/ConfigurationChange"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelConfigurationChange
+      summary: Gives up the index that is being built.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/ConfigurationChange"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config/rollback:
+    post:
+      operationId: rollBackConfiguration
+      summary: Applies the configuration that the present one replaced.
+      x-roles: [admin]
       responses:
         "200": {$ref: "#/components/responses/Plan"}
         default: {$ref: "#/components/responses/Error"}
@@ -510,16 +535,37 @@ components:
       description: The job.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Job"}}
+    ConfigurationChange:
+      description: The index that serves, and any that is being built.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version, index, state]
+            properties:
+              version: {type: integer}
+              index: {type: integer}
+              state: {type: string, enum: [settled, building, switching]}
+              building:
+                type: object
+                required: [index, percent, shards_ready, shards]
+                properties:
+                  index: {type: integer}
+                  percent: {type: integer}
+                  shards_ready: {type: integer}
+                  shards: {type: integer}
+              abandoned: {type: string, description: Why the last build was given up.}
     Plan:
       description: The steps from the present configuration to this one.
       content:
         application/json:
           schema:
             type: object
-            required: [version, applied, steps]
+            required: [version, applied, index, steps]
             properties:
               version: {type: integer}
               applied: {type: boolean}
+              index: {type: integer, description: The index that serves it once it is in force.}
               steps:
                 type: array
                 items:

@@ -23,7 +23,7 @@ class OpenApiTest {
 
   @Test
   void describesExactlyTheServedRoutesWithTheirRolesAndParameters() {
-    Backend unused = new Backend(null, null, null, null, null, null, null, null);
+    Backend unused = new Backend(null, null, null, null, null, null, null, null, null);
     List<String> served =
         Api.routes(
                 unused,

@@ -1,6 +1,7 @@
 package io.freshet.testbed.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -55,7 +56,9 @@ public final class BenchCommand implements Subcommand {
 
   @Option(
       names = "--scenario",
-      description = "Stages a failure: lagging-replica, hot-items or bulk-flood.")
+      description =
+          "Stages a failure: lagging-replica, hot-items, bulk-flood, ban or reindex."
+              + " The last two also come as NAME-with-crash.")
   private @Nullable String scenarioName;
 
   @Option(
@@ -125,7 +128,9 @@ public final class BenchCommand implements Subcommand {
     refuseIf(
         verify < 1 || timeout < 1 || !(scale > 0),
         "--verify, --timeout and --scale must be above 0");
-    refuseIf(noDefence && scenario == null, "--no-defence needs a --scenario");
+    refuseIf(
+        noDefence && (scenario == null || scenario.defence() == null),
+        "--no-defence needs a --scenario that has one");
     refuseIf(
         noDefence && (remote.isRemote() || local.release != null),
         "--no-defence needs nodes that this build starts");
@@ -156,7 +161,7 @@ public final class BenchCommand implements Subcommand {
     return scenario;
   }
 
-  private Driver connect(Plan plan, @Nullable Scenario scenario, Closer running)
+  private Scenario.Stage connect(Plan plan, @Nullable Scenario scenario, Closer running)
       throws IOException {
     Scratch scratch = local.scratch();
     running.register(scratch::close);
@@ -176,15 +181,16 @@ public final class BenchCommand implements Subcommand {
         Configurations.quillmarket(
             !load.noVectors, moderation, scenario == null ? "" : scenario.extraGroups());
     Http http;
+    LocalCluster cluster = null;
     if (remote.isRemote()) {
       http = remote.connect(Duration.ofMillis(timeout));
     } else {
       LocalCluster.Builder builder = local.builder(scratch, this::progress).yaml(yaml);
       if (scenario != null && noDefence) {
-        builder.mainClass(UndefendedNode.class, scenario.defence().name());
+        builder.mainClass(UndefendedNode.class, requireNonNull(scenario.defence()).name());
       }
       progress("starting " + local.nodes + " nodes in " + scratch.path());
-      LocalCluster cluster = builder.start();
+      cluster = builder.start();
       running.register(cluster::close);
       http = new Http(cluster.urls(), Duration.ofMillis(timeout));
     }
@@ -194,16 +200,19 @@ public final class BenchCommand implements Subcommand {
       http.call(0, "PUT", "/v1/config", yaml.getBytes(UTF_8)).require("apply the configuration");
     }
     FreshetTarget target = new FreshetTarget(http, plan.catalogue(), !load.noVectors);
-    return new Driver(plan, target, target::cpuSeconds, moderation);
+    return new Scenario.Stage(
+        new Driver(plan, target, target::cpuSeconds, moderation), yaml, cluster, 0);
   }
 
-  private Report run(Driver driver, List<Phase> phases, @Nullable Scenario scenario) {
+  private Report run(Scenario.Stage empty, List<Phase> phases, @Nullable Scenario scenario) {
+    Driver driver = empty.driver();
+    double rate = 0;
     ObjectNode about = JsonMapper.shared().valueToTree(driver.plan());
     about.put("lookups", driver.sendsEvents()).put("vectors", !load.noVectors);
     driver.setPatience(Duration.ofSeconds(patience));
     if (remote.resume == null) {
       progress("loading %,d items with seed %d".formatted(load.items, load.seed));
-      double rate = driver.load();
+      rate = driver.load();
       Measurement.put(about, "loaded_items_per_second", rate);
       progress("loaded %,.0f items a second".formatted(rate));
     } else {
@@ -211,6 +220,9 @@ public final class BenchCommand implements Subcommand {
     }
     List<Measurement> measured = new ArrayList<>();
     if (!phases.isEmpty()) {
+      if (scenario != null) {
+        scenario.prepare(new Scenario.Stage(driver, empty.yaml(), empty.cluster(), rate));
+      }
       driver.prepareProbes();
       if (remote.startAt != null) {
         Tasks.sleep(Duration.between(Instant.now(), remote.startAt));

@@ -1,5 +1,6 @@
 package io.freshet.testbed.bench;
 
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.Defence;
 import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Measurement;
@@ -15,11 +16,22 @@ import org.jspecify.annotations.Nullable;
  * java.util.ServiceLoader}, so constructors must be cheap.
  */
 public interface Scenario extends AutoCloseable {
+  /**
+   * A cluster that has its items.
+   *
+   * @param cluster null unless this command started the nodes
+   * @param loadedItemsPerSecond how fast the first load went; 0 if an earlier run made it
+   */
+  record Stage(
+      Driver driver, String yaml, @Nullable LocalCluster cluster, double loadedItemsPerSecond) {}
+
   /** The value of {@code --scenario}. */
   String name();
 
-  /** What beats the failure. Without it, a check must fail. */
-  Defence defence();
+  /** What beats the failure, if one thing does. Without it, a check must fail. */
+  default @Nullable Defence defence() {
+    return null;
+  }
 
   /**
    * Starts what the scenario needs, before the cluster starts.
@@ -27,7 +39,7 @@ public interface Scenario extends AutoCloseable {
    * @param scale 1 at full size
    * @param folder its own, and deleted with the cluster
    */
-  void setUp(double scale, Path folder) throws IOException;
+  default void setUp(double scale, Path folder) throws IOException {}
 
   /** The service to look moderation up in, if the scenario brings its own. */
   default @Nullable ModerationSource moderation(Catalogue catalogue) {
@@ -38,6 +50,9 @@ public interface Scenario extends AutoCloseable {
   default String extraGroups() {
     return "";
   }
+
+  /** Runs after the first load, before anything is measured. */
+  default void prepare(Stage stage) {}
 
   /**
    * Stages the failure. Live traffic goes on until this returns and the window's time is up.

@@ -10,6 +10,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.search.IndexView;
 import io.freshet.testbed.simulate.ItemHistory.Answer;
@@ -30,14 +31,21 @@ import org.jspecify.annotations.Nullable;
  * with the code under test.
  */
 final class Checker {
-  private record ViewName(int shard, long sequence) {}
+  private record ViewName(int shard, long index, long sequence) {}
 
   private final Referee referee;
   private final Map<ItemId, ItemHistory> items = new LinkedHashMap<>();
   private final Map<ViewName, Long> viewDigests = new HashMap<>();
 
+  private boolean mayBeStrict;
+
   Checker(Referee referee) {
     this.referee = referee;
+  }
+
+  /** From now on, a query may be answered under either configuration. */
+  void allowStrict() {
+    mayBeStrict = true;
   }
 
   ItemHistory track(ItemId id) {
@@ -118,7 +126,8 @@ final class Checker {
   Consumer<Row> beginStagingRead(ItemHistory item) {
     List<Answer> earlier = item.answersSoFar();
     Row floor = item.staged;
-    return row -> {
+    return stored -> {
+      Row row = plain(stored);
       reflects(item, row, earlier, false, Check.ACKNOWLEDGED_WRITES_SURVIVE);
       notBefore(item, row, floor, Check.ACKNOWLEDGED_WRITES_SURVIVE);
       holdsTrueValues(item, row);
@@ -130,9 +139,10 @@ final class Checker {
   BiConsumer<@Nullable ItemRecord, Long> beginQuery(ItemHistory item) {
     Row floor = item.served;
     return (record, cut) -> {
-      Row row = record == null ? Row.EMPTY : record.row();
+      Row row = plain(record);
       notBefore(item, row, floor, Check.READS_NEVER_GO_BACKWARDS);
-      isExactlyAt(item, record, cut);
+      boolean strict = mayBeStrict && record != null && looksStrict(record);
+      isExactlyAt(item, record, cut, strict);
       item.served = row.sequence() > item.served.sequence() ? row : item.served;
     };
   }
@@ -140,8 +150,15 @@ final class Checker {
   /**
    * A replica has opened a view. All views of one sequence must be equal, and the first is checked.
    */
-  void viewOpened(NodeId node, int shard, IndexView view, long digest, Predicate<ItemId> inShard) {
-    Long first = viewDigests.putIfAbsent(new ViewName(shard, view.sequence()), digest);
+  void viewOpened(
+      NodeId node,
+      int shard,
+      Configuration index,
+      IndexView view,
+      long digest,
+      Predicate<ItemId> inShard) {
+    Long first =
+        viewDigests.putIfAbsent(new ViewName(shard, index.index(), view.sequence()), digest);
     referee.require(
         first == null || first == digest,
         Check.SERVED_EXACTLY_AT_THE_CUT,
@@ -152,15 +169,16 @@ final class Checker {
     if (first == null) {
       for (ItemHistory item : items.values()) {
         if (inShard.test(item.id)) {
-          isExactlyAt(item, view.get(item.id), view.sequence());
+          isExactlyAt(item, view.get(item.id), view.sequence(), Strict.is(index));
         }
       }
     }
   }
 
   /** All writes are decided and all debts paid, and this is the item's row and record. */
-  void settled(ItemHistory item, Row row, @Nullable ItemRecord record) {
-    Row served = record == null ? Row.EMPTY : record.row();
+  void settled(ItemHistory item, Row stored, @Nullable ItemRecord record) {
+    Row row = plain(stored);
+    Row served = plain(record);
     referee.require(
         served.equals(row),
         Check.CONVERGES,
@@ -192,8 +210,23 @@ final class Checker {
     }
   }
 
-  private void isExactlyAt(ItemHistory item, @Nullable ItemRecord record, long sequence) {
-    Row row = record == null ? Row.EMPTY : record.row();
+  private Row plain(@Nullable ItemRecord record) {
+    return record == null ? Row.EMPTY : plain(record.row());
+  }
+
+  private Row plain(Row row) {
+    return mayBeStrict ? Strict.undo(row) : row;
+  }
+
+  /** An answer does not name its index, but it must be wholly of one. */
+  private static boolean looksStrict(ItemRecord record) {
+    return !Strict.hasTypesOf(false, record.row())
+        || record.visibility() != visibilityOf(record.row(), false);
+  }
+
+  private void isExactlyAt(
+      ItemHistory item, @Nullable ItemRecord record, long sequence, boolean strict) {
+    Row row = plain(record);
     referee.require(
         row.sequence() <= sequence,
         Check.SERVED_EXACTLY_AT_THE_CUT,
@@ -204,20 +237,23 @@ final class Checker {
     reflects(item, row, item.answersThrough(sequence), true, Check.SERVED_EXACTLY_AT_THE_CUT);
     holdsTrueValues(item, row);
     referee.require(
-        record == null || record.visibility() == visibilityOf(row),
+        record == null
+            || (record.visibility() == visibilityOf(row, strict && Strict.hides(item.id))
+                && Strict.hasTypesOf(strict, record.row())),
         Check.RECORDS_ARE_TRUE,
-        "%s has the wrong visibility: %s",
+        "%s has the wrong visibility or types: %s",
         item.id,
         record);
   }
 
-  private static ItemRecord.Visibility visibilityOf(Row row) {
+  private static ItemRecord.Visibility visibilityOf(Row row, boolean banned) {
     if (row.isDeleted()) {
       return ItemRecord.Visibility.DELETED;
     }
     Cell moderation = row.cell(Schema.MODERATION);
     boolean hidden =
-        row.cell(Schema.CATALOG).version() == null
+        banned
+            || row.cell(Schema.CATALOG).version() == null
             || moderation.owed() != null
             || (moderation.version() != null && Schema.hides(moderation.version()));
     return hidden ? ItemRecord.Visibility.HIDDEN : ItemRecord.Visibility.VISIBLE;
@@ -313,6 +349,11 @@ final class Checker {
 
   private static boolean isTrue(ItemHistory item, Row row, Cell cell, Version version) {
     int group = cell.group();
+    if (group == Schema.CHANNEL) {
+      Object channel = Schema.channelOf(row);
+      long shown = channel == null ? 0 : Schema.channelVersion(cell.fields());
+      return cell.owed() != null || Schema.channelValue(channel, shown).equals(cell.fields());
+    }
     if (group == Schema.TOKENS) {
       Fields catalog = row.cell(Schema.CATALOG).fields();
       return cell.owed() != null

@@ -37,6 +37,7 @@ final class Clients {
   private final Checker checker;
   private final Cluster cluster;
   private boolean healthy;
+  private boolean mustAnswer;
   private int unfinished;
   private long writes;
   private long reads;
@@ -51,6 +52,11 @@ final class Clients {
   /** Whether live writes sent from now on must be served within {@link #FRESHNESS}. */
   void expectFreshness(boolean expected) {
     healthy = expected;
+  }
+
+  /** Whether queries sent from now on must not fail. */
+  void expectAnswers(boolean expected) {
+    mustAnswer = expected;
   }
 
   /** How many changes still lack their answer, or the query that shows them fresh. */
@@ -146,6 +152,7 @@ final class Clients {
   /** Asks for the record as the index holds it, hidden or not. */
   void query(ItemHistory item, Consumer<ItemLookup> answered, Runnable failed) {
     BiConsumer<@Nullable ItemRecord, Long> check = checker.beginQuery(item);
+    boolean mayFail = !mustAnswer;
     cluster.ask(
         cluster.anyMachine(),
         node -> node.queries().inspect(item.id),
@@ -154,7 +161,10 @@ final class Clients {
           check.accept(found.record(), found.sequence());
           answered.accept(found);
         },
-        failed);
+        () -> {
+          referee.require(mayFail, Check.FRESH_WHEN_HEALTHY, "a query for %s failed", item.id);
+          failed.run();
+        });
   }
 
   /** Asks as a viewer would, waiting for a write's token. */

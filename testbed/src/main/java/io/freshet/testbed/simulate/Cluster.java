@@ -3,6 +3,7 @@ package io.freshet.testbed.simulate;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -203,10 +204,11 @@ final class Cluster {
     }
 
     @Override
-    public void opened(int shard, IndexView view, long digest) {
+    public void opened(int shard, Configuration index, IndexView view, long digest) {
       ClusterMap map = mapOn(machine);
       if (map != null) {
-        checker.viewOpened(machine.id(), shard, view, digest, id -> map.shardOf(id) == shard);
+        checker.viewOpened(
+            machine.id(), shard, index, view, digest, id -> map.shardOf(id) == shard);
       }
     }
 

@@ -48,6 +48,9 @@ final class Health {
     if (map == null || map.configuration() == null) {
       return Optional.of("no node has a map with a configuration");
     }
+    if (map.configuration().indexes().size() > 1) {
+      return Optional.of("a second index is being built or retired");
+    }
     for (SimulatedNode machine : cluster.machines()) {
       ClusterMap own = cluster.mapOn(machine);
       if (own == null || own.version() != map.version()) {
@@ -95,11 +98,14 @@ final class Health {
 
   /** The first search replica that holds no view of the cut, if any. */
   Optional<String> replicaBehind(Fence cut) {
-    for (Placement placement : requireNonNull(cluster.map()).shards()) {
+    ClusterMap map = requireNonNull(cluster.map());
+    long index = requireNonNull(map.configuration()).index();
+    for (Placement placement : map.shards()) {
       int shard = placement.shard();
       for (SimulatedNode machine : machines(placement.search())) {
         Node node = cluster.nodeOn(machine);
-        IndexView view = node == null ? null : node.views().acquire(shard, cut.sequence(shard));
+        IndexView view =
+            node == null ? null : node.views().acquire(shard, index, cut.sequence(shard));
         if (view == null) {
           return Optional.of(
               "%s has no view of shard %d at %d".formatted(machine, shard, cut.sequence(shard)));

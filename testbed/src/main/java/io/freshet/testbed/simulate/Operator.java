@@ -23,10 +23,14 @@ final class Operator {
 
   /** The cluster may refuse a request, and that is no fault of its own. */
   void request(Function<Admin, CompletableFuture<?>> request) {
+    requestOf(node -> request.apply(node.control().admin()));
+  }
+
+  void requestOf(Function<Node, CompletableFuture<?>> request) {
     openRequests++;
     cluster.ask(
         cluster.anyMachine(),
-        node -> request.apply(node.control().admin()).handle((_, _) -> true),
+        node -> request.apply(node).handle((_, _) -> true),
         _ -> openRequests--,
         () -> openRequests--);
   }

@@ -15,7 +15,9 @@ public enum Scenario {
    */
   FLOOD(1),
   /** A mass start, and then a third of the nodes lost at once, with the traffic measured. */
-  FLEET(3);
+  FLEET(3),
+  /** Second indexes are built, cancelled and rolled back, first in peace and then under faults. */
+  REBUILD(1);
 
   private final int minimumNodes;
 
@@ -29,7 +31,7 @@ public enum Scenario {
 
   Shape shape(int nodes, RandomGenerator random) {
     return switch (this) {
-      case RANDOM -> Shape.draw(nodes, random);
+      case RANDOM, REBUILD -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
@@ -43,6 +45,7 @@ public enum Scenario {
       case OLD_DISK -> scripts.oldDisk();
       case SNAPSHOT -> scripts.snapshotUnderFire();
       case FLOOD -> scripts.flood();
+      case REBUILD -> new RebuildScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

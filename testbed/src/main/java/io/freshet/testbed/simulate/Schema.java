@@ -2,6 +2,7 @@ package io.freshet.testbed.simulate;
 
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import java.util.List;
@@ -20,7 +21,7 @@ final class Schema {
               fields: {state: keyword}
               hide_when: {state: [taken_down]}
             quality:
-              fields: {note: text}
+              fields: {note: text, rank: keyword, channel: keyword}
             engagement:
               versions: staging
               fields: {views: long}
@@ -33,6 +34,9 @@ final class Schema {
             tokens:
               derive: {from: [catalog.title], url: "http://127.0.0.1:1/unused"}
               fields: {length: long}
+            channel:
+              link: quality.channel
+              fields: {name: text}
           """);
 
   static final int CATALOG = 0;
@@ -49,6 +53,12 @@ final class Schema {
   static final int LABELS = 5;
 
   static final int TOKENS = 6;
+
+  /** Linked by a field of QUALITY. */
+  static final int CHANNEL = 7;
+
+  static final int RANK = 1;
+  private static final int LINK = 2;
 
   private Schema() {}
 
@@ -67,8 +77,41 @@ final class Schema {
     return switch (group) {
       case CATALOG -> Fields.of(text, creator(id));
       case MODERATION -> Fields.of(List.of(hides(version) ? "taken_down" : "fine"));
-      default -> Fields.of(text);
+      default ->
+          Fields.of(
+              text,
+              number % 4 == 1 ? rank(number) : null,
+              number % 4 == 2
+                  ? null
+                  : channel(Math.floorMod(id.hash() + number / 3, Channels.COUNT)));
     };
+  }
+
+  static String rank(long number) {
+    return "0".repeat(40) + number;
+  }
+
+  static String channel(int number) {
+    return "channel" + number;
+  }
+
+  /** The parent that the row links to, if any. */
+  static @Nullable Object channelOf(Row row) {
+    Fields quality = row.cell(QUALITY).fields();
+    return quality == null ? null : quality.get(LINK);
+  }
+
+  static Fields channelValue(@Nullable Object channel, long version) {
+    return version == 0
+        ? Fields.EMPTY
+        : Fields.of(channel + ".".repeat(version % 2 == 0 ? 40 : 0) + " " + version);
+  }
+
+  /** 0 for the empty value of a parent that was never written. */
+  static long channelVersion(@Nullable Fields value) {
+    return value != null && value.get(0) instanceof String name
+        ? Long.parseLong(name.substring(name.indexOf(' ') + 1))
+        : 0;
   }
 
   /** The catalog's value, as a change that keeps the creator. */

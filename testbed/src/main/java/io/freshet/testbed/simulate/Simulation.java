@@ -28,8 +28,9 @@ final class Simulation {
   final Traffic traffic;
 
   private final Trial trial;
-  private final Checker checker;
-  private final Operator operator;
+  final Checker checker;
+  final Operator operator;
+  private final Channels channels;
 
   /** The narrator hears each phase and fault, with its time. */
   Simulation(Trial trial, Consumer<String> narrator) {
@@ -44,7 +45,8 @@ final class Simulation {
     clients = new Clients(world, referee, checker, cluster);
     operator = new Operator(cluster);
     nemesis = new Nemesis(world, referee, cluster, health, operator);
-    traffic = new Traffic(world, checker, cluster, clients);
+    channels = new Channels(world, referee, cluster);
+    traffic = new Traffic(world, checker, cluster, clients, channels);
   }
 
   Report run() {
@@ -139,6 +141,7 @@ final class Simulation {
       ItemLookup served =
           this.<ItemLookup>insist((done, failed) -> clients.query(item, done, failed));
       checker.settled(item, row, served.record());
+      channels.checkSettled(item.id, row);
     }
     cluster.machines().forEach(cluster::checkHandlers);
     referee.throwIfViolated();
@@ -161,7 +164,8 @@ final class Simulation {
       traffic.payDebts(shard, Schema.TOKENS, false, hadNone::add);
       traffic.payDebts(shard, Schema.TOKENS, true, hadNone::add);
     }
-    world.runUntil(() -> hadNone.size() == 3 * shards);
+    channels.askIfSettled(hadNone::add);
+    world.runUntil(() -> hadNone.size() == 3 * shards + 1);
     return quiet && clients.unfinished() == 0 && !hadNone.contains(false);
   }
 

@@ -31,7 +31,7 @@ final class StoreIndex implements ShardIndex {
     void applied(int records);
 
     /** {@code digest} is equal for equal content. */
-    void opened(int shard, IndexView view, long digest);
+    void opened(int shard, Configuration index, IndexView view, long digest);
 
     void broke(String contract);
   }
@@ -41,12 +41,14 @@ final class StoreIndex implements ShardIndex {
 
   private final KeyValueStore store;
   private final int shard;
+  private final Configuration index;
   private final Observer observer;
   private Progress progress = Progress.EMPTY;
   private long digest;
   private int applies;
 
-  private StoreIndex(KeyValueStore store, int shard, Observer observer) {
+  private StoreIndex(KeyValueStore store, int shard, Configuration index, Observer observer) {
+    this.index = index;
     this.store = store;
     this.shard = shard;
     this.observer = observer;
@@ -62,14 +64,24 @@ final class StoreIndex implements ShardIndex {
     return new Factory() {
       @Override
       public ShardIndex open(int shard, Configuration configuration) {
-        return new StoreIndex(disk.openStore("search/" + shard), shard, observer);
+        return new StoreIndex(
+            disk.openStore(name(shard, configuration.index())), shard, configuration, observer);
       }
 
       @Override
-      public void delete(int shard) {
-        disk.delete("search/" + shard);
+      public void delete(int shard, long index) {
+        disk.delete(name(shard, index));
+      }
+
+      @Override
+      public List<Long> stored(int shard) {
+        return disk.list("search/" + shard).stream().map(Long::valueOf).toList();
       }
     };
+  }
+
+  private static String name(int shard, long index) {
+    return "search/" + shard + "/" + index;
   }
 
   @Override
@@ -108,7 +120,7 @@ final class StoreIndex implements ShardIndex {
       observer.broke("a view was opened at " + progress);
     }
     View view = new View(store.snapshot(), progress.oldest());
-    observer.opened(shard, view, digest);
+    observer.opened(shard, index, view, digest);
     return view;
   }
 

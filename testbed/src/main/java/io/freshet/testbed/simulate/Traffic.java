@@ -32,12 +32,14 @@ final class Traffic {
   private final Checker checker;
   private final Cluster cluster;
   private final Clients clients;
+  private final Channels channels;
   private final RandomGenerator random;
   private final List<ItemHistory> items = new ArrayList<>();
   private long lastSeq;
   private Loop.@Nullable Timer next;
 
-  Traffic(World world, Checker checker, Cluster cluster, Clients clients) {
+  Traffic(World world, Checker checker, Cluster cluster, Clients clients, Channels channels) {
+    this.channels = channels;
     this.world = world;
     this.checker = checker;
     this.cluster = cluster;
@@ -63,6 +65,9 @@ final class Traffic {
   }
 
   private void act() {
+    if (random.nextInt(30) == 0) {
+      channels.rename(anyItem().id);
+    }
     int roll = random.nextInt(100);
     if (roll < 35 || clients.unfinished() > MAX_UNFINISHED) {
       queryTwice(anyItem());

@@ -20,6 +20,8 @@ class SimulationTest {
     "OLD_DISK, 3, 6",
     "SNAPSHOT, 3, 6",
     "FLOOD, 3, 1",
+    "REBUILD, 3, 6",
+    "REBUILD, 5, 4",
     "FLEET, 12, 1"
   })
   void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {

@@ -2,6 +2,7 @@ package io.freshet.search.query.route;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
 
 /**
  * One try at a query.
@@ -9,4 +10,10 @@ import io.freshet.model.Fence;
  * @param cut read after the query arrived
  * @param deadlineNanos on the loop's clock
  */
-public record Attempt(ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures) {}
+public record Attempt(ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures) {
+  /** The index that serves under this attempt's map. */
+  public long index() {
+    Configuration configuration = map.configuration();
+    return configuration == null ? 0 : configuration.index();
+  }
+}

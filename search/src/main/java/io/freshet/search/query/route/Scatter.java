@@ -121,7 +121,10 @@ public final class Scatter {
     CompletableFuture<Gathered> start() {
       Duration timeout = partial ? remaining().dividedBy(4) : remaining();
       QueryRequest.Builder request =
-          question.apply(shards).setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
+          question
+              .apply(shards)
+              .setIndex(attempt.index())
+              .setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
       shards.stream()
           .forEach(shard ->
               request.addShards(

@@ -1,0 +1,142 @@
+package io.freshet.assembly;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.assembly.wire.BuildStanding;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.NodeId;
+import io.freshet.search.replica.RecordBatch;
+import io.freshet.search.replica.wire.Generation;
+import io.freshet.staging.wire.FetchReply;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An assembler's links to the replicas of one index of its shard. There is one index, and a second
+ * while a change of configuration builds or retires it.
+ */
+final class IndexLinks {
+  private static final int COPIES_BEFORE_RELEASE = 2;
+
+  /** The share of a build that is done when its scan ends. The rest is catching up. */
+  private static final double SHARE_OF_SCAN = 0.99;
+
+  final long index;
+
+  private final ClusterView cluster;
+  private final int shard;
+  private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
+  private List<String> misfits = List.of();
+
+  IndexLinks(ClusterView cluster, int shard, long index) {
+    this.cluster = cluster;
+    this.shard = shard;
+    this.index = index;
+  }
+
+  void follow(List<NodeId> replicas, Function<NodeId, ReplicaLink> link) {
+    links.keySet().retainAll(replicas);
+    replicas.forEach(node -> links.computeIfAbsent(node, link));
+  }
+
+  Stream<ReplicaLink> stream() {
+    return links.values().stream();
+  }
+
+  boolean isBeingBuilt() {
+    return index > configuration().index();
+  }
+
+  /**
+   * Two, unless fewer replicas are alive and in step. A second index counts only once it has
+   * reached the cut, and from then on keeps pace, so that either index can answer at any cut.
+   */
+  long copiesNeeded(long front, long cut) {
+    boolean serves = index == configuration().index();
+    long prompt =
+        stream().filter(link -> link.isPrompt(front) && (serves || link.hasApplied(cut))).count();
+    return Math.clamp(prompt, serves ? 1 : 0, COPIES_BEFORE_RELEASE);
+  }
+
+  /** Whether the staging replica knew of this index, and so sent and checked what it needs. */
+  boolean isKnownTo(FetchReply reply) {
+    return reply.getConfiguration() >= index;
+  }
+
+  /**
+   * The records of a reply's rows. Null if the index cannot take them: then its replicas never get
+   * past those rows, so an index that is whole holds every value.
+   */
+  Generation.@Nullable Builder build(long after, FetchReply reply) {
+    Configuration configuration = configuration().ofIndex(index);
+    if (configuration == null || !isKnownTo(reply)) {
+      return null;
+    }
+    Misfits found = isBeingBuilt() ? new Misfits(configuration) : null;
+    RecordBuilder builder = new RecordBuilder(configuration);
+    RecordBatch records = new RecordBatch(reply.getRows().size() * 33 / 32 + 16);
+    for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
+      ItemId id = ItemId.fromUtf8(in.sized());
+      Row row = Row.wrap(in.sized());
+      if (found != null) {
+        found.check(id, row);
+      }
+      records.add(builder.build(id, row));
+    }
+    if (found != null && !found.examples().isEmpty()) {
+      misfits = found.examples();
+      return null;
+    }
+    return Generation.newBuilder()
+        .setAfter(after)
+        .setThrough(reply.getThrough())
+        .setAsOf(reply.getAsOf())
+        .setConfiguration(reply.getConfiguration())
+        .setRecords(records.encoded());
+  }
+
+  /** It is ready when the replica on every live node could serve the cut. */
+  BuildStanding.Builder standing(long front, long cut) {
+    ClusterMap map = requireNonNull(cluster.map());
+    double share =
+        links.entrySet().stream()
+            .filter(link -> map.isAlive(link.getKey()))
+            .mapToDouble(link -> share(map, link.getValue(), front, cut))
+            .min()
+            .orElse(0);
+    return BuildStanding.newBuilder().setShare(share).setReady(share == 1).addAllMisfits(misfits);
+  }
+
+  private double share(ClusterMap map, ReplicaLink link, long front, long cut) {
+    if (link.isPrompt(front) && link.views().stream().anyMatch(view -> view >= Math.max(1, cut))) {
+      return 1;
+    }
+    if (link.hasApplied(1)) {
+      return SHARE_OF_SCAN;
+    }
+    ItemId reached = link.scanPosition();
+    if (reached == null) {
+      return 0;
+    }
+    // A scan goes in the order of the ids' hashes, which are spread evenly.
+    long first = Integer.toUnsignedLong(map.placement(shard).firstHash());
+    long end =
+        shard + 1 < map.shards().size()
+            ? Integer.toUnsignedLong(map.placement(shard + 1).firstHash())
+            : 1L << Integer.SIZE;
+    return SHARE_OF_SCAN * (Integer.toUnsignedLong(reached.hash()) - first) / (end - first);
+  }
+
+  private Configuration configuration() {
+    return requireNonNull(requireNonNull(cluster.map()).configuration());
+  }
+}

@@ -1,0 +1,214 @@
+package io.freshet.assembly;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.assembly.wire.BuildQuestion;
+import io.freshet.assembly.wire.BuildStanding;
+import io.freshet.control.Admin;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Placement;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Plan;
+import io.freshet.model.config.Transition;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the configuration of a serving cluster. All that a rebuild needs to go on is in the
+ * configuration and in the search replicas, so whichever node leads the control group moves it
+ * along. Any thread may call; futures fail as those of {@link Admin} do.
+ */
+public final class Rebuilds {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebuilds.class);
+  private static final Duration TICK = Duration.ofMillis(200);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
+
+  /** For the queries that were on their way to the old index when their gateway switched. */
+  private static final Duration GRACE = Duration.ofSeconds(1);
+
+  private static final int SAMPLED_SHARDS = 4;
+  private static final int SAMPLED_ROWS = 2000;
+
+  /**
+   * How far the second index is.
+   *
+   * @param share from 0 to 1
+   * @param shardsReady how many shards could be switched
+   */
+  public record Standing(double share, int shardsReady, int shards, List<String> misfits) {}
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final Admin admin;
+  private final Staging staging;
+  private boolean advancing;
+
+  /** Call it on the loop. */
+  public Rebuilds(Environment env, ClusterView cluster, Admin admin, Staging staging) {
+    this.env = env;
+    this.cluster = cluster;
+    this.admin = admin;
+    this.staging = staging;
+    env.loop().repeat(TICK, this::tick);
+  }
+
+  /** What applying this text would do. It is refused if a sample of the stored values objects. */
+  public CompletableFuture<Plan> plan(String yaml) {
+    return admin.plan(yaml).thenCompose(this::sample);
+  }
+
+  /** Completes once every live node has the configuration, or has begun to build its index. */
+  public CompletableFuture<Plan> apply(String yaml) {
+    return plan(yaml).thenCompose(this::install);
+  }
+
+  /** As {@link #apply}, for the configuration that the present one replaced. */
+  public CompletableFuture<Plan> rollBack() {
+    return admin.planRollback().thenCompose(this::sample).thenCompose(this::install);
+  }
+
+  /** Gives up the index that is being built. */
+  public CompletableFuture<Void> cancel() {
+    return admin
+        .configuration()
+        .thenCompose(present -> {
+          if (present.building() == null) {
+            throw new InvalidInputException(
+                "no index is being built; `freshet config rollback` undoes the last change");
+          }
+          return admin.install(Transition.abandon(present, "it was cancelled"));
+        });
+  }
+
+  /** Asks the assemblers. A shard whose assembler does not answer counts as not begun. */
+  public CompletableFuture<Standing> standing(long index) {
+    return Futures.onLoop(
+        env.loop(),
+        () -> {
+          List<CompletableFuture<BuildStanding>> shards =
+              shards().stream().map(placement -> ask(placement, index)).toList();
+          return all(shards).thenApply(Rebuilds::sum);
+        });
+  }
+
+  private static Standing sum(List<BuildStanding> shards) {
+    return new Standing(
+        shards.stream().mapToDouble(BuildStanding::getShare).average().orElse(0),
+        (int) shards.stream().filter(BuildStanding::getReady).count(),
+        shards.size(),
+        shards.stream().flatMap(shard -> shard.getMisfitsList().stream()).toList());
+  }
+
+  private CompletableFuture<BuildStanding> ask(Placement placement, long index) {
+    BuildQuestion question =
+        BuildQuestion.newBuilder().setShard(placement.shard()).setIndex(index).build();
+    BuildStanding unknown = BuildStanding.getDefaultInstance();
+    return all(placement.assemblers().stream()
+            .filter(requireNonNull(cluster.map())::isAlive)
+            .map(node ->
+                env.rpc()
+                    .call(node, Assemblers.STANDING, question, ASK_TIMEOUT)
+                    .exceptionally(_ -> unknown))
+            .toList())
+        .thenApply(answers ->
+            answers.stream()
+                .max(Comparator.comparingLong(BuildStanding::getNoticed))
+                .orElse(unknown));
+  }
+
+  private CompletableFuture<Plan> install(Plan plan) {
+    return admin.install(plan.next()).thenApply(_ -> plan);
+  }
+
+  /**
+   * A build refuses the writes that its index could not take, so a change that plainly cannot work
+   * must not begin. The build itself looks at every value.
+   */
+  private CompletableFuture<Plan> sample(Plan plan) {
+    Configuration target = plan.next().building();
+    if (target == null || target.indexing().reshaped().isEmpty()) {
+      return completedFuture(plan);
+    }
+    return all(shards().stream()
+            .limit(SAMPLED_SHARDS)
+            .map(placement -> staging.scan(placement.shard(), 0, null, SAMPLED_ROWS))
+            .toList())
+        .thenApply(pages -> {
+          Misfits misfits = new Misfits(target);
+          pages.forEach(page -> page.items().forEach(item -> misfits.check(item.id(), item.row())));
+          if (!misfits.examples().isEmpty()) {
+            throw new InvalidInputException(
+                "nothing was applied, because " + Misfits.describe(misfits.examples()));
+          }
+          return plan;
+        });
+  }
+
+  private void tick() {
+    ClusterMap map = cluster.map();
+    Configuration present = map == null ? null : map.configuration();
+    if (advancing
+        || present == null
+        || present.transition().second() == null
+        || !env.self().equals(admin.status().leader())) {
+      return;
+    }
+    advancing = true;
+    Configuration target = present.building();
+    Futures.guard(
+        env.loop(),
+        (target != null ? finishBuild(present, target) : retire(present))
+            .handle((_, failure) -> {
+              advancing = false;
+              // Invalid means that an operator or another leader came first.
+              if (failure != null && !(Futures.cause(failure) instanceof InvalidInputException)) {
+                throw new CompletionException(failure);
+              }
+              return true;
+            }));
+  }
+
+  private CompletableFuture<Void> finishBuild(Configuration present, Configuration target) {
+    return standing(target.index())
+        .thenCompose(standing -> {
+          if (!standing.misfits().isEmpty()) {
+            LOG.warn("index {} is given up: stored values do not fit it", target.index());
+            return admin.install(Transition.abandon(present, Misfits.describe(standing.misfits())));
+          }
+          if (standing.shardsReady() < standing.shards()) {
+            return CompletableFuture.allOf();
+          }
+          LOG.info("index {} is built, and queries switch to it", target.index());
+          return admin.install(Transition.switchOver(present));
+        });
+  }
+
+  /** Installing what is there already waits until every live node has it. */
+  private CompletableFuture<Void> retire(Configuration present) {
+    return admin
+        .install(present)
+        .thenCompose(_ -> Futures.delay(env.loop(), GRACE))
+        .thenCompose(_ -> admin.install(Transition.retire(present)));
+  }
+
+  private List<Placement> shards() {
+    ClusterMap map = cluster.map();
+    return map == null ? List.of() : map.shards();
+  }
+
+  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,83 @@
+package io.freshet.model.config;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a configuration stands between the one before it and the next. A change that needs another
+ * index takes three versions: that index is built, it is switched to, and the old one is retired.
+ * The configurations named here have no transition of their own.
+ *
+ * @param second that of the index being built, or of the one being retired
+ * @param previous the one that a rollback returns to
+ * @param abandoned why the last build was given up; empty if it was not
+ */
+public record Transition(
+    @Nullable Configuration second, @Nullable Configuration previous, String abandoned) {
+  static final Transition NONE = new Transition(null, null, "");
+
+  /** The configuration that serves {@code present} while the index of {@code target} is built. */
+  static Configuration begin(Configuration present, Configuration target) {
+    Configuration second = target.at(target.version(), Indexing.rebuilt(present, target), NONE);
+    return following(present, new Transition(second, present.transition().previous(), ""));
+  }
+
+  /** The configuration that takes the place of {@code present} on the same index. */
+  static Configuration inPlace(Configuration present, Configuration target) {
+    return target.at(
+        target.version(), present.indexing(), new Transition(null, alone(present), ""));
+  }
+
+  /** Queries move to the new index. The old one is kept current for those who have not heard. */
+  public static Configuration switchOver(Configuration present) {
+    Configuration target = requireNonNull(present.building());
+    long version = present.version() + 1;
+    Indexing next = target.indexing();
+    // From now on, values of the new types reach the old index too.
+    Configuration old =
+        present.at(version, new Indexing(present.index(), next.retyped(), next.reshaped()), NONE);
+    return target.at(version, next, new Transition(old, alone(present), ""));
+  }
+
+  /** Drops the index that was switched from. */
+  public static Configuration retire(Configuration present) {
+    return abandon(present, "");
+  }
+
+  /** Drops the index that was being built. */
+  public static Configuration abandon(Configuration present, String why) {
+    return following(present, new Transition(null, present.transition().previous(), why));
+  }
+
+  private static Configuration following(Configuration present, Transition transition) {
+    return present.at(present.version() + 1, present.indexing(), transition);
+  }
+
+  private static Configuration alone(Configuration configuration) {
+    return configuration.at(configuration.version(), configuration.indexing(), NONE);
+  }
+
+  static Transition readFrom(ByteReader in) {
+    return new Transition(readOptional(in), readOptional(in), in.string());
+  }
+
+  void writeTo(ByteWriter out) {
+    writeOptional(out, second);
+    writeOptional(out, previous);
+    out.string(abandoned);
+  }
+
+  private static @Nullable Configuration readOptional(ByteReader in) {
+    return in.varint() == 0 ? null : Configuration.readFrom(in);
+  }
+
+  private static void writeOptional(ByteWriter out, @Nullable Configuration configuration) {
+    out.varint(configuration == null ? 0 : 1);
+    if (configuration != null) {
+      configuration.writeTo(out);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.freshet.testbed.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.freshet.model.ItemId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static io.freshet.testbed.api.Caller.put;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.testbed.api.Caller.Run;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class RebuildTest {
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog:
+          fields: {year: keyword, shelf: keyword}
+        extra:
+          fields: {note: text}
+        shelf:
+          link: catalog.shelf
+          fields: {name: text}
+      """;
+  private static final String NUMERIC = YAML.replace("year: keyword", "year: long");
+
+  @TempDir Path folder;
+  private LocalCluster cluster;
+  private Caller node;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster =
+        LocalCluster.builder(folder.resolve("cluster")).nodes(1).yaml(YAML).jvmOptions("-Xmx512m").start();
+    node = new Caller(cluster.url(0));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void storedValuesAreServedUnderTheNewRulesAndUnderTheOldAfterARollback() throws IOException {
+    node.write(
+        put("old", "catalog", 1, "{'year':'0999','shelf':'top'}"),
+        put("new", "catalog", 1, "{'year':'2026'}"),
+        put("old", "extra", 1, "{'note':'kept'}"),
+        put("top", "shelf", 1, "{'name':'Top'}"));
+    String strict =
+        NUMERIC
+            .substring(0, NUMERIC.indexOf("  extra:"))
+            .replace(", shelf: keyword}", "}\n    hide_when: {year: 2026}");
+
+    assertThat(apply(strict).out())
+        .contains("change type of catalog.year to long (builds a second index)", "is in force");
+    assertThat(search("{'filter':{'catalog.year':{'gt':5}}}"))
+        .contains("\"year\":999")
+        .doesNotContain("2026", "kept", "top");
+    assertThat(node.write(put("old", "catalog", 1, "{'year':999}")).outcomes())
+        .containsExactly("duplicate");
+
+    assertThat(node.command("config", "rollback").exitCode()).isZero();
+    cluster.restart(0);
+    cluster.awaitServing();
+    assertThat(search("{'filter':{'catalog.shelf':'top'}}")).contains("\"0999\"").doesNotContain("kept");
+    assertThat(node.get("/v1/items/new").status()).isEqualTo(200);
+    assertThat(cluster.data(0).resolve("search").toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void aValueThatDoesNotFitStopsTheChangeWhetherOrNotItIsInTheSample() throws IOException {
+    List<ItemId> ids = IntStream.range(0, 3000).mapToObj(i -> ItemId.of("v" + i)).sorted().toList();
+    String last = ids.getLast().toString();
+    node.write(put(last, "catalog", 1, "{'year':'unknown'}"));
+    String example = "in item '" + last + "', catalog.year is 'unknown', which is no long";
+    assertThat(apply(NUMERIC).err()).contains("nothing was applied", example);
+
+    node.write(
+        ids.stream().limit(ids.size() - 1L).map(id -> put(id.toString(), "catalog", 1, "{'year':'1'}")).toArray(String[]::new));
+    Run late = apply(NUMERIC);
+    assertThat(late.exitCode()).isNotZero();
+    assertThat(late.err()).contains("the change was not made", example);
+    assertThat(node.get("/v1/config").json().at("/groups/catalog/fields/year").asString()).isEqualTo("keyword");
+    assertThat(node.command("config", "cancel").err()).contains("no index is being built");
+
+    node.write(put(last, "catalog", 2, "{'year':'2'}"));
+    assertThat(apply(NUMERIC).exitCode()).isZero();
+    assertThat(search("{'filter':{'catalog.year':{'gte':1}},'count':true}")).contains("\"total\":3000");
+  }
+
+  private Run apply(String yaml) throws IOException {
+    return node.command("config", "apply", Files.writeString(folder.resolve("next.yaml"), yaml));
+  }
+
+  private String search(String body) {
+    return node.send("POST", "/v1/search", body.replace('\'', '"')).body();
+  }
+}
