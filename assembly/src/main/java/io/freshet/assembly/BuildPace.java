@@ -1,9 +1,10 @@
 package io.freshet.assembly;
 
 import java.time.Duration;
+
 /**
- * Makes the build of a second index bulk work. It comes in small pieces, and a replica rests between
- * them. The rests grow while live changes wait for the cut, and vanish when they do not.
+ * Makes the build of a second index bulk work. It comes in small pieces, and a replica rests
+ * between them. The rests grow while live changes wait for the cut, and vanish when they do not.
  */
 final class BuildPace {
   static final int ROWS_PER_PAGE = 512;
@@ -21,7 +22,9 @@ final class BuildPace {
    * @param waitedNanos how long the cut has stood still with changes waiting
    */
   void tick(long waitedNanos) {
-    share = Math.clamp(waitedNanos > LATE.toNanos() ? share * CUT_BACK : share + STEP_UP, LEAST_SHARE, 1);
+    share =
+        Math.clamp(
+            waitedNanos > LATE.toNanos() ? share * CUT_BACK : share + STEP_UP, LEAST_SHARE, 1);
   }
 
   /** Whether a replica that worked this long on its last piece has rested enough. */

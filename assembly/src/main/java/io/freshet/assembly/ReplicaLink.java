@@ -35,7 +35,7 @@ final class ReplicaLink {
   private static final Duration OVERDUE = Duration.ofMillis(800);
   private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
-  private static final Duration LONGEST_YIELD = Duration.ofSeconds(1);
+
   private static final int MAX_IN_FLIGHT = 32;
   private static final long MAX_BYTES_IN_FLIGHT = 16 << 20;
   private static final long OUT_OF_STEP = -1;
@@ -68,6 +68,11 @@ final class ReplicaLink {
   private long lastSentNanos;
   private long pausedUntilNanos;
   private boolean fetching;
+
+  // The last piece of a catch-up, from its fetch to the replica's answer.
+  private boolean afterPiece;
+  private long fetchedAtNanos;
+  private long answeredAtNanos;
 
   /**
    * @param publications starts a publication, with the shard and its cut
@@ -132,25 +137,27 @@ final class ReplicaLink {
    * When the link is idle: catches the replica up if it is behind the front, and else checks on it
    * now and then.
    *
-   * @param yielding whether a scan must leave room for live changes
+   * @param pace if given, the catch-up is bulk work
    */
-  void step(long front, boolean yielding) {
+  void step(long front, @Nullable BuildPace pace) {
     long now = env.loop().nanoTime();
     if (fetching || !inFlight.isEmpty() || now - pausedUntilNanos < 0) {
       return;
     }
-    if (yielding && scan != null && now - lastSentNanos < LONGEST_YIELD.toNanos()) {
+    if (pace != null
+        && afterPiece
+        && !pace.allowsNext(answeredAtNanos - fetchedAtNanos, now - answeredAtNanos)) {
       return;
     }
     ReplicaState known = state;
     if (known != null && promised < front) {
-      catchUp(known, front);
+      catchUp(known, front, pace != null);
     } else if (known == null || now - lastSentNanos > PROBE_PERIOD.toNanos()) {
       send(ReplicaMethods.PUBLISH, publications.get().build());
     }
   }
 
-  private void catchUp(ReplicaState known, long front) {
+  private void catchUp(ReplicaState known, long front, boolean paced) {
     Scan running = scan;
     long after = running != null ? running.after() : known.getOldest();
     FetchRequest.Builder request =
@@ -161,6 +168,11 @@ final class ReplicaLink {
           .setScan(true)
           .setFrom(running.next());
     }
+    if (paced) {
+      request.setLimit(running != null ? BuildPace.ROWS_PER_PAGE : BuildPace.SEQUENCES_PER_PIECE);
+    }
+    afterPiece = false;
+    fetchedAtNanos = env.loop().nanoTime();
     fetching = true;
     Futures.guard(
         env.loop(),
@@ -172,7 +184,9 @@ final class ReplicaLink {
                 pause();
               } else if (running != null) {
                 publishPage(running, reply);
-              } else if (reply.getTooOld()) {
+              } else if (reply.getTooOld()
+                  || (paced && after == 0 && reply.getThrough() < reply.getAsOf())) {
+                // A build prefers a scan, which gives each item once and is not read on the loop.
                 scan =
                     new Scan(
                         known.getIncarnation(),
@@ -218,6 +232,7 @@ final class ReplicaLink {
   }
 
   private void publishPiece(Generation.Builder piece) {
+    afterPiece = true;
     promised = OUT_OF_STEP;
     send(ReplicaMethods.PUBLISH_PIECE, publications.get().setGeneration(piece).build());
   }
@@ -234,6 +249,7 @@ final class ReplicaLink {
             .call(node, method, publication, timeout)
             .handle((reply, failure) -> {
               inFlight.remove(sent);
+              answeredAtNanos = env.loop().nanoTime();
               if (sent.number() > answeredNumber) {
                 answeredNumber = sent.number();
                 state = reply;

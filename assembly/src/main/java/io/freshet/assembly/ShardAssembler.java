@@ -36,9 +36,6 @@ final class ShardAssembler {
   private static final Duration URGENT_PERIOD = Duration.ofMillis(20);
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
 
-  /** While the cut has stood still for this long with changes waiting, a build holds back. */
-  private static final Duration LATE = Duration.ofMillis(120);
-
   /** Without notices for this long, it stops as soon as it sees another assembler's work. */
   private static final Duration SILENCE = Duration.ofMillis(600);
 
@@ -51,6 +48,7 @@ final class ShardAssembler {
   private final GenerationSource source;
   private final List<IndexLinks> indexes = new ArrayList<>();
   private final Deque<Long> unreleased = new ArrayDeque<>();
+  private final BuildPace pace = new BuildPace();
   private NodeId leader;
   private long noticed;
   private long noticedAtNanos;
@@ -108,6 +106,7 @@ final class ShardAssembler {
         silence > LONGEST_SILENCE.toNanos()
             || (silence > SILENCE.toNanos()
                 && links().anyMatch(link -> link.hasApplied(ownWork + 1)));
+    pace.tick(noticed > cut ? env.loop().nanoTime() - waitingSinceNanos : 0);
     followPlacement();
     step();
     return !stopped;
@@ -162,9 +161,9 @@ final class ShardAssembler {
     }
     release();
     closeGeneration();
-    boolean late = noticed > cut && env.loop().nanoTime() - waitingSinceNanos > LATE.toNanos();
+
     for (IndexLinks index : indexes) {
-      index.stream().forEach(link -> link.step(front, late && index.isBeingBuilt()));
+      index.stream().forEach(link -> link.step(front, index.isBeingBuilt() ? pace : null));
     }
   }
 

@@ -36,6 +36,11 @@ final class RowFetcher {
 
   /** Follows the notices. It runs in one task of the loop, so every row is as of one sequence. */
   FetchReply noticedAfter(Shard shard, long after) {
+    return noticedAfter(shard, after, Integer.MAX_VALUE);
+  }
+
+  /** The same, through at most this many sequences. */
+  FetchReply noticedAfter(Shard shard, long after, int limit) {
     FetchReply.Builder reply =
         FetchReply.newBuilder()
             .setAsOf(shard.sequence())
@@ -43,7 +48,7 @@ final class RowFetcher {
     if (after < shard.changes.tail()) {
       return reply.setTooOld(true).build();
     }
-    long through = shard.changes.spanning(after, maxReplyBytes);
+    long through = Math.min(after + limit, shard.changes.spanning(after, maxReplyBytes));
     int[] hiding = hidingGroups(shard);
     ByteWriter out = new ByteWriter(Math.clamp(300 * (through - after), 64, maxReplyBytes));
     for (long sequence = after + 1; sequence <= through; sequence++) {

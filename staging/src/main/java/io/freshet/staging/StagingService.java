@@ -224,8 +224,14 @@ public final class StagingService {
                   env.self() + " is behind the fence of shard " + request.getShard()))
           : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, pollsLeft - 1));
     }
+    int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
     return request.getScan()
-        ? fetcher.scan(shard, request.getAfter(), request.getFrom(), ROWS_PER_CATCH_UP_PAGE, false)
-        : completedFuture(fetcher.noticedAfter(shard, request.getAfter()));
+        ? fetcher.scan(
+            shard,
+            request.getAfter(),
+            request.getFrom(),
+            Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
+            false)
+        : completedFuture(fetcher.noticedAfter(shard, request.getAfter(), limit));
   }
 }

@@ -1,18 +1,19 @@
 package io.freshet.testbed.api;
 
+import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.ItemId;
+import io.freshet.testbed.api.Caller.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static io.freshet.testbed.api.Caller.put;
-import io.freshet.cli.cluster.LocalCluster;
-import io.freshet.testbed.api.Caller.Run;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,7 +40,11 @@ class RebuildTest {
   @BeforeEach
   void start() throws IOException {
     cluster =
-        LocalCluster.builder(folder.resolve("cluster")).nodes(1).yaml(YAML).jvmOptions("-Xmx512m").start();
+        LocalCluster.builder(folder.resolve("cluster"))
+            .nodes(1)
+            .yaml(YAML)
+            .jvmOptions("-Xmx512m")
+            .start();
     node = new Caller(cluster.url(0));
   }
 
@@ -71,7 +76,9 @@ class RebuildTest {
     assertThat(node.command("config", "rollback").exitCode()).isZero();
     cluster.restart(0);
     cluster.awaitServing();
-    assertThat(search("{'filter':{'catalog.shelf':'top'}}")).contains("\"0999\"").doesNotContain("kept");
+    assertThat(search("{'filter':{'catalog.shelf':'top'}}"))
+        .contains("\"0999\"")
+        .doesNotContain("kept");
     assertThat(node.get("/v1/items/new").status()).isEqualTo(200);
     assertThat(cluster.data(0).resolve("search").toFile().list()).hasSize(1);
   }
@@ -85,16 +92,21 @@ class RebuildTest {
     assertThat(apply(NUMERIC).err()).contains("nothing was applied", example);
 
     node.write(
-        ids.stream().limit(ids.size() - 1L).map(id -> put(id.toString(), "catalog", 1, "{'year':'1'}")).toArray(String[]::new));
+        ids.stream()
+            .limit(ids.size() - 1L)
+            .map(id -> put(id.toString(), "catalog", 1, "{'year':'1'}"))
+            .toArray(String[]::new));
     Run late = apply(NUMERIC);
     assertThat(late.exitCode()).isNotZero();
     assertThat(late.err()).contains("the change was not made", example);
-    assertThat(node.get("/v1/config").json().at("/groups/catalog/fields/year").asString()).isEqualTo("keyword");
+    assertThat(node.get("/v1/config").json().at("/groups/catalog/fields/year").asString())
+        .isEqualTo("keyword");
     assertThat(node.command("config", "cancel").err()).contains("no index is being built");
 
     node.write(put(last, "catalog", 2, "{'year':'2'}"));
     assertThat(apply(NUMERIC).exitCode()).isZero();
-    assertThat(search("{'filter':{'catalog.year':{'gte':1}},'count':true}")).contains("\"total\":3000");
+    assertThat(search("{'filter':{'catalog.year':{'gte':1}},'count':true}"))
+        .contains("\"total\":3000");
   }
 
   private Run apply(String yaml) throws IOException {
