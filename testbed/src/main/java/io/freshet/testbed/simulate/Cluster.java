@@ -41,6 +41,7 @@ final class Cluster {
   private final Map<SimulatedNode, Node> nodes = new HashMap<>();
   private final Set<SimulatedNode> destroyed = new HashSet<>();
   private Duration indexCost = Duration.ZERO;
+  private @Nullable SimulatedNode avoided;
 
   Cluster(World world, Referee referee, Checker checker, Shape shape) {
     this.world = world;
@@ -71,9 +72,16 @@ final class Cluster {
     return destroyed.contains(world.node(id));
   }
 
+  /** Any but the one that is avoided. */
   SimulatedNode anyMachine() {
     List<SimulatedNode> all = machines();
-    return all.get(world.random().nextInt(all.size()));
+    SimulatedNode drawn = all.get(world.random().nextInt(all.size()));
+    return drawn.equals(avoided) ? anyMachine() : drawn;
+  }
+
+  /** Keeps clients away from one machine, as a load balancer would. */
+  void avoid(@Nullable SimulatedNode machine) {
+    avoided = machine;
   }
 
   /** The node that runs on a machine, paused or not. */

@@ -110,7 +110,7 @@ final class Nemesis {
   }
 
   /** Leaders are where it hurts. */
-  private SimulatedNode victim() {
+  SimulatedNode victim() {
     Optional<SimulatedNode> leader =
         switch (random.nextInt(4)) {
           case 0 -> health.controlLeader();

@@ -10,6 +10,8 @@ public enum Scenario {
   OLD_DISK(3),
   /** A replica falls far behind, and either end fails while the snapshot travels. */
   SNAPSHOT(3),
+  /** One node at a time fails and returns, while every write must stay fresh. */
+  ONE_DOWN(3),
   /**
    * A bulk job offers far more than the index can take, beside live writes that must stay fresh.
    */
@@ -33,6 +35,7 @@ public enum Scenario {
     return switch (this) {
       case RANDOM, REBUILD -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
+      case ONE_DOWN -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
     };
@@ -44,6 +47,7 @@ public enum Scenario {
       case RANDOM -> scripts.randomFaults();
       case OLD_DISK -> scripts.oldDisk();
       case SNAPSHOT -> scripts.snapshotUnderFire();
+      case ONE_DOWN -> scripts.oneDown();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();

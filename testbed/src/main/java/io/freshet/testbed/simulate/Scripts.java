@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,12 +42,55 @@ final class Scripts {
   }
 
   void randomFaults() {
+    if (world.random().nextInt(4) == 0) {
+      referee.tell("faults begin with the first start");
+      cluster.machines().forEach(cluster::start);
+      simulation.nemesis.start();
+      runForUpTo(4000);
+      simulation.heal();
+    }
     simulation.boot();
     for (int round = 0; round < ROUNDS; round++) {
       simulation.nemesis.start();
       world.runFor(ROUND);
       simulation.heal();
     }
+  }
+
+  void oneDown() {
+    simulation.boot();
+    for (int round = 0; round < ROUNDS; round++) {
+      SimulatedNode victim = simulation.nemesis.victim();
+      cluster.avoid(victim);
+      simulation.clients.expectFreshness(true);
+      world.runFor(Duration.ofMillis(200));
+      runForUpTo(1000);
+      referee.tell(victim + " " + bringDown(victim));
+      runForUpTo(10_000);
+      simulation.heal();
+      cluster.avoid(null);
+      simulation.clients.expectFreshness(false);
+      world.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  private String bringDown(SimulatedNode victim) {
+    Map<String, Runnable> ways = new TreeMap<>();
+    ways.put("loses power", victim::crash);
+    ways.put("is killed", victim::kill);
+    ways.put("is stopped", () -> cluster.stop(victim));
+    ways.put("is frozen", victim::pause);
+    ways.put("is cut off", () -> world.network().isolate(victim.id()));
+    ways.put(
+        "hears nothing", () -> world.network().drop(message -> message.to().equals(victim.id())));
+    ways.put(
+        "is not heard", () -> world.network().drop(message -> message.from().equals(victim.id())));
+    ways.put("loses its disk", victim.disk()::wipe);
+    ways.put("has a full disk", victim.disk()::fill);
+    ways.put("has a slow disk", () -> victim.disk().slowDown(Duration.ofMillis(500)));
+    String way = List.copyOf(ways.keySet()).get(world.random().nextInt(ways.size()));
+    requireNonNull(ways.get(way)).run();
+    return way;
   }
 
   void oldDisk() {
