@@ -144,7 +144,10 @@ final class Cluster {
     }
   }
 
-  void destroy(SimulatedNode machine) {
+  /** Puts an empty machine at the address of each destroyed one. */
+void replaceDestroyed() { destroyed.clear(); }
+
+void destroy(SimulatedNode machine) {
     machine.disk().wipe();
     destroyed.add(machine);
   }
