@@ -33,6 +33,7 @@ Seeds are those of the build at the time.
 | A node stopped with a null pointer in MicroRaft (5 nodes, seed 292) | A handover's retry fired after its target had been removed | No membership change during a handover (01cb3ef) |
 | No query answered, for good (5 nodes, seed 82) | Drains shrank the cut's keepers to two, of which one had just been destroyed. The epoch could never be sealed | Keepers shrink only after the control group has |
 | A restarted node waited for ever (5 nodes, seed 105) | Its only witness was destroyed. That cannot be told from an old disk | Not a bug in the rule; `freshet vouch` is the way out |
+| No shard ever began (6 of 900 seeds, with faults three times as frequent) | A founder whose log was damaged before the founding started afresh as if the group existed, and so refused to found it | It keeps what it knew, as a wiped founder would |
 | Two shards never began (25 nodes, seed 30) | A machine was destroyed between the first placement and their founding, which needs every founder | Left as a documented limit: an empty node at that address ends it. Naming another founder could race with the first founding, and give one shard two histories |
 
 ## Mistakes in the tests themselves

@@ -139,9 +139,9 @@ public final class Consensus {
       }
       GroupReplica<?, ?> replica = replicas.get(group.name());
       if (replica != null) {
-        replica.startOver();
+        replica.startOver(group.state().getHeld());
       } else if (group.state().getIncarnation() != 0) {
-        log.write(Admission.newcomer(env.loop(), group.name(), true));
+        log.write(Admission.newcomer(env.loop(), group.name(), group.state().getHeld()));
       } else {
         log.write(removed(group.name()));
       }

@@ -311,9 +311,17 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
 
   /** Gives up this incarnation. Its store stays on the disk until a leader offers another. */
   void startOver() {
+    startOver(true);
+  }
+
+  /**
+   * @param held false if the group may not exist yet, so that this replica can still help to found
+   *     it
+   */
+  void startOver(boolean held) {
     halt();
     failedOpens = 0;
-    services.log().write(Admission.newcomer(services.loop(), stored.name(), true));
+    services.log().write(Admission.newcomer(services.loop(), stored.name(), held));
   }
 
   void checkpoint() {

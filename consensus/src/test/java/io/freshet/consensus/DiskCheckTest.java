@@ -285,6 +285,18 @@ class DiskCheckTest {
   }
 
   @Test
+  void founderWhoseLogIsDamagedBeforeTheFoundingStillHelpsToFound() {
+    cluster = new TestCluster(new World(1), 3, GROUP);
+    cluster.node(a).crash();
+    cluster.world.runFor(ofSeconds(3));
+    cluster.node(c).crash();
+    cluster.node(c).disk().corrupt(cluster.segments(c).getFirst(), 300);
+    cluster.start(c);
+    cluster.start(a);
+    cluster.assertConverges();
+  }
+
+  @Test
   void nodeThatLostItsStoreRejoinsByItself() {
     cluster.write(500);
     cluster.node(c).restart().disk().delete("raft/stores");
