@@ -23,7 +23,8 @@ of 15 rounds, on a machine that was otherwise fully loaded:
 
 In a profile of one node of three, at 15,000 changes and 200 queries a second on shared cores, the HTTP
 thread had 9% of the samples: 1.1% for reading changes, and 4% for parsing and rendering queries and
-replies. The JIT compiler had 42%. So no more work went into the parser.
+replies. The JIT compiler had 42%. At 40,000 changes a second and only the probes' queries, the thread had 10%, of which
+2.3 points were the reader and no method more than 0.4. So no more work went into the parser.
 
 Keys may come in any order. When `fields` precedes `group`, a second parser looks ahead for the group,
 so only such lines pay for it.

@@ -14,6 +14,7 @@ import io.freshet.server.Server;
 import io.freshet.server.ServerSettings;
 import io.freshet.server.security.NodeCredentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,7 +134,12 @@ public class NodeCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Server server = Server.start(settings(), defences());
+    Server server;
+    try {
+      server = Server.start(settings(), defences());
+    } catch (UncheckedIOException e) {
+      throw new CommandException(String.valueOf(e.getMessage()));
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "freshet-stop"));
     Optional<Throwable> failure = server.awaitStop();
     if (failure.isPresent()) {

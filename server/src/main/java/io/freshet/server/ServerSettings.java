@@ -5,6 +5,7 @@ import io.freshet.control.NodeSettings;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.security.NodeCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ public record ServerSettings(
   public ServerSettings {
     for (InetSocketAddress address : List.of(peerBind, httpBind)) {
       if (address.isUnresolved()) {
-        throw new InvalidInputException(
+        throw new UnavailableException(
             "the host name " + Names.quote(address.getHostString()) + " does not resolve");
       }
       if (credentials == null && !address.getAddress().isLoopbackAddress()) {

@@ -1,6 +1,6 @@
 package io.freshet.server.http;
 
-import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.security.NodeCredentials;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.TooLongFrameException;
@@ -67,7 +67,7 @@ public final class HttpListener implements AutoCloseable {
         vertx.deployVerticle(_ -> listenOnThisEventLoop(options)).await();
       }
     } catch (Exception e) {
-      throw new InvalidInputException(
+      throw new UnavailableException(
           "cannot serve HTTP on "
               + address.getHostString()
               + ":"
