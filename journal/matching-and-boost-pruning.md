@@ -38,8 +38,8 @@ survivors, and stop scoring a doc once its own boost and the remaining ceilings 
 The guess was a tenfold gain, from the first row. It was wrong: that row was slow because a filter that must be tested doc by
 doc made the conjunction's skipping useless, and the index's filter cache cured it for both. What remains is about a quarter.
 Bit sets were kept for that, because they do not fall off a cliff when a filter is new, and because one matcher then serves
-ranking, sorting, counting and vector filters. The price is a common word with neither filter nor boost, where Lucene's
-block-level score bounds do better than our one ceiling for each term.
+ranking, sorting, counting and vector filters. The price was a common word with neither filter nor boost, where Lucene's
+block-level score bounds did better than our one ceiling for each term, until the digests below.
 
 ## What the profile showed next
 
@@ -48,6 +48,29 @@ block-level score bounds do better than our one ceiling for each term.
   Segments outlive views, so `SegmentCache` (`20c5506`) keeps each term's place, and the docs of a prefix, for each segment.
   The viewers' mix went from 3,556 to 2,408 µs, and a one-letter prefix from 33,671 to 9,319 µs (consecutive runs).
 - Transparent huge pages for the heap: 2,744 against 2,246 µs, in one pair of runs.
+
+## Digests of common words
+
+The first comparison on a cluster gave 2,775 queries a second against OpenSearch's 2,065, short even of the required 1.5 times. On ten times more
+data, a plain word took 21 ms. Scoring the fields in a better order gained nothing measurable (3,498 against 3,419 µs).
+
+About 80 words cause nearly all the work, and their postings in a segment never change. So `CommonWord` (`52f43af`) keeps, for each segment, the docs that
+have the word in any field, and one byte a doc that bounds its score. The bound is a share of the word's ceiling, which leaves out its rarity, and
+uses average lengths rounded up; so it stays valid while the statistics move. Only docs whose bound times their boost reaches the threshold are scored.
+
+| Mean µs, with another seed | 200,000 items, before | after | 2,000,000, before | after |
+|---|---|---|---|---|
+| Viewers' mix, long run | 579 | 777 | 4,111 | 3,111 |
+| The commonest word | 1,394 | 889 | 17,126 | 3,846 |
+| The two commonest | 4,152 | 971 | 28,589 | 7,095 |
+| One word, no filter, no boost | 1,844 | 907 | 21,294 | 4,195 |
+
+These columns were taken a quarter of an hour apart, with different loads on the machine and different segments, which is why the first cell rose. Run side by
+side at 200,000 items, the mix went from 634 to 524 µs and the plain word from 1,501 to 939.
+
+A profile of a real node also showed 40% of query time in the index's in-memory text, which a quiet shard never drained. With all of this, and only the shown groups read
+for a hit (`e5a1332`), `bench --items 200000 --rate 0 --queries max --warm-up 60 --no-vectors --no-lookups` gave 5,606 queries a second on 4.4 of the 6 cores, in one run.
+The long warm-up matters: 40 s into a run on busy cores, the JIT compiler still took 36% of a node.
 
 ## The same order on every replica
 
@@ -64,11 +87,14 @@ an item match on one replica and not on the next, which a viewer would see as a 
 `AgainstBruteForceTest` works out each random request's meaning item by item, and walks every page through random gateways.
 It found that the average field length was rounded on its way into Lucene's `CollectionStatistics`, which moved scores in
 the fourth digit. Its first data set was smaller than one window, so it could not have seen a bug at a window's edge; it now
-also runs on a shard of 20,000 items.
+also runs on a shard of 20,000 items. Later it turned out that its text never left memory, so neither the cache nor the digests would have run;
+it now forces segments, changes items between searches, and fails when the digests' bounds are made 15% too low.
 
 `-word` was first meant to exclude a word. A title such as `gcc -O2` would then not have found itself, so exclusion became
 the `without` key.
 
 ## Still slow
 
-Facets and sorts on a keyword with many values read each match's record, at 2 to 3 µs a match: 0.3 to 1 s for a common word.
+Facets and sorts on a keyword with many values read each match's record, at 2 to 3 µs a match: 3.4 s for a common word among 2 million items.
+A search or a sort without words or a filter reads every item: 35 to 50 ms there. On small data, what is left of a word query is mostly opening postings in
+each segment and field, so fewer segments would help most.

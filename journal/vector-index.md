@@ -49,4 +49,6 @@ The log is on the heap: 174 bytes a slot at 128 dimensions, and up to three slot
 - That made a new worst case. When a filter leaves fewer true neighbours than are asked for, the threshold stays low and the bands widen
   to the whole log. Past a sixteenth of it, the filter is again evaluated once for all items (`20c5506`). The gain was small: a hybrid
   query, which asks for 100 neighbours, went from 24,145 to 19,900 µs.
+- The brute-force test at first demanded the exact 20 nearest on a shard large enough for the one-bit step, and other seeds failed it. That step is
+  approximate by design, so there the test now demands a recall of 0.98, and of each hit the filter, the order and the exact score.
 - A checkpoint writes each full block once, and its live slots as bits. The one-bit codes are computed again at start.
