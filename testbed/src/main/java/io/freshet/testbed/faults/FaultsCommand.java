@@ -86,7 +86,7 @@ public final class FaultsCommand implements Subcommand {
       split = ",",
       description =
           "The gateways of a running test cluster, which you strike yourself. This applies a"
-              + " configuration of its own. An admin key is read from FRESHET_KEY.")
+              + " configuration of its own. An admin key is read from FRESHET_API_KEY.")
   private List<String> urls = List.of();
 
   @Option(names = "--ca", description = "With --url: the authority's PEM file.")
@@ -144,7 +144,8 @@ public final class FaultsCommand implements Subcommand {
 
   private boolean runRemote() throws IOException {
     try (LaggingSource source = new LaggingSource(HostAndPort.fromString(lookupAddress));
-        Http http = new Http(urls, authority, System.getenv("FRESHET_KEY"), Trial.CLIENT_TIMEOUT)) {
+        Http http =
+            new Http(urls, authority, System.getenv("FRESHET_API_KEY"), Trial.CLIENT_TIMEOUT)) {
       http.call(0, "PUT", "/v1/config", Group.configuration(source.url()).getBytes(UTF_8))
           .require("apply the configuration");
       Recorder recorder = new Recorder(http, source);

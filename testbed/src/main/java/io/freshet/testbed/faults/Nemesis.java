@@ -80,6 +80,7 @@ final class Nemesis {
       case KILL_ALL -> crash(nodes.all());
       case ROLLING_RESTART -> nodes.all().forEach(this::restartGently);
       case OVERLOAD -> overload(clients);
+      case CRASH_IN_REBUILD -> crashInRebuild();
       case WIPED_DISK -> wipe(shardLeader());
       case OLD_FILES, OLD_SNAPSHOT -> restoreOldDisk(fault == Fault.OLD_SNAPSHOT);
       case CRASH_IN_TRANSFER -> crashInTransfer();
@@ -125,6 +126,22 @@ final class Nemesis {
     Tasks.sleep(hold);
     note.accept("lower the load", List.of());
     clients.surge(1);
+  }
+
+  /** Builds a second index while a search node dies, and a third while the control leader does. */
+  private void crashInRebuild() throws IOException {
+    String first = nodes.configuration();
+    String second = first.replace("title: text", "title: {type: text, phrases: false}");
+    rebuild(second, any(nodes.withRole("search")));
+    awaitHealth();
+    rebuild(first, controlLeader());
+  }
+
+  private void rebuild(String configuration, int victim) {
+    long index = trial.beginRebuild(configuration);
+    note.accept("build index " + index, List.of());
+    crash(List.of(victim));
+    trial.awaitIndex(index);
   }
 
   /** Once the wiped node is back, another one goes, so that its new copies must serve. */

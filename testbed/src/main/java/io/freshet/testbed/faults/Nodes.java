@@ -124,6 +124,10 @@ final class Nodes implements AutoCloseable {
     return Objects.requireNonNullElse(small, dir).resolve(host(node));
   }
 
+  String configuration() throws IOException {
+    return Files.readString(dir.resolve("config.yaml"));
+  }
+
   Path log(int node) {
     return dir.resolve(host(node) + ".log");
   }

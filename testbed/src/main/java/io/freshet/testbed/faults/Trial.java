@@ -1,5 +1,7 @@
 package io.freshet.testbed.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.load.Http;
@@ -61,6 +63,25 @@ final class Trial {
   JsonNode status() {
     Http.Reply reply = http.get(http.pick(), "/v1/status");
     return reply.isOk() ? reply.json() : MissingNode.getInstance();
+  }
+
+  /** Applies a configuration that needs a second index, and returns that index's number. */
+  long beginRebuild(String yaml) {
+    return http.call(http.pick(), "PUT", "/v1/config", yaml.getBytes(UTF_8))
+        .require("change the configuration")
+        .path("index")
+        .asLong();
+  }
+
+  void awaitIndex(long index) {
+    await(
+        "index " + index + " to serve alone",
+        () -> {
+          Http.Reply change = http.get(http.pick(), "/v1/config/change");
+          return change.isOk()
+              && change.json().path("index").asLong() == index
+              && change.json().path("state").asString().equals("settled");
+        });
   }
 
   void await(String what, BooleanSupplier condition) {
