@@ -51,7 +51,13 @@ final class ModelShard {
     List<ItemRecord> changedAfter(long from) {
       return records.values().stream()
           .filter(record -> record.row().sequence() > from)
-          .map(r -> new ItemRecord(r.id(), r.visibility(), r.row().withoutLargeValuesThrough(from)))
+          .map(r ->
+              new ItemRecord(
+                  r.id(),
+                  r.visibility(),
+                  r.row()
+                      .withoutLargeValues()
+                      .withValuesAfter(from, group -> r.row().cell(group).fields())))
           .toList();
     }
   }
