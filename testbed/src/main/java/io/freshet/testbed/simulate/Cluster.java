@@ -145,9 +145,11 @@ final class Cluster {
   }
 
   /** Puts an empty machine at the address of each destroyed one. */
-void replaceDestroyed() { destroyed.clear(); }
+  void replaceDestroyed() {
+    destroyed.clear();
+  }
 
-void destroy(SimulatedNode machine) {
+  void destroy(SimulatedNode machine) {
     machine.disk().wipe();
     destroyed.add(machine);
   }

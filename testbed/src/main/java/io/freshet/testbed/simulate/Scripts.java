@@ -47,10 +47,10 @@ final class Scripts {
       cluster.machines().forEach(cluster::start);
       simulation.nemesis.start();
       runForUpTo(4000);
-simulation.nemesis.heal();
-// A cluster, and each of its shards, is founded only by all the nodes that were named for it.
-cluster.replaceDestroyed();
-simulation.heal();
+      simulation.nemesis.heal();
+      // A cluster, and each of its shards, is founded only by all the nodes that were named for it.
+      cluster.replaceDestroyed();
+      simulation.heal();
     }
     simulation.boot();
     for (int round = 0; round < ROUNDS; round++) {

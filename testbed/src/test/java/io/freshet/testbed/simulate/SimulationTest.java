@@ -19,6 +19,7 @@ class SimulationTest {
     "RANDOM, 7, 8",
     "OLD_DISK, 3, 6",
     "SNAPSHOT, 3, 6",
+    "ONE_DOWN, 3, 6",
     "FLOOD, 3, 1",
     "REBUILD, 3, 6",
     "REBUILD, 5, 4",
