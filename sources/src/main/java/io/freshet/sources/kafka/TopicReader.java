@@ -80,7 +80,7 @@ final class TopicReader {
             activity.secrets(),
             Map.of(
                 "group.id", "freshet-" + context.clusterId() + "-" + activity.name(),
-                "group.instance.id", "connector",
+                "group.instance.id", "freshet-" + activity.name(),
                 "client.id", "freshet-" + activity.name()));
   }
 
