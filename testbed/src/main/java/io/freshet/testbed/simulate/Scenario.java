@@ -12,6 +12,8 @@ public enum Scenario {
   SNAPSHOT(3),
   /** One node at a time fails and returns, while every write must stay fresh. */
   ONE_DOWN(3),
+  /** Every node loses power in the instant that a write is acknowledged. */
+  POWER_CUT(1),
   /**
    * A bulk job offers far more than the index can take, beside live writes that must stay fresh.
    */
@@ -35,7 +37,7 @@ public enum Scenario {
     return switch (this) {
       case RANDOM, REBUILD -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
-      case ONE_DOWN -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
+      case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
     };
@@ -48,6 +50,7 @@ public enum Scenario {
       case OLD_DISK -> scripts.oldDisk();
       case SNAPSHOT -> scripts.snapshotUnderFire();
       case ONE_DOWN -> scripts.oneDown();
+      case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();

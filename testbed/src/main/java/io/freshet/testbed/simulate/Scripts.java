@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 final class Scripts {
   private static final String SNAPSHOT_PAGE = "raft.v1.page";
   private static final int ROUNDS = 2;
+  private static final int POWER_CUTS = 4;
   private static final Duration ROUND = Duration.ofSeconds(7);
   private static final int FLOOD_BATCHES = 12;
   private static final int FLOOD_BATCH_ROWS = 1000;
@@ -56,6 +57,18 @@ final class Scripts {
     for (int round = 0; round < ROUNDS; round++) {
       simulation.nemesis.start();
       world.runFor(ROUND);
+      simulation.heal();
+    }
+  }
+
+  void powerCuts() {
+    simulation.boot();
+    for (int round = 0; round < POWER_CUTS; round++) {
+      runForUpTo(1500);
+      long answered = simulation.clients.writes();
+      world.runUntil(() -> simulation.clients.writes() > answered);
+      referee.tell("every node loses power");
+      cluster.machines().forEach(SimulatedNode::crash);
       simulation.heal();
     }
   }

@@ -48,7 +48,8 @@ public final class SimulateCommand implements Subcommand {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "random (default), old-disk, snapshot, one-down, flood, fleet or rebuild.")
+      description =
+          "random (default), old-disk, snapshot, one-down, power-cut, flood, fleet or rebuild.")
   private String scenario = "random";
 
   @Option(

@@ -20,6 +20,7 @@ class SimulationTest {
     "OLD_DISK, 3, 6",
     "SNAPSHOT, 3, 6",
     "ONE_DOWN, 3, 6",
+    "POWER_CUT, 3, 6",
     "FLOOD, 3, 1",
     "REBUILD, 3, 6",
     "REBUILD, 5, 4",
@@ -51,7 +52,7 @@ class SimulationTest {
 
   @ParameterizedTest(name = "without {0}")
   @CsvSource({
-    "FSYNC_BEFORE_ACK, RANDOM, ACKNOWLEDGED_WRITES_SURVIVE",
+    "FSYNC_BEFORE_ACK, POWER_CUT, ACKNOWLEDGED_WRITES_SURVIVE",
     "DISK_CHECK, OLD_DISK, ACKNOWLEDGED_WRITES_SURVIVE",
     "FETCH_FENCE, RANDOM, SERVED_EXACTLY_AT_THE_CUT",
     "EXACT_CUT, RANDOM, SERVED_EXACTLY_AT_THE_CUT",
