@@ -148,4 +148,75 @@ public final class Fields {
   public String toString() {
     return Arrays.deepToString(toArray(0));
   }
+
+  /** Finds values in the encoding, for a reader that decodes only some of them. */
+  public Slices slices(int fields) {
+    return new Slices(fields);
+  }
+
+  /** Where each of the first fields lies in {@link #bytes}. */
+  public final class Slices {
+    /** For each field: its tag, and where its value starts and ends. An absent one ends at 0. */
+    private final int[] places;
+
+    private Slices(int fields) {
+      places = new int[3 * fields];
+      for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+        int header = in.varint32();
+        int at = 3 * (header >>> TAG_BITS);
+        if (at >= places.length) {
+          break;
+        }
+        places[at] = header & ((1 << TAG_BITS) - 1);
+        places[at + 1] = in.position();
+        switch (places[at]) {
+          case STRING, VECTOR -> in.skip(in.varint32());
+          case STRINGS -> {
+            for (int left = in.varint32(); left > 0; left--) {
+              in.skip(in.varint32());
+            }
+          }
+          case DOUBLE -> in.fixed64();
+          default -> in.varint();
+        }
+        places[at + 2] = in.position();
+      }
+    }
+
+    public boolean isSame(int field, Slices other) {
+      int at = 3 * field;
+      return places[at] == other.places[at]
+          && Arrays.equals(
+              bytes,
+              places[at + 1],
+              places[at + 2],
+              other.bytes(),
+              other.places[at + 1],
+              other.places[at + 2]);
+    }
+
+    public @Nullable Object get(int field) {
+      return places[3 * field + 2] == 0 ? null : read(readerAt(field), places[3 * field]);
+    }
+
+    /** The UTF-8 of a field that is one string, without a copy; null for any other. */
+    public @Nullable ByteBuffer utf8(int field) {
+      if (places[3 * field + 2] == 0 || places[3 * field] != STRING) {
+        return null;
+      }
+      ByteReader in = readerAt(field);
+      int length = in.varint32();
+      return ByteBuffer.wrap(bytes, in.position(), length);
+    }
+
+    private ByteReader readerAt(int field) {
+      ByteReader in = new ByteReader(bytes);
+      in.skip(places[3 * field + 1]);
+      return in;
+    }
+
+    private byte[] bytes() {
+      return bytes;
+    }
+  }
 }

@@ -19,6 +19,7 @@ import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -26,7 +27,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
@@ -207,23 +207,23 @@ final class FieldIndexes implements Closeable {
       return false;
     }
     Group group = groups.get(groupId);
-    @Nullable Object[] old = decode(before, group);
-    @Nullable Object[] now = decode(after, group);
+    Fields.Slices old = slices(before, group);
+    Fields.Slices now = slices(after, group);
     for (Other field : group.others) {
-      if (!Objects.deepEquals(old[field.id()], now[field.id()])) {
-        field.setter().set(ordinal, now[field.id()]);
+      if (!now.isSame(field.id(), old)) {
+        field.setter().set(ordinal, now.get(field.id()));
       }
     }
     for (Text field : group.texts) {
-      if (!Objects.equals(old[field.id()], now[field.id()])) {
+      if (!now.isSame(field.id(), old)) {
         return true;
       }
     }
     return false;
   }
 
-  private static @Nullable Object[] decode(@Nullable Fields value, Group group) {
-    return (value == null ? Fields.EMPTY : value).toArray(group.slots);
+  private static Fields.Slices slices(@Nullable Fields value, Group group) {
+    return (value == null ? Fields.EMPTY : value).slices(group.slots);
   }
 
   /** Replaces the item's text document. */
@@ -231,16 +231,17 @@ final class FieldIndexes implements Closeable {
     text.startDocument(ordinal, isVisible(ordinal));
     for (int id : textGroups) {
       Group group = groups.get(id);
-      @Nullable Object[] held = decode(values.of(ordinal, id), group);
+      Fields.Slices held = slices(values.of(ordinal, id), group);
       for (Text field : group.texts) {
-        if (held[field.id()] instanceof String words) {
+        ByteBuffer words = held.utf8(field.id());
+        if (words != null) {
           indexWords(field.field(), words);
         }
       }
     }
   }
 
-  private void indexWords(TermField field, String words) {
+  private void indexWords(TermField field, ByteBuffer words) {
     text.index(
         field,
         terms ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.CharStreams;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -53,7 +54,7 @@ public final class TextAnalyzer extends Analyzer {
       length = text.length();
       words.clear();
       splitter.split(
-          text,
+          ByteBuffer.wrap(text.getBytes(UTF_8)),
           (bytes, from, to, positions, start, end) ->
               words.add(
                   new Word(new String(bytes, from, to - from, UTF_8), positions, start, end)));

@@ -1,9 +1,12 @@
 package io.freshet.search.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -29,7 +32,7 @@ final class WordSplitter {
   /** Longer words are left out, which keeps every term below Lucene's limit. */
   static final int MAX_WORD_CHARS = 255;
 
-  private static final int MAX_REMEMBERED_CHARS = 24;
+  private static final int MAX_REMEMBERED_BYTES = 48;
   private static final int SLOT_BITS = 17;
   private static final int BATCH = 64;
   private static final int LOWER_CASE = 0x20;
@@ -64,20 +67,23 @@ final class WordSplitter {
     /**
      * @param term its UTF-8 is in [from, to), and only for the time of the call
      * @param step how many positions it is after the one before
-     * @param start where it starts in the text
+     * @param start where it starts in the text, in chars
      * @param end where it ends in the text
      */
     void accept(byte[] term, int from, int to, int step, int start, int end);
   }
 
-  /** A run and its terms, each as its step, start, end, length and bytes. */
-  private record Answer(char[] run, byte[] terms) {}
+  /**
+   * A run, and then its length in chars and its terms, each as its step, start, end, length and
+   * bytes.
+   */
+  private record Answer(byte[] run, byte[] terms) {}
 
   /** Shared without locks: an answer is immutable, and a newer one just takes its slot. */
   private static final Answer[] ANSWERS = new Answer[PLAIN + 1];
 
   static {
-    Arrays.fill(ANSWERS, new Answer(new char[0], new byte[0]));
+    Arrays.fill(ANSWERS, new Answer(new byte[0], new byte[0]));
   }
 
   private final byte[] word = new byte[MAX_WORD_CHARS];
@@ -87,19 +93,25 @@ final class WordSplitter {
   private final int[] ends = new int[BATCH];
   private final int[] slots = new int[BATCH];
 
+  /** What to add to the index of the next run's first byte to get its place in the text. */
+  private int charsLessBytes;
+
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
   private int touched;
 
-  void split(String text, Sink sink) {
-    char[] chars = text.toCharArray();
+  @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
+  void split(ByteBuffer utf8, Sink sink) {
+    byte[] text = utf8.array();
+    int limit = utf8.limit();
+    charsLessBytes = -utf8.position();
     int runs = 0;
-    for (int start = 0, end; start < chars.length; start = end + 1) {
+    for (int start = utf8.position(), end; start < limit; start = end + 1) {
       int hash = 0;
       boolean isPlain = true;
-      for (end = start; end < chars.length && !isSpace(chars[end]); end++) {
-        hash = (hash + chars[end]) * 0x9E3779B1;
-        isPlain &= isLetterOrDigit(chars[end]);
+      for (end = start; end < limit && !isSpace(text[end]); end++) {
+        hash = (hash + text[end]) * 0x9E3779B1;
+        isPlain &= isLetterOrDigit(text[end]);
       }
       if (end > start) {
         starts[runs] = start;
@@ -108,14 +120,14 @@ final class WordSplitter {
             isPlain && end - start <= MAX_WORD_CHARS ? PLAIN : hash >>> (Integer.SIZE - SLOT_BITS);
       }
       if (runs == BATCH) {
-        emit(chars, runs, sink);
+        emit(text, runs, sink);
         runs = 0;
       }
     }
-    emit(chars, runs, sink);
+    emit(text, runs, sink);
   }
 
-  private void emit(char[] chars, int runs, Sink sink) {
+  private void emit(byte[] text, int runs, Sink sink) {
     // Read in one loop, the answers' cache misses overlap.
     int sum = 0;
     for (int run = 0; run < runs; run++) {
@@ -128,38 +140,39 @@ final class WordSplitter {
       int end = ends[run];
       if (slots[run] == PLAIN) {
         for (int at = start; at < end; at++) {
-          word[at - start] = (byte) (chars[at] | LOWER_CASE);
+          word[at - start] = (byte) (text[at] | LOWER_CASE);
         }
-        sink.accept(word, 0, end - start, 1, start, end);
+        sink.accept(word, 0, end - start, 1, start + charsLessBytes, end + charsLessBytes);
       } else {
-        replay(termsOf(chars, start, end, slots[run]), start, sink);
+        int length = replay(termsOf(text, start, end, slots[run]), start + charsLessBytes, sink);
+        charsLessBytes += length - (end - start);
       }
     }
   }
 
-  private static boolean isLetterOrDigit(char next) {
+  private static boolean isLetterOrDigit(byte next) {
     return (char) ((next | LOWER_CASE) - 'a') < 26 || (char) (next - '0') < 10;
   }
 
-  private static boolean isSpace(char next) {
-    return next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r');
+  private static boolean isSpace(byte next) {
+    return next == ' ' || next == '\n' || next == '\t' || next == '\r';
   }
 
-  private static byte[] termsOf(char[] chars, int start, int end, int slot) {
-    if (end - start > MAX_REMEMBERED_CHARS) {
-      return askIcu(new String(chars, start, end - start));
+  private static byte[] termsOf(byte[] text, int start, int end, int slot) {
+    if (end - start > MAX_REMEMBERED_BYTES) {
+      return askIcu(new String(text, start, end - start, UTF_8));
     }
     Answer answer = ANSWERS[slot];
-    if (!Arrays.equals(answer.run, 0, answer.run.length, chars, start, end)) {
-      char[] run = Arrays.copyOfRange(chars, start, end);
-      answer = new Answer(run, askIcu(new String(run)));
+    if (!Arrays.equals(answer.run, 0, answer.run.length, text, start, end)) {
+      byte[] run = Arrays.copyOfRange(text, start, end);
+      answer = new Answer(run, askIcu(new String(run, UTF_8)));
       ANSWERS[slot] = answer;
     }
     return answer.terms;
   }
 
   private static byte[] askIcu(String run) {
-    ByteWriter terms = new ByteWriter(32);
+    ByteWriter terms = new ByteWriter(32).varint(run.length());
     try (TokenStream tokens = ICU.tokenStream("", run)) {
       TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute step = tokens.getAttribute(PositionIncrementAttribute.class);
@@ -178,8 +191,11 @@ final class WordSplitter {
     return terms.toByteArray();
   }
 
-  private static void replay(byte[] terms, int runStart, Sink sink) {
-    for (ByteReader in = new ByteReader(terms); in.hasMore(); ) {
+  /** Returns the run's length in chars. */
+  private static int replay(byte[] terms, int runStart, Sink sink) {
+    ByteReader in = new ByteReader(terms);
+    int runLength = in.varint32();
+    while (in.hasMore()) {
       int step = in.varint32();
       int start = runStart + in.varint32();
       int end = runStart + in.varint32();
@@ -187,5 +203,6 @@ final class WordSplitter {
       sink.accept(terms, in.position(), in.position() + length, step, start, end);
       in.skip(length);
     }
+    return runLength;
   }
 }
