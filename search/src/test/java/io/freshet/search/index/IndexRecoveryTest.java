@@ -81,6 +81,26 @@ class IndexRecoveryTest {
   }
 
   @Test
+  void anIdleIndexMergesItsSegments() throws IOException {
+    Random random = new Random(17);
+    ModelShard shard = new ModelShard(random, 2000);
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    try (ShardIndex index = node.open(root)) {
+      for (int generation = 0; generation < 20; generation++) {
+        advance(index, shard.change(300)).view().release();
+      }
+      for (int second = 0; second < 40; second++) {
+        node.step();
+        index.tidy();
+      }
+      ViewCheck merged = advance(index, shard.change(0));
+      // Two segments at most, and the overlay.
+      assertThat(merged.view().reader().leaves()).hasSizeLessThanOrEqualTo(3);
+      merged.run(shard);
+    }
+  }
+
+  @Test
   void theDiskStaysFlatWhileItemsAreRewritten() throws IOException {
     Random random = new Random(13);
     ModelShard shard = new ModelShard(random, 200);

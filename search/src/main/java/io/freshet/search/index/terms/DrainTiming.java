@@ -10,6 +10,7 @@ import java.time.Duration;
 final class DrainTiming {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final int MOST_DOCS_IN_A_QUIET_PERIOD = 2500;
+  private static final int MOST_DOCS_IN_AN_IDLE_PERIOD = 250;
   private static final int LEAST_DOCS = 2000;
   private static final int MOST_PERIODS = 8;
 
@@ -17,11 +18,17 @@ final class DrainTiming {
   private long periodStartNanos;
   private int docsAtPeriodStart;
   private int periods;
+  private boolean idle;
 
   /** A new overlay has begun. */
   void restart() {
     started = false;
     periods = 0;
+  }
+
+  /** Whether next to nothing was written in the last period. */
+  boolean isIdle() {
+    return idle;
   }
 
   boolean isDue(long nowNanos, int docs) {
@@ -31,6 +38,7 @@ final class DrainTiming {
         return false;
       }
       boolean quiet = docs - docsAtPeriodStart <= MOST_DOCS_IN_A_QUIET_PERIOD;
+      idle = docs - docsAtPeriodStart <= MOST_DOCS_IN_AN_IDLE_PERIOD;
       periods = quiet ? periods : periods + 1;
       due = docs >= LEAST_DOCS && (quiet || periods >= MOST_PERIODS);
     }

@@ -11,6 +11,8 @@ import java.util.List;
 final class MergeChoice {
   private static final int MAX_SEGMENTS = 6;
   private static final int LEAST_MERGED = 3;
+  private static final int MAX_IDLE_SEGMENTS = 2;
+  private static final double LEAST_SHARE_WORTH_REWRITING_ALL = 0.2;
   private static final double MAX_REPLACED_SHARE = 0.4;
 
   private MergeChoice() {}
@@ -27,6 +29,18 @@ final class MergeChoice {
       return segments.stream().filter(s -> isWasteful(s.maxDoc(), s.currentCount())).toList();
     }
     return segments.size() > MAX_SEGMENTS ? smallest(segments) : List.of();
+  }
+
+  /** With CPU to spare: everything, unless the largest segment is nearly everything already. */
+  static List<Segment> whileIdle(List<Segment> largestFirst) {
+    if (largestFirst.size() <= MAX_IDLE_SEGMENTS) {
+      return among(largestFirst);
+    }
+    List<Segment> rest = largestFirst.subList(1, largestFirst.size());
+    long docs = rest.stream().mapToLong(Segment::currentCount).sum();
+    return docs < LEAST_SHARE_WORTH_REWRITING_ALL * largestFirst.getFirst().currentCount()
+        ? rest
+        : largestFirst;
   }
 
   private static boolean isWasteful(long docs, long current) {

@@ -207,7 +207,10 @@ public final class TermIndex implements Closeable {
     }
     if (merge == null) {
       onDisk().stream().filter(segment -> segment.currentCount() == 0).forEach(this::retire);
-      List<Segment> chosen = MergeChoice.among(onDisk());
+      List<Segment> chosen =
+          timing.isIdle() && drains.isEmpty()
+              ? MergeChoice.whileIdle(onDisk())
+              : MergeChoice.among(onDisk());
       merge = chosen.isEmpty() ? null : rewrite(space.lanes().merges(), chosen);
     }
   }
