@@ -57,7 +57,7 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--scenario",
       description =
-          "Stages a failure: lagging-replica, hot-items, bulk-flood, ban or reindex."
+          "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, ban or reindex."
               + " The last two also come as NAME-with-crash.")
   private @Nullable String scenarioName;
 

@@ -62,6 +62,24 @@ class ScenariosTest {
   }
 
   @Test
+  void aBanAndItsLiftingReachEveryItem() {
+    JsonNode result = bench("--scenario ban --scale 0.02 --nodes 1");
+
+    assertThat(failedChecks(result)).as("%s", result).isEmpty();
+    assertThat(result.at("/checks/scenario").toString()).doesNotContain("backwards", "never ended");
+    assertThat(result.at("/phases/0/figures/slowest_fan_out_seconds").asDouble()).isPositive();
+  }
+
+  @Test
+  void aReindexSwitchesWithoutAWrongAnswer() {
+    JsonNode result = bench("--scenario reindex");
+
+    assertThat(failedChecks(result)).as("%s", result).isEmpty();
+    assertThat(result.at("/checks/scenario").toString()).doesNotContain("no switch");
+    assertThat(result.at("/phases/0/figures/reindex_seconds").asDouble()).isPositive();
+  }
+
+  @Test
   void anUnknownScenarioIsRefusedWithTheNearestName() {
     Run run = Run.of("bench --scenario hot-item");
 
