@@ -3,8 +3,9 @@ package io.freshet.assembly;
 import java.time.Duration;
 
 /**
- * Makes the build of a second index bulk work. It comes in small pieces, and a replica rests
- * between them. The rests grow while live changes wait for the cut, and vanish when they do not.
+ * Makes the build of a second index, or of a new replica, bulk work. It comes in small pieces, and
+ * a replica rests between them. The rests grow while live changes wait for the cut, and vanish when
+ * they do not.
  */
 final class BuildPace {
   static final int ROWS_PER_PAGE = 512;

@@ -52,7 +52,13 @@ final class IndexLinks {
     return links.values().stream();
   }
 
-  boolean isBeingBuilt() {
+  /** A second index can wait, and so can a new replica of one that others serve. */
+  boolean isBulkWork(ReplicaLink link, long front) {
+    return isBeingBuilt()
+        || (!link.hasApplied(1) && stream().anyMatch(other -> other.isPrompt(front)));
+  }
+
+  private boolean isBeingBuilt() {
     return index > configuration().index();
   }
 

@@ -163,7 +163,7 @@ final class ShardAssembler {
     closeGeneration();
 
     for (IndexLinks index : indexes) {
-      index.stream().forEach(link -> link.step(front, index.isBeingBuilt() ? pace : null));
+      index.stream().forEach(link -> link.step(front, index.isBulkWork(link, front) ? pace : null));
     }
   }
 

@@ -58,6 +58,7 @@ public final class SearchReplicas implements Views {
 
   private final Set<Integer> tidied = new HashSet<>();
   private final Set<Integer> ready = new HashSet<>();
+  private long servingIndex;
   private boolean closed;
 
   public SearchReplicas(
@@ -98,10 +99,11 @@ public final class SearchReplicas implements Views {
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
       }
-      if (!placedHere) {
+      if (!placedHere || configuration.index() != servingIndex) {
         report(key.shard(), false);
       }
     }
+    servingIndex = configuration.index();
     for (Placement placement : map.shards()) {
       if (placement.search().contains(env.self())) {
         if (tidied.add(placement.shard())) {
@@ -159,7 +161,7 @@ public final class SearchReplicas implements Views {
     return key.index() != present.index()
         ? answer
         : answer.whenComplete((state, failure) -> {
-          if (failure != null || state.getNewest() == 0) {
+          if (failure != null) {
             report(shard, false);
           } else if (publication.getCut() > 0
               && state.getViewsCount() > 0

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A node is emptied, and then given its share again as if it had just joined. Live changes must
- * stay fresh while the replicas move. It needs more nodes than copies.
+ * A node is emptied, and then given replicas again as if it had just joined. Live changes must stay
+ * fresh while the replicas move. It needs more nodes than copies.
  */
 public final class Drain implements Scenario {
   private static final Duration PATIENCE = Duration.ofHours(1);
