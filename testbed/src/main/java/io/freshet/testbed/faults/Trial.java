@@ -138,6 +138,8 @@ final class Trial {
     if (live.isEmpty()) {
       throw new CommandException("no node answers");
     }
+    // One read first, so that a cluster that is stuck costs one wait.
+    readLast(live.getFirst(), Question.Kind.STAGED, List.of(items.getFirst()));
     try (Tasks readers = new Tasks(FINAL_READERS)) {
       for (Item item : items) {
         int node = live.get(item.number() % live.size());
