@@ -192,7 +192,9 @@ final class Clients implements AutoCloseable {
     int first = random.nextInt(http.nodes());
     return () -> {
       recorder.deliver("", List.of(change));
-      for (int i = 0, sightings = 0; reading && i < CHASE_READS && sightings < CHASE_SIGHTINGS; i++) {
+      for (int i = 0, sightings = 0;
+          reading && i < CHASE_READS && sightings < CHASE_SIGHTINGS;
+          i++) {
         Event.Read read = recorder.ask((first + i) % http.nodes(), search);
         if (read.isAnswered()
             && read.shown(read.json()).stream()
