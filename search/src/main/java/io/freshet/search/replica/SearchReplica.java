@@ -77,13 +77,14 @@ final class SearchReplica {
       index = open;
       boolean accepted =
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
+      boolean gotFaster = !publication.hasGeneration() && open.tidy();
       Progress progress = open.progress();
       // With a generation waiting, the cut has moved on without this replica, and a view would be
       // wasted.
       if (progress.isExact()
           && waitingGenerations.get() == 0
           && progress.oldest() >= publication.getCut()
-          && !views.holds(progress.oldest())) {
+          && (gotFaster || !views.holds(progress.oldest()))) {
         views.add(open.openView());
       }
       return ReplicaState.newBuilder()

@@ -26,8 +26,12 @@ final class ViewShelf {
   private final Deque<Superseded> superseded = new ArrayDeque<>();
   private long cut;
 
+  /** Takes the place of any view at the same sequence. */
   synchronized void add(IndexView view) {
-    views.put(view.sequence(), view);
+    IndexView replaced = views.put(view.sequence(), view);
+    if (replaced != null) {
+      replaced.release();
+    }
     NavigableMap<Long, IndexView> unreleased = views.tailMap(cut, false);
     if (unreleased.size() > MAX_UNRELEASED) {
       unreleased.pollFirstEntry().getValue().release();
