@@ -155,6 +155,20 @@ final class LeaderReads {
     return reply.getTooOld() ? Optional.empty() : Optional.of(notices);
   }
 
+  /** The age of the first change after a sequence. */
+  static ReadReply age(Shard shard, long after, long nowNanos) {
+    ByteWriter out = new ByteWriter(16);
+    if (after >= shard.changes.tail() && after < shard.sequence()) {
+      out.varint(nowNanos - shard.changes.appliedAtNanos(after + 1));
+    }
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  static Optional<Duration> toAge(ReadReply reply) {
+    ByteReader in = new ByteReader(reply.getPayload());
+    return in.hasMore() ? Optional.of(Duration.ofNanos(in.varint())) : Optional.empty();
+  }
+
   static ReadReply status(ShardLeader leader) {
     return reply(leader.shard()).setStanding(leader.standing()).build();
   }

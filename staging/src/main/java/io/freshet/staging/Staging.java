@@ -98,5 +98,13 @@ public interface Staging {
   /** The notices after a sequence, in order; absent if they are too old and a scan must do. */
   CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit);
 
+  /**
+   * How long ago the shard's leader applied a sequence; absent if it no longer remembers. A leader
+   * that got it late, or replayed it after a restart, counts from then.
+   */
+  default CompletableFuture<Optional<Duration>> age(int shard, long sequence) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   CompletableFuture<ShardStatus> status(int shard);
 }

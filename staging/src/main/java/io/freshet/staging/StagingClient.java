@@ -158,6 +158,12 @@ final class StagingClient implements Staging {
   }
 
   @Override
+  public CompletableFuture<Optional<Duration>> age(int shard, long sequence) {
+    return ask(StagingMethods.AGE, about(shard, null).setAfter(sequence - 1))
+        .thenApply(LeaderReads::toAge);
+  }
+
+  @Override
   public CompletableFuture<ShardStatus> status(int shard) {
     return ask(StagingMethods.STATUS, about(shard, null))
         .thenApply(reply -> LeaderReads.toStatus(shard, reply));

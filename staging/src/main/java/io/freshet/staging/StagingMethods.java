@@ -35,6 +35,7 @@ public final class StagingMethods {
   static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
   static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
   static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
+  static final Rpc.Method<ReadRequest, ReadReply> AGE = read("staging.age", false);
   static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
 
   private StagingMethods() {}

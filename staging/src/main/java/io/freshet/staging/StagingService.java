@@ -88,6 +88,11 @@ public final class StagingService {
     serveRead(
         StagingMethods.NOTICES,
         (leader, request) -> completedFuture(LeaderReads.notices(leader.shard(), request)));
+    serveRead(
+        StagingMethods.AGE,
+        (leader, request) ->
+            completedFuture(
+                LeaderReads.age(leader.shard(), request.getAfter(), env.loop().nanoTime())));
     serveRead(StagingMethods.STATUS, (leader, _) -> completedFuture(LeaderReads.status(leader)));
     env.loop().repeat(TICK, this::tick);
   }

@@ -27,6 +27,7 @@ public final class Api {
       routes.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
       routes.addAll(new QueryRoutes(backend).routes());
       routes.addAll(new StagingRoutes(backend).routes());
+      routes.addAll(new ExplainRoutes(backend).routes());
       routes.addAll(new FeedRoutes(backend).routes());
       routes.addAll(new JobRoutes(backend.metadata()).routes());
       routes.addAll(new ConfigRoutes(backend).routes());

@@ -89,6 +89,44 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/StagingRow"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/explain/{id}:
+    get:
+      operationId: explainItem
+      summary: Why an item looks as it does. docs/audit.md explains each key.
+      x-roles: [admin]
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+      responses:
+        "200":
+          description: Staging beside search, also for an item that neither has.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, shard, sequence, cut, staged, served, groups]
+                properties:
+                  id: {type: string}
+                  shard: {type: integer}
+                  sequence: {type: integer}
+                  cut: {type: integer}
+                  staged: {enum: [visible, hidden, deleted, absent]}
+                  served: {enum: [visible, hidden, deleted, absent]}
+                  deleted_at: {$ref: "#/components/schemas/Version"}
+                  hidden_because: {type: string}
+                  groups:
+                    type: object
+                    additionalProperties:
+                      type: object
+                      properties:
+                        announced: {$ref: "#/components/schemas/Version"}
+                        staged: {$ref: "#/components/schemas/Version"}
+                        served: {$ref: "#/components/schemas/Version"}
+                        arrived: {enum: [live, bulk]}
+                        sequence: {type: integer}
+                        changed_at: {type: string, format: date-time}
+                        waits_for: {enum: [lookup, derivation, link, source]}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/fence:
     get:
       operationId: getFence

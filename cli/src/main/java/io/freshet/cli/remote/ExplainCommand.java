@@ -1,0 +1,57 @@
+package io.freshet.cli.remote;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "explain",
+    header = "Shows why an item looks as it does.",
+    description = "Example: freshet explain video-17")
+public final class ExplainCommand extends RemoteCommand {
+  @Parameters(paramLabel = "ID", description = "The item's id.")
+  private String id = "";
+
+  @Override
+  protected int run(FreshetClient client) {
+    return print(client.call(Request.of("GET", "/v1/explain/%s", id)), this::describe);
+  }
+
+  private void describe(JsonNode item) {
+    say(
+        "%s is %s in staging (shard %d, sequence %d), and %s in search (cut %d)."
+            .formatted(
+                id,
+                item.path("staged").asString(),
+                item.path("shard").asInt(),
+                item.path("sequence").asLong(),
+                item.path("served").asString(),
+                item.path("cut").asLong()));
+    if (item.has("hidden_because")) {
+      say("It is hidden because " + item.path("hidden_because").asString() + ".");
+    }
+    if (item.has("deleted_at")) {
+      say("It was deleted at version " + TextTable.text(item.path("deleted_at")) + ".");
+    }
+    out().println();
+    new TextTable()
+        .properties(
+            "group",
+            "announced",
+            "staged",
+            "served",
+            "arrived",
+            "sequence",
+            "changed_at",
+            "waits_for")
+        .print(
+            item.path("groups")
+                .propertyStream()
+                .map(group -> ((ObjectNode) group.getValue()).put("group", group.getKey()))
+                .toList(),
+            out());
+  }
+}

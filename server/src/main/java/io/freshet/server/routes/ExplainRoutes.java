@@ -1,0 +1,55 @@
+package io.freshet.server.routes;
+
+import io.freshet.model.Cell;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.search.query.ItemLookup;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Why an item looks as it does: its staged row beside its served record. */
+final class ExplainRoutes {
+  private final Backend backend;
+
+  ExplainRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  List<Route> routes() {
+    return List.of(Route.get("/v1/explain/{id}", this::explain));
+  }
+
+  /** Staging is read last, so that it is never behind what is shown as served. */
+  private CompletableFuture<Reply> explain(Call call) {
+    ItemId id = ItemId.of(call.path("id"));
+    return backend
+        .queries()
+        .inspect(id)
+        .thenCompose(
+            served -> backend.staging().read(id).thenCompose(row -> explain(id, row, served)));
+  }
+
+  private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup served) {
+    List<Cell> cells = row.cells();
+    return Backend.all(
+            cells.stream()
+                .map(cell -> backend.staging().age(served.shard(), cell.changedAt()))
+                .toList())
+        .thenApply(ages -> {
+          Instant now = Instant.ofEpochMilli(backend.environment().loop().wallMillis());
+          Map<Integer, Instant> times = new HashMap<>();
+          for (int i = 0; i < cells.size(); i++) {
+            int group = cells.get(i).group();
+            ages.get(i).ifPresent(age -> times.put(group, now.minusMillis(age.toMillis())));
+          }
+          return Reply.object(
+              new Explanation(backend.configuration(), id, row, served, times)::write);
+        });
+  }
+}

@@ -1,0 +1,86 @@
+package io.freshet.server.routes;
+
+import static io.freshet.model.json.RecordWriter.writeVersion;
+
+import io.freshet.assembly.RecordBuilder;
+import io.freshet.model.Cell;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.search.query.ItemLookup;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The reply of {@code /v1/explain}.
+ *
+ * @param times by group id, when its cell last changed, where staging still knows
+ */
+record Explanation(
+    Configuration configuration,
+    ItemId id,
+    Row staged,
+    ItemLookup served,
+    Map<Integer, Instant> times) {
+
+  void write(JsonGenerator out) {
+    ItemRecord record = served.record();
+    RecordBuilder builder = new RecordBuilder(configuration);
+    out.writeStringProperty("id", id.toString());
+    out.writeNumberProperty("shard", served.shard());
+    out.writeNumberProperty("sequence", staged.sequence());
+    out.writeNumberProperty("cut", served.sequence());
+    out.writeStringProperty(
+        "staged", state(staged.sequence() == 0 ? null : builder.build(id, staged)));
+    out.writeStringProperty("served", state(record));
+    writeVersion(out, "deleted_at", staged.deletedAt());
+    String why = staged.sequence() == 0 || staged.isDeleted() ? null : builder.whyHidden(staged);
+    if (why != null) {
+      out.writeStringProperty("hidden_because", why);
+    }
+    out.writeObjectPropertyStart("groups");
+    for (GroupSpec group : configuration.groups()) {
+      out.writeObjectPropertyStart(group.name());
+      writeGroup(out, group, record == null ? Row.EMPTY : record.row());
+      out.writeEndObject();
+    }
+    out.writeEndObject();
+  }
+
+  private void writeGroup(JsonGenerator out, GroupSpec group, Row servedRow) {
+    Cell cell = staged.cell(group.id());
+    writeVersion(out, "announced", cell.latest());
+    writeVersion(out, "staged", cell.version());
+    writeVersion(out, "served", servedRow.cell(group.id()).version());
+    if (cell.latest() != null) {
+      out.writeStringProperty("arrived", cell.bulk() ? "bulk" : "live");
+      out.writeNumberProperty("sequence", cell.changedAt());
+    }
+    Instant time = times.get(group.id());
+    if (time != null) {
+      out.writeStringProperty("changed_at", time.toString());
+    }
+    if (cell.owed() != null) {
+      out.writeStringProperty("waits_for", creditor(group));
+    }
+  }
+
+  private static String creditor(GroupSpec group) {
+    if (group.derive() != null) {
+      return "derivation";
+    }
+    if (group.link() != null) {
+      return "link";
+    }
+    return group.lookup() != null ? "lookup" : "source";
+  }
+
+  private static String state(@Nullable ItemRecord record) {
+    return record == null ? "absent" : record.visibility().name().toLowerCase(Locale.ROOT);
+  }
+}
