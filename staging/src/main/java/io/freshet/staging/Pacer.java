@@ -8,11 +8,11 @@ import java.util.Deque;
  * Decides, from a shard's backlog (head minus cut), how much more it may take.
  *
  * <p>A bulk row costs the index anything from a microsecond to a hundred, so no fixed window suits
- * every job. The window grows while changes reach the cut within a target time, and shrinks when
- * they do not. Live writes are held back only at a far larger backlog.
+ * every job. The window grows while rows get from the log's door to the cut within a target time,
+ * and shrinks when they do not. Live writes are held back only at a far larger backlog.
  */
 final class Pacer {
-  static final int MIN_BULK_WINDOW = 128;
+  private static final int MIN_BULK_WINDOW = 384;
   private static final int MAX_BULK_WINDOW = 32_768;
 
   /**
@@ -21,7 +21,7 @@ final class Pacer {
    */
   private static final int ENTRIES_PER_WINDOW = 3;
 
-  private static final Duration TARGET_BESIDE_LIVE = Duration.ofMillis(55);
+  private static final Duration TARGET_BESIDE_LIVE = Duration.ofMillis(38);
   private static final Duration TARGET_ALONE = Duration.ofMillis(400);
   private static final Duration LIVE_MEMORY = Duration.ofSeconds(5);
 
@@ -32,7 +32,7 @@ final class Pacer {
 
   private static final Duration MAX_LAG = Duration.ofSeconds(2);
 
-  private record Admitted(long sequence, long rows) {}
+  private record Admitted(long sequence, long rows, long atNanos) {}
 
   private final Deque<Admitted> unreleasedBulk = new ArrayDeque<>();
   private long unreleasedBulkRows;
@@ -60,10 +60,10 @@ final class Pacer {
     lastLiveNanos = nowNanos;
   }
 
-  /** Bulk rows changed the shard, up to this sequence. */
-  void tookBulk(long sequence, long rows) {
+  /** Bulk rows that entered the log at a time have changed the shard, up to this sequence. */
+  void tookBulk(long sequence, long rows, long admittedAtNanos) {
     if (rows > 0) {
-      unreleasedBulk.add(new Admitted(sequence, rows));
+      unreleasedBulk.add(new Admitted(sequence, rows, admittedAtNanos));
       unreleasedBulkRows += rows;
     }
   }
@@ -71,10 +71,10 @@ final class Pacer {
   /**
    * The cut has moved.
    *
-   * @param lagNanos how long the oldest of the released changes waited
    * @param wanted whether more bulk rows are waiting
    */
-  void released(long cut, long lagNanos, boolean wanted, long nowNanos) {
+  void released(long cut, boolean wanted, long nowNanos) {
+    long lagNanos = unreleasedBulk.isEmpty() ? 0 : nowNanos - unreleasedBulk.element().atNanos();
     long rows = 0;
     while (!unreleasedBulk.isEmpty() && unreleasedBulk.element().sequence() <= cut) {
       rows += unreleasedBulk.remove().rows();

@@ -96,9 +96,8 @@ final class ShardLeader {
 
   void released(long cut) {
     if (cut > released) {
-      long lag = lagNanos();
       released = cut;
-      pacer.released(cut, lag, admission.hasBulkWaiting(), env.loop().nanoTime());
+      pacer.released(cut, admission.hasBulkWaiting(), env.loop().nanoTime());
       proposeNext();
     }
   }
@@ -186,7 +185,8 @@ final class ShardLeader {
     }
     writes.forEach(write -> entry.addBatches(write.batch()));
     proposing = true;
-    gap.proposed(writes, env.loop().nanoTime());
+    long proposedAt = env.loop().nanoTime();
+    gap.proposed(writes, proposedAt);
     long before = shard.sequence();
     Futures.guard(
         env.loop(),
@@ -197,7 +197,7 @@ final class ShardLeader {
               if (failure != null) {
                 refuse(writes, Futures.cause(failure));
               } else {
-                acknowledge(writes, decisions, shard.sequence() - before);
+                acknowledge(writes, decisions, shard.sequence() - before, proposedAt);
                 // In a task of its own, so that the writes already queued on the loop join the next
                 // entry.
                 env.loop().execute(this::proposeNext);
@@ -225,7 +225,11 @@ final class ShardLeader {
     return remaining > 0;
   }
 
-  private void acknowledge(List<Admission.Write> writes, List<ByteString> decisions, long applied) {
+  private void acknowledge(
+      List<Admission.Write> writes,
+      List<ByteString> decisions,
+      long applied,
+      long proposedAtNanos) {
     long bulkRows = 0;
     boolean urgent = false;
     for (int i = 0; i < writes.size(); i++) {
@@ -245,9 +249,10 @@ final class ShardLeader {
       }
     }
     // Rows that changed nothing give the index no work, and would never be released.
-    pacer.tookBulk(shard.sequence(), Math.min(bulkRows, applied));
+    pacer.tookBulk(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
     if (applied > 0) {
-      notifyAssembler(urgent);
+      // Paced rows wait for the cut, so a slow generation would starve them.
+      notifyAssembler(urgent || bulkRows > 0);
       links.step();
     }
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The changes of one {@link Staging#write} that go to one shard, on their way there. */
 final class ShardWrite {
   private static final int MAX_REQUEST_BYTES = 512 << 10;
-  private static final int MAX_BULK_ROWS_PER_REQUEST = 2 * Pacer.MIN_BULK_WINDOW;
+  private static final int MAX_BULK_ROWS_PER_REQUEST = 256;
 
   /** On top of the wait for admission. Past it the leader is taken for frozen. */
   private static final Duration COMMIT_TIME = Duration.ofMillis(600);

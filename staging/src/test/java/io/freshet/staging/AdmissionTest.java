@@ -72,18 +72,18 @@ class AdmissionTest {
   void theBulkWindowFollowsWhatTheIndexCanTake() {
     Pacer pacer = new Pacer(0);
     long sequence = 0;
-    for (long nanosPerRow : List.of(10_000L, 100_000L)) {
+    for (long nanosPerRow : List.of(5_000L, 50_000L)) {
       long lag = 0;
       for (int cycle = 0; cycle < 100; cycle++) {
         long start = sequence;
         for (long rows = pacer.bulkRoom(); rows > 0; rows = pacer.bulkRoom()) {
           sequence += rows;
-          pacer.tookBulk(sequence, rows);
+          pacer.tookBulk(sequence, rows, 0);
         }
         lag = (sequence - start) * nanosPerRow;
-        pacer.released(sequence, lag, true, 0);
+        pacer.released(sequence, true, lag);
       }
-      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(45), Duration.ofMillis(65));
+      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(30), Duration.ofMillis(45));
     }
   }
 }
