@@ -26,7 +26,6 @@
     <dependency>
       <groupId>org.apache.httpcomponents.client5</groupId>
       <artifactId>httpclient5</artifactId>
-      <version>5.5.1</version>
     </dependency>
     <dependency>
       <groupId>dev.failsafe</groupId>
@@ -36,7 +35,6 @@
       <!-- The compiler needs the annotations that the PostgreSQL driver's classes carry. -->
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
     </dependency>
   </dependencies>
 </project>
