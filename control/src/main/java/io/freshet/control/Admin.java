@@ -3,6 +3,7 @@ package io.freshet.control;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Plan;
 import io.freshet.runtime.NodeId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,6 +43,9 @@ public interface Admin {
   CompletableFuture<Void> setStagingCopies(int copies);
 
   CompletableFuture<Void> setSearchCopies(int copies);
+
+  /** The copies on live nodes that have not caught up, in words, as the control leader sees it. */
+  CompletableFuture<List<String>> missingCopies();
 
   /** Answers at once, from what this node knows. */
   ControlStatus status();

@@ -59,6 +59,25 @@ class HealingTest {
   }
 
   @Test
+  void anEmptiedNodesCopiesAreMissingUntilTheyHaveCaughtUp() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    cluster.writeToEachShard();
+    Admin admin = cluster.control("n0").admin();
+    cluster.world.await(admin.apply("{owner: a, groups: {a: {fields: {title: text}}}}"));
+    assertThat(cluster.world.await(admin.missingCopies())).isEmpty();
+
+    cluster.wipeAndRestart("n2");
+    cluster.world.runUntil(() -> cluster.control("n2").view().map() != null);
+    assertThat(cluster.world.await(admin.missingCopies()))
+        .contains(
+            "shard 0's staging copy on n2 has not caught up",
+            "shard 0's search copy on n2 has not caught up");
+
+    cluster.settle();
+    assertThat(cluster.world.await(admin.missingCopies())).isEmpty();
+  }
+
+  @Test
   void withoutASpareNodeALostReplicaKeepsItsPlace() {
     TestCluster cluster = TestCluster.of(1, 3);
     List<Placement> before = cluster.map().shards();

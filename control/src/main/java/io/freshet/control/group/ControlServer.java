@@ -126,6 +126,8 @@ public final class ControlServer {
       case COMMAND -> leader.propose(request.getCommand());
       case OLDEST_VERSION -> completedFuture(reply.setNumber(leader.oldestVersion()).build());
 
+      case MISSING_COPIES ->
+          completedFuture(reply.addAllMissingCopies(leader.missingCopies()).build());
       case DELTAS_AFTER ->
           leader.read(
               state -> reply.addAllDeltas(state.deltasAfter(request.getDeltasAfter())).build());

@@ -3,6 +3,7 @@ package io.freshet.control.group;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Replica;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.layout.MissingCopies;
 import io.freshet.control.layout.Planner;
 import io.freshet.control.wire.Bulletin;
 import io.freshet.control.wire.Command;
@@ -75,6 +76,11 @@ final class Controller {
       plan();
     }
     return Reply.newBuilder().addAllDeltas(machine.deltasAfter(beat.getVersion())).build();
+  }
+
+  List<String> missingCopies() {
+    return MissingCopies.of(
+        machine.layout(), roster.heartbeats(), Layout.report(replica.members()));
   }
 
   long oldestVersion() {

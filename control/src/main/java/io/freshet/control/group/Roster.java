@@ -163,20 +163,25 @@ final class Roster {
     nodes.stream().filter(node -> !contact(node).alive).forEach(contacts::remove);
   }
 
-  Observations observations(
-      Layout layout,
-      GroupMembers controllers,
-      Collection<String> sources,
-      Map<Epoch, List<Long>> floors) {
+  /** The last one of each live node. */
+  Map<String, Heartbeat> heartbeats() {
     Map<String, Heartbeat> beats = new HashMap<>();
     contacts.forEach((node, contact) -> {
       if (contact.alive && contact.last != null) {
         beats.put(node, contact.last);
       }
     });
+    return beats;
+  }
+
+  Observations observations(
+      Layout layout,
+      GroupMembers controllers,
+      Collection<String> sources,
+      Map<Epoch, List<Long>> floors) {
     long grace = grace(layout);
     return new Observations(
-        beats,
+        heartbeats(),
         controllers,
         Set.copyOf(nodesWhere(node -> node.alive && now - node.aliveSince >= STEADY_TICKS)),
         Set.copyOf(nodesWhere(node -> !node.alive && now - node.heardAt >= grace)),

@@ -25,6 +25,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +37,7 @@ public final class AdminClient implements Admin {
   private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
   private static final Duration POLL_PAUSE = Duration.ofMillis(20);
   private static final Duration SPREAD_LIMIT = Duration.ofSeconds(20);
+  private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPTS = 20;
 
   private final Environment env;
@@ -229,6 +231,13 @@ public final class AdminClient implements Admin {
   /** Brings this node's layout up to every change made before the call. */
   private CompletableFuture<Reply> refresh() {
     return link.call(Request.newBuilder().setDeltasAfter(local.latest().version()), CALL_LIMIT);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> missingCopies() {
+    return Futures.onLoop(
+            env.loop(), () -> link.call(Request.newBuilder().setMissingCopies(true), STATUS_LIMIT))
+        .thenApply(Reply::getMissingCopiesList);
   }
 
   @Override

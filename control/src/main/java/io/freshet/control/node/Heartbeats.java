@@ -35,6 +35,7 @@ public final class Heartbeats {
   private final long incarnation;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
   private final Set<Integer> searchReady = new TreeSet<>();
+  private final Set<Integer> stagingReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
   private boolean beatQueued;
 
@@ -66,6 +67,12 @@ public final class Heartbeats {
 
   public void searchReady(int shard, boolean ready) {
     if (ready ? searchReady.add(shard) : searchReady.remove(shard)) {
+      beatSoon();
+    }
+  }
+
+  void stagingReady(int shard, boolean ready) {
+    if (ready ? stagingReady.add(shard) : stagingReady.remove(shard)) {
       beatSoon();
     }
   }
@@ -122,6 +129,7 @@ public final class Heartbeats {
                 .setVersion(layout.version())
                 .putAllLed(led)
                 .addAllSearchReady(searchReady)
+                .addAllStagingReady(stagingReady)
                 .setLeaving(local.hasLeft())
                 .setIncarnation(incarnation)
                 .setFirstConfiguration(

@@ -97,6 +97,12 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     replicas = Collections.unmodifiableSortedMap(next);
     heartbeats.leads(
         shard, replica != null && replica.isLeader() ? Layout.report(replica.members()) : null);
+    heartbeats.stagingReady(
+        shard,
+        replica != null
+            && replica.machine() != null
+            && replica.leader() != null
+            && replica.members().voters().contains(env.self()));
     listeners.forEach(Runnable::run);
   }
 

@@ -83,6 +83,7 @@ record ClusterStatus(
       NodeRoutes.Usage self,
       ClusterMap map,
       ControlStatus control,
+      List<String> missingCopies,
       List<Optional<Staging.ShardStatus>> statuses,
       @Nullable List<SourceStatus> sources) {
     List<Staging.ShardStatus> answered = statuses.stream().flatMap(Optional::stream).toList();
@@ -102,7 +103,8 @@ record ClusterStatus(
                 Stream.ofNullable(control.problem()).toList(),
                 placementProblems(map, shards),
                 groupProblems(groups),
-                sourceProblems(sources))
+                sourceProblems(sources),
+                missingCopies)
             .flatMap(List::stream)
             .limit(MAX_PROBLEMS)
             .toList();

@@ -32,12 +32,22 @@ final class StatusRoutes {
     }
     var shards = backend.shardStatuses();
     var sources = backend.attempt(backend.sources().status());
-    return CompletableFuture.allOf(shards, sources)
+    var copies =
+        backend
+            .admin()
+            .missingCopies()
+            .exceptionally(_ -> List.of("the state of the copies cannot be read"));
+    return CompletableFuture.allOf(copies, shards, sources)
         .thenApplyAsync(
             _ ->
                 Reply.value(
                     ClusterStatus.of(
-                        self, map, control, shards.join(), sources.join().orElse(null))),
+                        self,
+                        map,
+                        control,
+                        copies.join(),
+                        shards.join(),
+                        sources.join().orElse(null))),
             call.eventLoop());
   }
 }

@@ -136,6 +136,15 @@ final class Simulation {
             node -> node.queries().await(head, Clients.FRESHNESS),
             done,
             failed));
+    await(() ->
+        this.<List<String>>insist((done, failed) ->
+                cluster.ask(
+                    cluster.anyMachine(),
+                    node -> node.control().admin().missingCopies(),
+                    done,
+                    failed))
+            .stream()
+            .findFirst());
     for (ItemHistory item : checker.items()) {
       Row row = this.<Row>insist((done, failed) -> clients.readStaging(item, done, failed));
       ItemLookup served =

@@ -1,0 +1,60 @@
+package io.freshet.control.layout;
+
+import io.freshet.control.wire.GroupMembers;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Names the copies that are placed on live nodes, but cannot do their work yet. */
+public final class MissingCopies {
+  private static final int MAX_LINES = 50;
+
+  private MissingCopies() {}
+
+  /**
+   * A staging copy counts only if both its node and its leader say that it votes. The leader takes
+   * a moment to notice an emptied disk, and a copy that replays the log sees old memberships.
+   *
+   * @param heartbeats the last one of each live node
+   * @param controllers the members of the control group
+   */
+  public static List<String> of(
+      Layout layout, Map<String, Heartbeat> heartbeats, GroupMembers controllers) {
+    Map<Integer, GroupMembers> led = new HashMap<>();
+    new TreeMap<>(heartbeats).values().forEach(beat -> led.putAll(beat.getLedMap()));
+    List<String> missing = new ArrayList<>();
+    for (String node : layout.controllers().getWantedList()) {
+      if (layout.isAlive(node) && !controllers.getVotersList().contains(node)) {
+        missing.add("the control group's copy on " + node + " has not caught up");
+      }
+    }
+    for (Shard shard : layout.shards()) {
+      int number = shard.getNumber();
+      List<String> voters =
+          led.getOrDefault(number, GroupMembers.getDefaultInstance()).getVotersList();
+      for (String node : shard.getStaging().getWantedList()) {
+        if (layout.isAlive(node)
+            && !(voters.contains(node)
+                && last(heartbeats, node).getStagingReadyList().contains(number))) {
+          missing.add("shard " + number + "'s staging copy on " + node + " has not caught up");
+        }
+      }
+      for (String node : shard.getSearch().getWantedList()) {
+        if (layout.isAlive(node)
+            && !layout.configuration().isEmpty()
+            && !last(heartbeats, node).getSearchReadyList().contains(number)) {
+          missing.add("shard " + number + "'s search copy on " + node + " has not caught up");
+        }
+      }
+    }
+    return missing.stream().limit(MAX_LINES).toList();
+  }
+
+  private static Heartbeat last(Map<String, Heartbeat> heartbeats, String node) {
+    return heartbeats.getOrDefault(node, Heartbeat.getDefaultInstance());
+  }
+}
