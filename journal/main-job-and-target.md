@@ -1,6 +1,6 @@
 # The main job, and how it is timed
 
-**The job:** take live changes from 12 sources and make each item's complete record searchable, while bulk
+**The job:** keep every item's whole record searchable as 12 sources change it, while bulk
 loads and queries run. **The figure:** p99 freshness of the worst source during a bulk load. It must be within
 1 s, and the goal is 250 ms. **The second figure:** changes a second per core within that limit, counting all
 three staging and three search copies. It must be 5 times OpenSearch's, and the goal is 10.

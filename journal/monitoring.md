@@ -2,7 +2,7 @@
 
 ## Who reports freshness
 
-The brief's fear is staleness that nobody notices, so the gauge that matters is the age of the oldest change
+The worst failure is staleness that nobody notices, so the gauge that matters is the age of the oldest change
 that search lacks. Only a shard's leader knows it. Three ways to get it to Prometheus were weighed:
 
 | Way | Cost of one scrape of N nodes and S shards | |

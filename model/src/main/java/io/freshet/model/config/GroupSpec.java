@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The columns of an item that one source owns.
+ * Fields that come from the same source, and so share a version.
  *
  * @param id stable for the cluster's life, and never reused
  * @param numberedByStaging whether it is written with expect, add and patch, not with versions

@@ -8,7 +8,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
-/** A version in JSON: an integer, or an array of them if it has parts. */
+/** A version in JSON. One part is written as a number, and several as an array. */
 public final class VersionJson {
   /** Derived and linked groups append to their input's version, so sources get fewer parts. */
   public static final int MAX_SOURCE_PARTS = 4;
