@@ -13,7 +13,7 @@ so the figures are high, and single runs. Each pair was run side by side: trust 
 
 | At 4,444 changes/s | One Lucene document (`68c0cd7`) | Columns, log and overlay (`df262bd`) |
 |---|---|---|
-| CPU a change, with merges, GC and JIT | 830 µs, and it fell behind | 44 µs (17 of them JIT) |
+| CPU a change, with merges, GC and JIT | 830 µs, and it fell behind | 44 µs (17 of them JIT and other threads) |
 | Applying one round of generations, p50 / p99 | 86 / 1,158 ms | 2.9 / 12 ms |
 | Loading an item | 271 µs | 100 µs |
 | Ranked / sorted / vector query | 5.8 / 4.8 / 19 ms | 3.3 / 2.9 / 9.0 ms |
@@ -28,9 +28,28 @@ The whole-record side cost far more than its prototype, since it also keeps the 
 so rewrites 1.4 KB at every change and merge. The price of the new layout is heap: 3.5 times as much.
 
 Fixed costs dominate at that rate. At 50,000 changes/s with a 3 GB heap a change took 12.7 µs: applying 8.1, drains
-0.6, merges 1.0, checkpoints 0.7, log files 0.6, GC 0.3, JIT 1.6. **The aim of 8 µs is missed on this machine.** A change of
+0.6, merges 1.0, checkpoints 0.7, log files 0.6, GC 0.3, JIT 1.6. **The aim of 8 µs is missed.** A change of
 text alone, spread evenly, took 75 µs at 15,000 a second. What is left is flat: 39% of applying is splitting and
 inverting text, 20% is fetching held records from memory, and no other step is above 7%.
+
+## The last version, on a machine of its own
+
+`acf53be`, on an 8-core virtual machine that ran these four runs side by side, with a node's JVM options. One run each:
+80 measured seconds, and 40 for the whole record.
+
+| Layout and traffic | Heap limit | CPU a change | Round p99 | Ranked / sorted / vector query | Heap | Disk | Reopening |
+|---|---|---|---|---|---|---|---|
+| Whole record, 4,444/s (it fell behind) | 1.6 GB | 602 µs | 169 ms | 4.8 / 4.1 / 16.6 ms | 138 MB | 1,101 MB | 0.4 s |
+| Columns, 4,444/s | 1.6 GB | 43 µs | 6.4 ms | 1.4 / 1.3 / 6.7 ms | 296 MB | 1,066 MB | 1.3 s |
+| Columns, 60,000/s, while profiled | 3 GB | 12.6 µs | 44 ms | 2.3 / 2.1 / 8.2 ms | 694 MB | 1,408 MB | 5.4 s |
+| Columns, text only, 18,000/s | 3 GB | 44 µs | 46 ms | | 667 MB | 1,409 MB | 2.6 s |
+
+Loading took 62 to 66 µs an item, against 193. I had blamed the busy machine for missing 8 µs, but a quiet one gave the
+same figure. At 4,444/s, 12.5 of the 43 µs are the small drains and their merges that keep queries fast.
+
+With 1.5 million items on one core and a 1.6 GB heap, 20 minutes at 8,000 changes/s (`df262bd`) ran with no full
+collection but those asked for. The live heap stayed near 0.97 GB, a third of it vectors. The disk grew from 2.7 to 3.9 GB
+and **had not levelled off**: large values gather garbage slowly, toward a bound of about 5 GB.
 
 ## Decisions inside it
 
@@ -73,5 +92,5 @@ They now give way as the columns grow.
 
 ## Left on the table
 
-Lucene's packed doc map is a fifth of a merge, and a plain array would be cheaper. Text is decoded to a `String` up to
-three times a change (7% of applying). Background threads run at normal priority, since Java cannot lower it on Linux.
+Lucene's packed doc map is a fifth of a merge, and a plain array would be cheaper.
+Background threads run at normal priority, since Java cannot lower it on Linux.
