@@ -48,3 +48,11 @@ limit on "kept durably"; the way out would be to keep letters in staging's shard
 The first run of `SourceCrashTest` failed because a node that it had frozen was gone when it came to
 wake it. The nodes' logs had been deleted with the test's folder, which is now kept on failure.
 It did not happen in the five runs that followed, and we do not know the cause.
+
+## A test that stopped at 1,443 of 3,000 events
+
+The flood test once timed out with the connector running, idle and in step with the broker. The test sends
+to a topic the moment it is made, and ignored the producer's results. That fits KAFKA-15591: a first batch
+is refused because the partition has no leader yet, the second is taken, and the first is retried until it
+expires. The run kept no producer log, so this is the likely cause and not a proven one. The testbed now
+waits until each new partition answers, and the test flushes its producer before the connector starts.

@@ -193,6 +193,7 @@ class KafkaTest {
     for (int n = 0; n < 3000; n++) {
       send(0, "item" + n, "{'version':1,'fields':{'title':5}}");
     }
+    producer.flush();
     start("group: catalog");
     rig.expect("item2999", "catalog", "pending");
     rig.expectState("events", "retrying", "no room for more dead letters");
