@@ -2,6 +2,7 @@ package io.freshet.server;
 
 import io.freshet.assembly.Assemblers;
 import io.freshet.assembly.Rebuilds;
+import io.freshet.assembly.audit.Auditor;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ClusterView;
@@ -57,6 +58,7 @@ public final class Node {
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
+    new Auditor(env, view, staging, search);
     new QueryServer(env, search);
     queries = new QueryCoordinator(env, view, control.cuts(), staging::settle);
   }

@@ -61,6 +61,11 @@ final class SearchReplica {
     return Futures.run(loop, worker, this::closeIndex);
   }
 
+  /** Drops the index, which the assembler then fills again. */
+  CompletableFuture<Void> rebuild() {
+    return Futures.run(loop, worker, this::dropIndex);
+  }
+
   void delete() {
     worker.execute(this::dropIndex);
   }

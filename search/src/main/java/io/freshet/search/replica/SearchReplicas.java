@@ -82,6 +82,23 @@ public final class SearchReplicas implements Views {
         env.has(Defence.EXACT_CUT) ? sequence : Math.max(sequence, replica.views.newest()));
   }
 
+  /** As {@link #acquire}, for the newest view, if it is at or past the fence. */
+  public @Nullable IndexView acquireNewest(int shard, long index, long fence) {
+    SearchReplica replica = replicas.get(new Key(shard, index));
+    return replica == null ? null : replica.views.acquire(Math.max(fence, replica.views.newest()));
+  }
+
+  /** Drops a replica's index, so that it is built again from staging. Call it on the loop. */
+  public CompletableFuture<Void> rebuild(int shard, long index) {
+    SearchReplica replica = replicas.get(new Key(shard, index));
+    if (closed || replica == null) {
+      return failedFuture(
+          new UnavailableException(env.self() + " has no search replica of shard " + shard));
+    }
+    report(shard, false);
+    return replica.rebuild();
+  }
+
   /** Makes every index durable and closes it. */
   public CompletableFuture<Void> close() {
     closed = true;

@@ -31,6 +31,7 @@ public final class Api {
       routes.addAll(new FeedRoutes(backend).routes());
       routes.addAll(new JobRoutes(backend.metadata()).routes());
       routes.addAll(new ConfigRoutes(backend).routes());
+      routes.addAll(new AuditRoutes(backend).routes());
       routes.addAll(new ClusterRoutes(backend.admin()).routes());
       routes.addAll(new SourceRoutes(backend.sources()).routes());
       routes.addAll(new KeyRoutes(keys).routes());

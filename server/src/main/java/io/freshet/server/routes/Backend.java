@@ -1,6 +1,7 @@
 package io.freshet.server.routes;
 
 import io.freshet.assembly.Rebuilds;
+import io.freshet.assembly.audit.Audits;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
@@ -49,6 +50,10 @@ public record Backend(
           "the cluster has no configuration yet; run `freshet config apply`");
     }
     return configuration;
+  }
+
+  Audits audits() {
+    return new Audits(environment.rpc(), map());
   }
 
   /** Completes after a delay, on the loop. Any thread may call. */

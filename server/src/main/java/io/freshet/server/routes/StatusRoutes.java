@@ -10,6 +10,7 @@ import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The health of the whole cluster. It answers within seconds, also when much of it is down. */
 final class StatusRoutes {
@@ -36,7 +37,10 @@ final class StatusRoutes {
         backend
             .admin()
             .missingCopies()
-            .exceptionally(_ -> List.of("the state of the copies cannot be read"));
+            .exceptionally(_ -> List.of("the state of the copies cannot be read"))
+            .thenCombine(
+                backend.audits().problems(),
+                (missing, damaged) -> Stream.concat(missing.stream(), damaged.stream()).toList());
     return CompletableFuture.allOf(copies, shards, sources)
         .thenApplyAsync(
             _ ->

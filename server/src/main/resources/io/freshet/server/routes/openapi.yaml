@@ -140,6 +140,44 @@ paths:
               schema: {type: object, required: [fence], properties: {fence: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/audit:
+    post:
+      operationId: auditPage
+      summary: Compares one page of a shard's search replicas with staging, and has those that differ rebuilt.
+      x-roles: [admin]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: From the last page; none for the first.}
+      responses:
+        "200":
+          description: One page. The last has no cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard, rows, replicas]
+                properties:
+                  shard: {type: integer}
+                  rows: {type: integer}
+                  cursor: {type: string}
+                  replicas:
+                    type: array
+                    items:
+                      type: object
+                      required: [node, compared, differences]
+                      properties:
+                        node: {type: string}
+                        compared: {type: integer}
+                        unchecked: {type: string, description: Why it could not be compared.}
+                        differences:
+                          type: array
+                          items:
+                            type: object
+                            required: [id, kind]
+                            properties:
+                              id: {type: string}
+                              kind: {enum: [missing, stale, wrong_value, wrong_visibility, ghost]}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/feed/notices:
     get:
       operationId: readNotices

@@ -1,0 +1,81 @@
+package io.freshet.cli.remote;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "audit",
+    header = "Compares every search replica with staging, and rebuilds those that differ.",
+    description = {
+      "Exits with 0 only if every replica was compared and is equal.",
+      "Example: freshet audit --url http://127.0.0.1:7400"
+    })
+public final class AuditCommand extends RemoteCommand {
+  private static final int EXAMPLES = 10;
+
+  @Override
+  protected int run(FreshetClient client) {
+    Map<String, ObjectNode> replicas = new LinkedHashMap<>();
+    long rows = 0;
+    String cursor = null;
+    do {
+      JsonNode page =
+          client.call(Request.of("POST", "/v1/audit").with("cursor", cursor).safeToRepeat());
+      int shard = page.path("shard").asInt();
+      rows += page.path("rows").asLong();
+      for (JsonNode verdict : page.path("replicas")) {
+        String node = verdict.path("node").asString();
+        add(
+            replicas.computeIfAbsent(
+                shard + " " + node,
+                _ -> object().put("shard", shard).put("node", node).put("state", "equal")),
+            verdict);
+      }
+      cursor = page.path("cursor").stringValue(null);
+    } while (cursor != null);
+
+    boolean equal =
+        replicas.values().stream()
+            .allMatch(replica -> replica.path("state").asString().equals("equal"));
+    ObjectNode report = object().put("equal", equal).put("rows", rows);
+    report.putArray("replicas").addAll(replicas.values());
+    print(report, this::describe);
+    return equal ? 0 : 1;
+  }
+
+  private static void add(ObjectNode replica, JsonNode verdict) {
+    replica.put("compared", replica.path("compared").asLong(0) + verdict.path("compared").asLong());
+    if (verdict.has("unchecked")) {
+      replica.put("state", "unchecked").set("why", verdict.get("unchecked"));
+    } else if (!verdict.path("differences").isEmpty()) {
+      ArrayNode examples = replica.put("state", "differs").putArray("examples");
+      verdict.path("differences").valueStream().limit(EXAMPLES).forEach(examples::add);
+    }
+  }
+
+  private void describe(JsonNode report) {
+    new TextTable()
+        .properties("shard", "node", "state", "compared")
+        .column(
+            "detail",
+            replica -> TextTable.text(replica.path(replica.has("why") ? "why" : "examples")))
+        .print(report.path("replicas"), out());
+    out().println();
+    say(
+        report.path("equal").asBoolean()
+            ? "Every search replica equals staging (%,d rows)."
+                .formatted(report.path("rows").asLong())
+            : "Not every search replica was found equal. `freshet status` follows the rebuilding of those that differ.");
+  }
+
+  private static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}

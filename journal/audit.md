@@ -1,0 +1,38 @@
+# Auditing search against staging while writes go on
+
+**Problem.** Every guarantee about staleness rested on the code being right. Nothing in a running
+cluster would notice a replica that had lost a row. The difficulty is that the two stores are never at
+the same sequence under load: staging reads only its head, and a replica keeps a view for under a second.
+
+**Options.** Only the last was built, so the first three are arguments and not measurements.
+
+| Option | Why not |
+|---|---|
+| A running digest of each shard on both sides, compared at equal sequences | It costs every change on the hot path, needs the old large value at each write, and changes the disk format. It also sums what was applied, not what is stored now |
+| Pin a snapshot and a view at one sequence for a whole pass | A slow pass would hold old files for hours |
+| Compare loosely, and believe a difference that is seen twice | A hot item can differ twice by chance |
+| **Pages, with the view at or past the page** | Chosen. Nothing is added to the write path, and nothing is pinned for longer than a page |
+
+**The rule.** A page is exact at sequence P, and the replica waits for a view at V ≥ P. A record whose
+own sequence is in (P, V] is a later change, and is left out. Any other record, or the lack of one, must
+equal the one built from the page. So a record that claims a sequence past V is damage too. A difference
+is dropped if staging is at a later configuration than the auditor, since the same row may then rightly
+give another record.
+
+**Ghosts need a second direction.** Staging orders items by hash and the index by arrival, so a range
+of one is no range of the other. Counts do not work either, since a ghost and a missing item cancel. So
+each page also lists 1,000 ordinals' live documents and reads those rows from staging, after the view
+was taken. That checks what a search can find, and not only what the record says.
+
+**Repair.** Patching one record is not possible, because the index skips a record that is not newer
+than the one it holds, and it would trust an index that has just been caught wrong. The replica is
+dropped instead. If each replica audited itself, a bug common to all would drop them all at once, so one
+node audits a shard, and drops a copy only while all live ones are up to date.
+
+**Background rate.** A scan makes the shard write its rows back early, and the reads of the second
+direction run on staging's loop. So the background audit takes few, small pages: 250 rows every 10 s.
+
+**Tests.** `PlantedDamageTest` gives real indexes wrong records of each kind, on one copy and on all
+three. `AuditTest` audits three processes under puts, takedowns, announcements and deletes.
+
+**Not built.** Comparing staging with the sources that can be read back.

@@ -1,0 +1,281 @@
+package io.freshet.testbed.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.assembly.audit.Audits;
+import io.freshet.assembly.audit.wire.AuditCursor;
+import io.freshet.assembly.audit.wire.AuditPage;
+import io.freshet.assembly.audit.wire.Verdict;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.system.RuntimeSettings;
+import io.freshet.runtime.system.SystemRuntime;
+import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.vector.QuantizedVectors;
+import io.freshet.server.Node;
+import io.freshet.staging.Origin;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes and indexes in this process, whose first indexes are given wrong records. */
+@Timeout(300)
+class PlantedDamageTest {
+  private static final Configuration CONFIGURATION = Configuration.parse(Caller.YAML);
+  private static final int CATALOG = 0;
+  private static final int MODERATION = 1;
+
+  @TempDir Path folder;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Environment> environments = new ArrayList<>();
+  private final Deque<AutoCloseable> started = new ArrayDeque<>();
+  private final List<Integer> dropped = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() throws Exception {
+    for (Node node : nodes) {
+      node.stop().handle((_, _) -> true).completeOnTimeout(true, 10, TimeUnit.SECONDS).join();
+    }
+    for (AutoCloseable part : started) {
+      part.close();
+    }
+  }
+
+  @Test
+  void eachKindIsFoundAndRepairedOnEveryCopyWhileQueriesAreAnswered() throws InterruptedException {
+    start(3, 3);
+    List<Verdict> verdicts = audit();
+    assertThat(verdicts).hasSize(3);
+    for (Verdict verdict : verdicts) {
+      assertThat(verdict.getDifferencesList())
+          .extracting(found -> found.getId().toStringUtf8() + " " + found.getKind())
+          .containsExactlyInAnyOrder(
+              "missing MISSING",
+              "stale STALE",
+              "wrong WRONG_VALUE",
+              "ghost GHOST",
+              "banned WRONG_VISIBILITY",
+              "allowed WRONG_VISIBILITY");
+    }
+    assertThat(audits().problems().join()).isNotEmpty();
+
+    while (!audits().problems().join().isEmpty()) {
+      assertThat(served("sound")).isTrue();
+      Thread.sleep(50);
+    }
+    assertThat(dropped).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(audit())
+        .hasSize(3)
+        .allMatch(verdict -> verdict.getCompared() == 6 && verdict.getDifferencesCount() == 0);
+    assertThat(Stream.of("missing", "allowed", "banned", "ghost").filter(this::served))
+        .containsExactly("missing", "allowed");
+  }
+
+  @Test
+  void theBackgroundAuditRebuildsOnlyTheCopyThatDiffers() throws InterruptedException {
+    start(3, 1);
+    await(() -> !dropped.isEmpty());
+    await(() -> audits().problems().join().isEmpty());
+    assertThat(audit())
+        .hasSize(3)
+        .allMatch(verdict -> verdict.getCompared() == 6 && verdict.getDifferencesCount() == 0);
+    assertThat(dropped).containsExactly(0);
+  }
+
+  @Test
+  void theOnlyCopyIsReportedAndKept() throws InterruptedException {
+    start(1, 1);
+    assertThat(audit().getFirst().getDifferencesCount()).isEqualTo(6);
+    Thread.sleep(3000);
+    assertThat(audits().problems().join()).singleElement().asString().contains("once another copy");
+    assertThat(dropped).isEmpty();
+  }
+
+  private static List<ItemRecord> damage(ItemRecord record) {
+    ItemId id = record.id();
+    Row row = record.row();
+    Cell catalog = row.cell(CATALOG);
+    return switch (id.toString()) {
+      case "missing" -> List.of();
+      case "stale" ->
+          List.of(
+              new ItemRecord(
+                  id,
+                  record.visibility(),
+                  Row.EMPTY.with(
+                      new Cell(CATALOG, 1, Version.of(0), null, false, 0, Fields.of("old")))));
+      case "wrong" ->
+          List.of(
+              new ItemRecord(
+                  id, record.visibility(), row.with(catalog.withFields(Fields.of("other")))));
+      case "banned" -> List.of(new ItemRecord(id, ItemRecord.Visibility.VISIBLE, row));
+      case "allowed" -> List.of(new ItemRecord(id, ItemRecord.Visibility.HIDDEN, row));
+      default -> List.of(record, new ItemRecord(ItemId.of("ghost"), record.visibility(), row));
+    };
+  }
+
+  private void start(int count, int damaged) throws InterruptedException {
+    Ports ports = Ports.free(count);
+    List<NodeId> ids = IntStream.range(0, count).mapToObj(i -> new NodeId(ports.peer(i))).toList();
+    ClusterSettings cluster =
+        ClusterSettings.of(count).withShards(1).withConfiguration(CONFIGURATION);
+    for (int i = 0; i < count; i++) {
+      SystemRuntime runtime =
+          SystemRuntime.start(
+              new RuntimeSettings(
+                  ids.get(i),
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.peerPort(i)),
+                  folder.resolve("node" + i),
+                  null),
+              new SimpleMeterRegistry(),
+              EnumSet.allOf(Defence.class),
+              _ -> {});
+      started.push(runtime);
+      Environment env = runtime.environment();
+      ShardIndexes real = new ShardIndexes(env, QuantizedVectors::open);
+      started.push(real);
+      ShardIndex.Factory indexes = new Indexes(real, i, i < damaged);
+      NodeSettings settings =
+          new NodeSettings(EnumSet.allOf(Role.class), "zone" + i, ports.http(i), ids);
+      environments.add(env);
+      nodes.add(
+          Futures.onLoop(
+                  env.loop(),
+                  () -> completedFuture(new Node(env, settings, cluster, _ -> {}, indexes)))
+              .join());
+    }
+    List<Change> changes = new ArrayList<>();
+    for (String id : List.of("sound", "missing", "stale", "wrong", "banned", "allowed")) {
+      changes.add(new Change.Put(ItemId.of(id), CATALOG, Version.of(1), Fields.of("title")));
+    }
+    changes.add(
+        new Change.Put(ItemId.of("banned"), MODERATION, Version.of(1), Fields.of("taken_down")));
+    await(() ->
+        nodes.stream()
+            .map(node -> node.control().view().map())
+            .allMatch(map ->
+                map != null
+                    && map.configuration() != null
+                    && map.placement(0).search().size() == count));
+    await(() ->
+        nodes
+            .getFirst()
+            .staging()
+            .write(CONFIGURATION, Origin.live("test"), changes)
+            .join()
+            .stream()
+            .allMatch(result ->
+                result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.DUPLICATE));
+  }
+
+  private Audits audits() {
+    return new Audits(
+        environments.getFirst().rpc(), requireNonNull(nodes.getFirst().control().view().map()));
+  }
+
+  private List<Verdict> audit() {
+    AuditPage page = audits().page(AuditCursor.getDefaultInstance()).join();
+    assertThat(page.hasNext()).isFalse();
+    return page.getVerdictsList();
+  }
+
+  private boolean served(String id) {
+    return nodes.getFirst().queries().get(ItemId.of(id), Fence.NONE).join().record() != null;
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private final class Indexes implements ShardIndex.Factory {
+    private final ShardIndexes real;
+    private final int node;
+    private final boolean damaging;
+
+    Indexes(ShardIndexes real, int node, boolean damaging) {
+      this.real = real;
+      this.node = node;
+      this.damaging = damaging;
+    }
+
+    @Override
+    public ShardIndex open(int shard, Configuration configuration) {
+      ShardIndex index = real.open(shard, configuration);
+      return damaging && !dropped.contains(node) ? new Damaging(index) : index;
+    }
+
+    @Override
+    public void delete(int shard, long index) {
+      dropped.add(node);
+      real.delete(shard, index);
+    }
+
+    @Override
+    public List<Long> stored(int shard) {
+      return real.stored(shard);
+    }
+  }
+
+  private record Damaging(ShardIndex real) implements ShardIndex {
+    @Override
+    public void apply(Configuration configuration, List<ItemRecord> records, Progress progress) {
+      real.apply(
+          configuration,
+          records.stream().flatMap(record -> damage(record).stream()).toList(),
+          progress);
+    }
+
+    @Override
+    public Progress progress() {
+      return real.progress();
+    }
+
+    @Override
+    public IndexView openView() {
+      return real.openView();
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+  }
+}
