@@ -15,7 +15,7 @@ storms with retries, and a file that took an hour to export overwrites that hour
 | Separate bulk and stream slots, merged when read | Two values a group, and a merge rule in every reader. |
 | **The source's version decides, inside the state machine** | Losing is final, so one attempt a write. Chosen. |
 
-A bulk row carries the version at which it was read. Where staging numbers the group, the file has no
+A bulk row's version dates from its export, not its load. Where staging numbers the group, the file has no
 such version, so it carries a fence taken before the export. The cell keeps one number, the lowest
 fence that may replace it: a live write sets it to its own sequence, and a bulk row to its fence. That
 one comparison covers both "a live write came later" and "a newer job came first".

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
  * The groups and sources of a cluster.
  *
  * @param version rises by one with each change, starting from 1
- * @param owner the id of the group whose source creates and deletes items
+ * @param owner the id of the group that decides whether an item exists
  * @param sources each connector's settings by its name; the sources module reads them
  * @param yaml the text that the user applied, which may hold secrets
  * @param fieldIdsUsed for each group id ever given, how many field ids were given in that group

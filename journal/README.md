@@ -1,0 +1,43 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their figures, the wrong
+guesses, and the choice. Its figures date from the time of the decision, and a commit that it names
+holds the side that lost or the step described. [Performance](../docs/performance.md) has today's figures.
+
+| Entry | The question, and the answer |
+|---|---|
+| **The target** | |
+| [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
+| [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
+| **Writes** | |
+| [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
+| [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Recent rows live in a log of bytes. |
+| [Bulk pacing](bulk-pacing.md) | How many bulk rows may enter beside live edits? A window that adapts to their delay. |
+| [Linked groups](linked-groups.md) | How does one ban reach 150,000 items? One home row, and paced rounds. |
+| [The gateway](the-gateway.md) | How is JSON read strictly and cheaply, within a bounded heap? Streamed, with no tree. |
+| **Replication and the cluster** | |
+| [The Raft library](raft-library.md) | Ratis, SOFAJRaft or MicroRaft? MicroRaft, which a simulator can drive. |
+| [The shared log](shared-log.md) | One log for each group, or for the node? One for the node, with numbered frames. |
+| [Empty and old disks](disk-check.md) | How is a restored disk kept from voting? Peers witness a rising count. |
+| [Placement and healing](placement-and-healing.md) | Who decides where replicas run? One planner, run again and again. |
+| [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. |
+| **Reads** | |
+| [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |
+| [The cut](the-cut.md) | In the control log, or in leaderless registers? Both were built, and the registers won. |
+| [Replicas and hedging](choosing-replicas-and-hedging.md) | Is a silent node frozen or busy? A probe tells them apart. |
+| [Matching and pruning](matching-and-boost-pruning.md) | How is a boosted query ranked without scoring every match, and alike on every replica? |
+| **The index** | |
+| [Its layout](index-layout.md) | One Lucene document an item, or columns and a log? Both were built, and the columns won. |
+| [Fresh text](fresh-text.md) | A refresh for each generation, or an overlay in memory? The overlay, at a tenth of the CPU. |
+| [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
+| [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
+| **Sources** | |
+| [PostgreSQL](postgres-snapshot-and-stream.md) | How does a snapshot run beside the change log? With versions from commit positions. |
+| [Kafka and dead letters](kafka-and-dead-letters.md) | What happens to an unreadable event? It is kept, and the value that it replaces is withheld. |
+| [Lookups](fenced-lookups.md) | How is a lagging replica survived? By the version in its reply, and a budget for the primary. |
+| [Importing files](importing-files.md) | Where is a file read, and what of ambiguous values? By the command, which never guesses. |
+| **Running and testing** | |
+| [The runtime](runtime.md) | How many threads does a message cross? Logic and sockets share one. |
+| [The JVM on two cores](jvm-on-two-cores.md) | Which compiler and collector flags pay? Less inlining, G1, and huge pages. |
+| [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
+| [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
