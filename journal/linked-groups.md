@@ -40,3 +40,16 @@ The sequence at which a fan-out will end is unknown when the write is acknowledg
 acknowledgement back would tie a source's throughput to its largest creator. Instead the token names the
 parent's home shard under a second number. A query that waits for it first waits until that shard has
 spread everything up to the sequence, and then for an ordinary fence across all shards.
+
+## Measured
+
+`bench --items 200000 --rate 4444 --queries 50 --scenario ban`, with 150,000 items of one creator, on
+three nodes of two cores of a busy machine. Each row is one run; the last two had `--warm-up 35`.
+
+| Run | Fan-outs | Median | Slowest | Takedowns meanwhile, p99 |
+|---|---|---|---|---|
+| `ban` | 6 | 2.8 s | 3.2 s | 698 ms |
+| `ban`, after the bulk pacing was tuned | 5 | 1.9 s | 3.7 s | 436 ms |
+| `ban-with-crash` | 1 | | 4.4 s | 632 ms, and one of 5.6 s about when the node came back |
+
+That is inside the limit of 1 s for other changes, and far from the goal of 100 ms for takedowns.

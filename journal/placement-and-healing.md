@@ -66,6 +66,16 @@ All copies were back 22 s after the kill, 10 s of that the grace time. The machi
 (load average 60), and freshness p99 was 6 s, so this run does not show that moves leave freshness in
 target.
 
+On cores of its own, the `drain` scenario later failed too, at 2.4 s. It passes since new search replicas
+are [paced](second-index.md#pacing).
+
+`status` first called a cluster healthy whenever every node was alive and every shard had a leader. It
+said so 4.7 s after a node was emptied, with 1 MB in its folder, and that is the signal on which an
+operator restarts the next node. Now the control leader lists the copies that have not caught up. A
+staging copy needs the word of both its node and its leader: the leader takes a round to notice an
+emptied disk, and a copy that replays the log sees itself as the voter that it once was. A voter that
+only lags in the log is not noticed.
+
 ## Shards are not split
 
 A cluster keeps the shards it started with, so three shards can use nine nodes for staging, not 100.
