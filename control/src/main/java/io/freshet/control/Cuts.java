@@ -3,7 +3,7 @@ package io.freshet.control;
 import io.freshet.model.Fence;
 import java.util.concurrent.CompletableFuture;
 
-/** The cut: for each shard, the sequence that queries see. Use it on the loop. */
+/** The cut: one sequence a shard, at which every query is answered. Use it on the loop. */
 public interface Cuts {
   /**
    * The cut, at or past every cut that any node read or released before this call. Concurrent calls

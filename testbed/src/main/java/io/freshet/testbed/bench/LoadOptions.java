@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 /** The flags that say what load is offered. */
 final class LoadOptions {
-  /** The brief's peak of 80,000 changes a second, scaled to 50 of its 900 million items. */
+  /** Quillmarket's peak of 80,000 changes a second, scaled to 50 of its 900 million items. */
   static final double SCALED_PEAK = 4444;
 
   static final int CONNECTIONS = 12;

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench-index",
     header = "Time one node's search indexes alone.",
-    description = "Example: freshet bench-index --dir /tmp/scratch --rate 60000",
+    description = "Example: freshet bench-index --dir timing --rate 60000",
     showDefaultValues = true)
 public final class IndexBenchCommand implements Subcommand {
   private static final int ITEMS_PER_LOAD_ROUND = 3000;

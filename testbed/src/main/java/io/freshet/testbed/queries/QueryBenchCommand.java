@@ -34,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "bench-queries",
     header = "Time each kind of query on one thread, while the index changes.",
-    description = "Example: freshet bench-queries --dir /tmp/timing --items 500000")
+    description = "Example: freshet bench-queries --dir timing --items 500000")
 public final class QueryBenchCommand implements Subcommand {
   /** About what a node sees at peak: new views every 25 ms, each with hundreds of changes. */
   private static final Duration VIEW_LIFE = Duration.ofMillis(25);

@@ -26,10 +26,10 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Two stream writers and a bulk load on 100 items, each of which gets 10,000 stream writes a
- * minute. The writes are shared evenly by the three ways to write: with versions, with {@code add},
- * and with {@code expect}. The bulk file is from before them all and holds only zeros, so each
- * count must end as the exact sum of what was acknowledged.
+ * 100 items each get 10,000 writes a minute from two streams, while a file is loaded over them. The
+ * writes are shared evenly by the three ways to write: with versions, with {@code add}, and with
+ * {@code expect}. The bulk file is from before them all and holds only zeros, so each count must
+ * end as the exact sum of what was acknowledged.
  */
 public final class HotItems implements Scenario {
   private static final int ITEMS = 100;
