@@ -41,3 +41,4 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The JVM on two cores](jvm-on-two-cores.md) | Which compiler and collector flags pay? Less inlining, G1, and huge pages. |
 | [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
+| [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |
