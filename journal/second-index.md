@@ -37,12 +37,15 @@ The old index could have been kept for an instant rollback. But while it lives, 
 type too, and the reason to change a type is to write what the old one refused. So it goes after a
 second, and a rollback is another build.
 
-Two traps were found by reading, and then put in the simulator's scenario:
+Two traps were found by reading:
 
 - Records leave out a large value that did not change. A 41-byte keyword that converts to a long is
   large to staging and small to the index, which keeps small values only in the latest record. Retyped
   groups therefore always travel whole.
 - A new hide rule needs values that the old configuration's fetch leaves out.
+
+With each fix taken out on purpose, the simulator caught the second in 10 of 10 seeds and the first in
+none, because its index keeps every value. So the first has a test on a real node.
 
 A rollback gives a removed field its old id, and so its values. It must not do that for a group: the
 group's writes were refused meanwhile, and its old values would be served as current.

@@ -109,6 +109,16 @@ class RebuildTest {
         .contains("\"total\":3000");
   }
 
+  @Test
+  void aLargeValueThatConvertsToASmallOneOutlastsAChangeOfAnotherGroup() throws IOException {
+    node.write(put("padded", "catalog", 1, "{'year':'" + "0".repeat(50) + "7'}"));
+    assertThat(apply(NUMERIC).exitCode()).isZero();
+
+    String token = node.write(put("padded", "extra", 1, "{'note':'later'}")).token();
+    assertThat(node.get("/v1/items/padded?wait_for=" + token).body())
+        .contains("later", "\"year\":7");
+  }
+
   private Run apply(String yaml) throws IOException {
     return node.command("config", "apply", Files.writeString(folder.resolve("next.yaml"), yaml));
   }
