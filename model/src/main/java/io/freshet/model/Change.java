@@ -46,6 +46,12 @@ public sealed interface Change {
   record AsOf(ItemId id, int group, long fence, Fields fields) implements Change {}
 
   /**
+   * A backup's value of a group numbered by staging, which keeps its version. It loses to a higher
+   * one, and to any live write.
+   */
+  record Restore(ItemId id, int group, Version version, Fields fields) implements Change {}
+
+  /**
    * Makes a derived or linked group owed if it has inputs, and no value of the configured model.
    */
   record Rederive(ItemId id, int group) implements Change {}

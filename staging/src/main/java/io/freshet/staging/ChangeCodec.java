@@ -25,6 +25,7 @@ final class ChangeCodec {
   private static final int DELETE = 6;
   private static final int AS_OF = 7;
   private static final int REDERIVE = 8;
+  private static final int RESTORE = 9;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -49,6 +50,8 @@ final class ChangeCodec {
       case Change.Patch patch ->
           write(out.varint(PATCH).sized(patch.fields().bytes()), patch.once());
       case Change.AsOf asOf -> out.varint(AS_OF).varint(asOf.fence()).sized(asOf.fields().bytes());
+      case Change.Restore restore ->
+          restore.version().writeTo(out.varint(RESTORE).sized(restore.fields().bytes()));
       case Change.Rederive _ -> out.varint(REDERIVE);
     }
   }
@@ -73,6 +76,10 @@ final class ChangeCodec {
       case ADD -> new Change.Add(id, group, fields(in), writerSeq(in));
       case PATCH -> new Change.Patch(id, group, fields(in), writerSeq(in));
       case AS_OF -> new Change.AsOf(id, group, in.varint(), fields(in));
+      case RESTORE -> {
+        Fields fields = fields(in);
+        yield new Change.Restore(id, group, Version.readFrom(in), fields);
+      }
       case REDERIVE -> new Change.Rederive(id, group);
       default -> throw new IllegalStateException("unknown kind of change " + kind);
     };

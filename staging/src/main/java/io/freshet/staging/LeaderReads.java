@@ -2,6 +2,7 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -68,7 +69,14 @@ final class LeaderReads {
 
   static CompletableFuture<ReadReply> scan(RowFetcher fetcher, Shard shard, ReadRequest request) {
     return fetcher
-        .scan(shard, request.getAfter(), request.getId(), Math.max(1, request.getLimit()), true)
+        .scan(
+            shard,
+            request.getAfter(),
+            request.getId(),
+            Math.max(1, request.getLimit()),
+            request.getWithParents()
+                ? RowFetcher.Extent.WHOLE_ROWS_AND_PARENTS
+                : RowFetcher.Extent.WHOLE_ROWS)
         .thenApply(page ->
             ReadReply.newBuilder()
                 .setSequence(page.getAsOf())
@@ -188,7 +196,7 @@ final class LeaderReads {
   }
 
   private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {
-    return new TreeMap<>(com.google.common.collect.Maps.transformValues(nanos, Duration::ofNanos));
+    return new TreeMap<>(Maps.transformValues(nanos, Duration::ofNanos));
   }
 
   private static @Nullable ItemId optionalId(ByteString id) {

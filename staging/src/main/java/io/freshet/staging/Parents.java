@@ -10,6 +10,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,10 @@ final class Parents {
 
   static boolean isParent(ItemId id) {
     return id.utf8()[0] == MARK;
+  }
+
+  static ItemId nameOf(ItemId parent) {
+    return ItemId.fromUtf8(Arrays.copyOfRange(parent.utf8(), 3, parent.utf8().length));
   }
 
   static int groupOf(ItemId parent) {

@@ -24,6 +24,14 @@ final class RowFetcher {
   private static final int MAX_ROWS_SEEN_BY_A_PAGE = 100_000;
   private static final long HEAP_BYTES_PER_REPLY_BYTE = 128;
 
+  /** What a scan sends. */
+  enum Extent {
+    /** Of the large values, only those that changed. */
+    CHANGED_VALUES,
+    WHOLE_ROWS,
+    WHOLE_ROWS_AND_PARENTS
+  }
+
   private final Environment env;
   private final Executor scanner;
   private final int maxReplyBytes;
@@ -64,16 +72,14 @@ final class RowFetcher {
 
   /**
    * One page of a scan, from a snapshot of the store that is at least as new as the shard is now.
-   *
-   * @param wholeRows whether to send the large values that did not change, too
    */
   CompletableFuture<FetchReply> scan(
-      Shard shard, long after, ByteString from, int limit, boolean wholeRows) {
+      Shard shard, long after, ByteString from, int limit, Extent extent) {
     return shard
         .writeBack()
         .thenCompose(_ -> {
           int[] hiding = hidingGroups(shard);
-          Page page = new Page(after, wholeRows ? -1 : after, hiding, limit);
+          Page page = new Page(after, extent, hiding, limit);
           KeyValueStore.Snapshot snapshot = shard.store.snapshot();
           return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from));
         })
@@ -107,14 +113,16 @@ final class RowFetcher {
     private final FetchReply.Builder reply = FetchReply.newBuilder();
     private final ByteWriter out = new ByteWriter(1 << 12);
     private final long after;
+    private final Extent extent;
     private final long valuesAfter;
     private final int[] hiding;
     private int room;
     private int seen;
 
-    Page(long after, long valuesAfter, int[] hiding, int limit) {
+    Page(long after, Extent extent, int[] hiding, int limit) {
       this.after = after;
-      this.valuesAfter = valuesAfter;
+      this.extent = extent;
+      this.valuesAfter = extent == Extent.CHANGED_VALUES ? after : -1;
       this.hiding = hiding;
       this.room = limit;
     }
@@ -137,7 +145,7 @@ final class RowFetcher {
         return false;
       }
       ItemId id = row.sequence() > after ? RowKeys.idOfRow(key) : null;
-      if (id != null && !Parents.isParent(id)) {
+      if (id != null && (extent == Extent.WHOLE_ROWS_AND_PARENTS || !Parents.isParent(id))) {
         write(
             out,
             id,

@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Staging {
   /** An item and its row, with every value. */
-  record Item(ItemId id, Row row) {}
+  record Item(ItemId id, Row row) {
+    /** If the row is a linked group's parent, the name that writes give it. */
+    public @Nullable ItemId parentName() {
+      return Parents.isParent(id) ? Parents.nameOf(id) : null;
+    }
+  }
 
   /**
    * A group that is owed.
@@ -90,6 +95,10 @@ public interface Staging {
 
   /** Rows and tombstones changed after a sequence, in id order from {@code from} on. */
   CompletableFuture<Page> scan(int shard, long changedAfter, @Nullable ItemId from, int limit);
+
+  /** As {@link #scan}, with the rows of linked groups' parents among the items. */
+  CompletableFuture<Page> scanWithParents(
+      int shard, long changedAfter, @Nullable ItemId from, int limit);
 
   /** Up to {@code limit} live or bulk debts of a group, in id order, above {@code after}. */
   CompletableFuture<List<Debt>> debts(

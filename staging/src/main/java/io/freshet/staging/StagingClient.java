@@ -144,6 +144,15 @@ final class StagingClient implements Staging {
   }
 
   @Override
+  public CompletableFuture<Page> scanWithParents(
+      int shard, long changedAfter, @Nullable ItemId from, int limit) {
+    return ask(
+            StagingMethods.SCAN,
+            about(shard, from).setAfter(changedAfter).setLimit(limit).setWithParents(true))
+        .thenApply(LeaderReads::toPage);
+  }
+
+  @Override
   public CompletableFuture<List<Debt>> debts(
       int shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
     return ask(

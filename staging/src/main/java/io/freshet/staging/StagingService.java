@@ -236,7 +236,7 @@ public final class StagingService {
             request.getAfter(),
             request.getFrom(),
             Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
-            false)
+            RowFetcher.Extent.CHANGED_VALUES)
         : completedFuture(fetcher.noticedAfter(shard, request.getAfter(), limit));
   }
 }

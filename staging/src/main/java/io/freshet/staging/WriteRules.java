@@ -99,6 +99,10 @@ public final class WriteRules {
       case Change.Patch patch ->
           renumber(cell, FieldEdits.patch(valueOf(cell), patch.fields()), sequence);
       case Change.AsOf asOf -> asOf(cell, asOf);
+      case Change.Restore restore ->
+          cell.version() == null || cell.bulk()
+              ? put(cell, restore.version(), restore.fields())
+              : Decision.unchanged(Outcome.SUPERSEDED, cell.version());
       case Change.Rederive _ ->
           group.link() != null ? backfillLink(group, cell) : rederive(group, cell);
     };
@@ -120,7 +124,7 @@ public final class WriteRules {
           group.numberedByStaging()
               ? "is numbered by staging: write it with expect, add or patch, or import it with an as-of fence"
               : null;
-      case Change.Expect _, Change.Add _, Change.Patch _, Change.AsOf _ ->
+      case Change.Expect _, Change.Add _, Change.Patch _, Change.AsOf _, Change.Restore _ ->
           group.numberedByStaging() ? null : "is numbered by its source: write it with a version";
     };
   }

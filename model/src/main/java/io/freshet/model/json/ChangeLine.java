@@ -29,6 +29,7 @@ final class ChangeLine {
     PATCH,
     ANNOUNCE,
     DELETE,
+    RESTORE,
     WRITER,
     SEQ;
 
@@ -135,6 +136,10 @@ final class ChangeLine {
         boolean named = unused.contains(Key.WRITER) || unused.contains(Key.SEQ);
         return new Change.Expect(
             item, target.id(), version, take(Key.FIELDS, fields), named ? writerSeq() : null);
+      }
+      if (unused.contains(Key.RESTORE)) {
+        return new Change.Restore(
+            item, target.id(), take(Key.RESTORE, version), take(Key.FIELDS, fields));
       }
       if (asOf != null) {
         return new Change.AsOf(item, target.id(), asOf.applyAsLong(item), take(Key.FIELDS, fields));

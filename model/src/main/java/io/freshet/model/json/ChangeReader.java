@@ -89,7 +89,7 @@ public final class ChangeReader {
       switch (key) {
         case ID -> line.id = readId(in);
         case GROUP -> line.group = readGroup(in);
-        case VERSION, ANNOUNCE -> line.version = VersionJson.read(in);
+        case VERSION, ANNOUNCE, RESTORE -> line.version = VersionJson.read(in);
         case EXPECT ->
             line.version = in.hasToken(JsonToken.VALUE_NULL) ? null : VersionJson.read(in);
         case WRITER -> line.writer = ValueReader.string(in, "a writer's name", MAX_WRITER_BYTES);

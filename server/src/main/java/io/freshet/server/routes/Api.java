@@ -34,6 +34,7 @@ public final class Api {
       routes.addAll(new AuditRoutes(backend).routes());
       routes.addAll(new ClusterRoutes(backend.admin()).routes());
       routes.addAll(new SourceRoutes(backend.sources()).routes());
+      routes.addAll(new BackupRoutes(backend).routes());
       routes.addAll(new KeyRoutes(keys).routes());
       routes.addAll(BundledFiles.routes());
     }

@@ -141,10 +141,13 @@ final class ChangeBatch {
               + " may not write group "
               + groupOf(change).name());
     }
+    if (change instanceof Change.Restore && !(bulk && grant.isAdmin())) {
+      throw new InvalidInputException("\"restore\" is for `freshet restore`, with an admin key");
+    }
     if (bulk
-        && !(change instanceof Change.Put
-            || change instanceof Change.AsOf
-            || change instanceof Change.Delete)) {
+        && (change instanceof Change.Expect
+            || change instanceof Change.Add
+            || change instanceof Change.Patch)) {
       throw new InvalidInputException(
           "a bulk row needs a \"version\", or the request an as_of fence");
     }

@@ -441,6 +441,57 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup:
+    get:
+      operationId: startBackup
+      summary: The cluster's id, its whole configuration with any secrets, and a fence.
+      x-roles: [admin]
+      responses:
+        "200":
+          description: Where a backup starts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, configuration, yaml, fence, epoch]
+                properties: {cluster: {type: string}, configuration: {type: integer}, yaml: {type: string}, fence: {type: string}, epoch: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/epoch:
+    put:
+      operationId: restoreEpoch
+      summary: Makes a restored cluster's connectors count their epochs on from a backup's.
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [epoch], properties: {epoch: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/rows:
+    get:
+      operationId: readBackupRows
+      summary: A page of one shard, as the change lines that would build it again.
+      x-roles: [admin]
+      parameters:
+        - {name: shard, in: query, schema: {type: integer, default: 0}}
+        - {name: after, in: query, schema: {type: string}, description: Only what changed after this fence.}
+        - {name: through, in: query, schema: {type: string}, description: A fence that the page must reflect.}
+        - {name: from, in: query, schema: {type: string}, description: The next of the last page.}
+      responses:
+        "200":
+          description: The page. The last one has no next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lines]
+                properties: {lines: {type: array, items: {type: string}}, next: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/keys:
     get:
       operationId: listKeys
@@ -670,6 +721,7 @@ components:
         add: {type: object}
         patch: {type: object}
         delete: {const: true}
+        restore: {$ref: "#/components/schemas/Version", description: In a backup's lines only.}
         writer: {type: string}
         seq: {type: integer, minimum: 0}
     Answer:

@@ -100,6 +100,12 @@ public class MemoryStaging implements Staging {
   }
 
   @Override
+  public CompletableFuture<Page> scanWithParents(
+      int shard, long changedAfter, @Nullable ItemId from, int limit) {
+    return scan(shard, changedAfter, from, limit);
+  }
+
+  @Override
   public synchronized CompletableFuture<Page> scan(
       int shard, long changedAfter, @Nullable ItemId from, int limit) {
     List<Item> items =

@@ -78,7 +78,7 @@ class MonitoringTest {
     browser.click("main h2 a");
     browser.await("Announced");
     assertThat(browser.texts("main td"))
-        .containsSubsequence("catalog", "9223372036854775807", "quality", "5", "5 pending");
+        .containsSubsequence("catalog", "9223372036854775807", "quality", "5", "source");
     assertThat(browser.texts("main img")).isEmpty();
   }
 

@@ -20,7 +20,3 @@ export async function call(method, path, body) {
   }
   return json;
 }
-
-/** Gives null for something that is not there. */
-export const find = (path) =>
-  call("GET", path).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));

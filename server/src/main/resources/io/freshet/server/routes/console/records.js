@@ -1,6 +1,6 @@
 // Search, and one item's versions in staging beside those that are served.
 
-import { call, find } from "./api.js";
+import { call } from "./api.js";
 import { card, h, link, prompt, styled, table } from "./dom.js";
 
 const MAX_VALUE_CHARS = 240;
@@ -25,23 +25,19 @@ export async function item(id) {
   if (!id) {
     return { content: [form] };
   }
-  // In this order, staging is never behind what is served.
-  const record = await find(`v1/items/${encodeURIComponent(id)}`);
-  const row = await find(`v1/staging/${encodeURIComponent(id)}`);
-  const rows = Object.entries(row?.groups ?? {}).map(([name, group]) =>
-    [name, version(group.owed), version(group.version), served(record?.groups[name] ?? {}), fields(group)]);
-  const titles = ["Group", "Announced", "Staged", "Served", "Staged fields"];
-  return { content: [form, card(id, verdict(row, record), rows.length ? table(titles, rows) : null)] };
-}
-
-function verdict(row, record) {
-  if (!row) {
-    return "was never written";
-  }
-  if (row.deleted) {
-    return `was deleted at version ${version(row.version)}`;
-  }
-  return record ? "is served" : "is not served: it is hidden, or lacks a group that it needs";
+  const found = await call("GET", `v1/explain/${encodeURIComponent(id)}`);
+  const rows = Object.entries(found.groups).map(([name, group]) => [
+    name,
+    version(group.announced),
+    version(group.staged),
+    version(group.served),
+    [group.arrived, group.changed_at && new Date(group.changed_at).toLocaleString()].filter(Boolean).join(", "),
+    group.waits_for ? styled("warn", group.waits_for) : "",
+  ]);
+  const titles = ["Group", "Announced", "Staged", "Served", "Arrived", "Waits for"];
+  const why = found.hidden_because ? `, because ${found.hidden_because}` : "";
+  const verdict = `${found.staged} in staging${why}; ${found.served} in search`;
+  return { content: [form, card(id, verdict, rows.length ? table(titles, rows) : null)] };
 }
 
 const version = (value) => (value === undefined ? "–" : JSON.stringify(value));

@@ -1,0 +1,190 @@
+package io.freshet.server.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.RecordWriter;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.server.http.Bodies;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.staging.Staging;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Reads staging out as the lines of {@code /v1/changes} that would build it again. The lines
+ * commute, so those of several backups can be sent in any order, and more than once.
+ */
+final class BackupRoutes {
+  private static final String HEX = "(?:[0-9a-f]{2}){1,1024}";
+  private static final int PAGE_ROWS = 5000;
+
+  /**
+   * PostgreSQL connectors sweep only the rows of earlier epochs, so a restored cluster has to count
+   * on from here.
+   */
+  private static final String LAST_EPOCH = "sources/last-epoch";
+
+  /**
+   * @param fence a backup that begins now holds every write up to here
+   * @param epoch the value under {@link #LAST_EPOCH}, in hex; empty if there is none
+   */
+  private record Start(
+      String cluster, long configuration, String yaml, String fence, String epoch) {}
+
+  private record Epoch(@Nullable String epoch) {}
+
+  private record Page(List<String> lines, @Nullable String next) {}
+
+  private final Backend backend;
+
+  BackupRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/backup", _ -> start()),
+        Route.put(
+            "/v1/backup/epoch",
+            call -> call.body().thenCompose(body -> restore(Bodies.read(body, Epoch.class)))),
+        Route.get("/v1/backup/rows", this::rows).taking("shard", "after", "through", "from"));
+  }
+
+  private CompletableFuture<Reply> start() {
+    return backend
+        .staging()
+        .fence()
+        .thenCombine(
+            backend.metadata().get(LAST_EPOCH),
+            (fence, epoch) -> {
+              Configuration configuration = backend.configuration();
+              return Reply.value(
+                      new Start(
+                          backend.map().clusterId(),
+                          configuration.version(),
+                          configuration.yaml(),
+                          fence.toString(),
+                          epoch
+                              .map(entry -> HexFormat.of().formatHex(entry.value().toByteArray()))
+                              .orElse("")))
+                  .withHeaders(Map.of("Cache-Control", "no-store"));
+            });
+  }
+
+  private CompletableFuture<Reply> restore(Epoch given) {
+    if (given.epoch() == null
+        || !given.epoch().matches(HEX)
+        || !backend.configuration().sources().isEmpty()) {
+      throw new InvalidInputException(
+          "this takes a backup's epoch, on a cluster that has no sources yet");
+    }
+    return backend
+        .metadata()
+        .put(LAST_EPOCH, ByteString.fromHex(given.epoch()))
+        .thenApply(_ -> Reply.value(given));
+  }
+
+  private CompletableFuture<Reply> rows(Call call) {
+    int shard = call.number("shard", 0, 0, backend.map().shards().size() - 1);
+    long after = call.fence("after").sequence(shard);
+    long through = call.fence("through").sequence(shard);
+    String from = call.parameter("from");
+    if (from != null && !from.matches(HEX)) {
+      throw new InvalidInputException("from must be the next of an earlier page");
+    }
+    ItemId first = from == null ? null : ItemId.fromUtf8(HexFormat.of().parseHex(from));
+    return backend
+        .staging()
+        .scanWithParents(shard, after, first, PAGE_ROWS)
+        .thenApplyAsync(
+            page -> {
+              if (page.sequence() < through) {
+                throw new UnavailableException(
+                    "shard " + shard + " has not reached the backup's fence");
+              }
+              Configuration configuration = backend.configuration();
+              List<String> lines = new ArrayList<>();
+              page.items().forEach(item -> addLines(configuration, item, after, lines));
+              return Reply.value(
+                  new Page(
+                      lines,
+                      page.next() == null ? null : HexFormat.of().formatHex(page.next().utf8())));
+            },
+            backend.environment().workers().queries());
+  }
+
+  /** Derived groups, and an item's copy of its parent, are left out: a restore makes them anew. */
+  private static void addLines(
+      Configuration configuration, Staging.Item item, long after, List<String> lines) {
+    ItemId parent = item.parentName();
+    ItemId id = parent != null ? parent : item.id();
+    Version deletedAt = item.row().deletedAt();
+    if (deletedAt != null) {
+      lines.add(
+          line(
+              id,
+              out ->
+                  RecordWriter.writeVersion(
+                      out.writeBooleanProperty("delete", true), "version", deletedAt)));
+    }
+    for (Cell cell : item.row().cellsChangedAfter(after)) {
+      GroupSpec group = configuration.group(cell.group());
+      if (group == null || group.derive() != null || (group.link() != null && parent == null)) {
+        continue;
+      }
+      if (cell.version() != null) {
+        lines.add(line(id, out -> writeValue(out, configuration, group, cell)));
+      }
+      if (cell.owed() != null) {
+        lines.add(
+            line(
+                id,
+                out ->
+                    RecordWriter.writeVersion(
+                        out.writeStringProperty("group", group.name()), "announce", cell.owed())));
+      }
+    }
+  }
+
+  private static void writeValue(
+      JsonGenerator out, Configuration configuration, GroupSpec group, Cell cell) {
+    Fields stored = requireNonNull(cell.fields());
+    out.writeStringProperty("group", group.name());
+    RecordWriter.writeVersion(
+        out, group.numberedByStaging() ? "restore" : "version", cell.version());
+    RecordWriter.writeFields(
+        out.writeName("fields"),
+        group,
+        configuration.indexing().reshaped().contains(group.id())
+            ? Conversions.convert(group, stored)
+            : stored);
+  }
+
+  private static String line(ItemId id, Consumer<JsonGenerator> rest) {
+    byte[] json =
+        Json.render(out -> {
+          rest.accept(out.writeStartObject().writeStringProperty("id", id.toString()));
+          out.writeEndObject();
+        });
+    return new String(json, UTF_8);
+  }
+}
