@@ -34,5 +34,17 @@ direction run on staging's loop. So the background audit takes few, small pages:
 
 **Tests.** `PlantedDamageTest` gives real indexes wrong records of each kind, on one copy and on all
 three. `AuditTest` audits three processes under puts, takedowns, announcements and deletes.
+`SourceAuditTest` hides a takedown in a lookup service.
 
-**Not built.** Comparing staging with the sources that can be read back.
+**Runs.** All on a busy machine, each once.
+
+| What | Result |
+|---|---|
+| `audit` on three nodes, beside `bench --items 60000 --bulk` (4,443 changes and 95,609 bulk rows a second) | Equal, in 34 s. 84% of the records were compared, and the rest had changed under their page |
+| The same cluster, quiet: 63,995 rows, three copies | 6.2 s, and about 95 µs of the nodes' CPU a row. At the background's 25 rows a second, that works out at 0.24% of a core for each auditor |
+| 60 `random` and 30 `rebuild` simulator seeds, with the pause cut from 10 s to 0.3 s | 18,510 pages of a replica compared, no alarm, and every promise kept. The simulator's index lists no ordinals, so this leaves out the second direction |
+
+**Against the sources.** A source that is ahead of staging may only have an event on its way. So the
+audit waits 5 s and then announces the version: staging's own answer, `applied` or `superseded`, says
+whether it was missed, and the repair is an ordinary write. It does not run in the background, since
+asking a user's database about every item is a load that they must choose.

@@ -108,6 +108,14 @@ public final class Sources implements AutoCloseable {
         : inBackground(() -> reports.gather(map, current));
   }
 
+  /** Asks each lookup about these items, and announces the versions that were never sent. */
+  public CompletableFuture<MissedEvents.Result> repairMissed(List<Staging.Item> items) {
+    return inBackground(() -> {
+      Deployment current = deployed();
+      return MissedEvents.repair(current.context.configuration(), current.lookups, intake, items);
+    });
+  }
+
   /** Lets a paused source go on, as its status describes. */
   public CompletableFuture<Void> resume(String source) {
     return inBackground(

@@ -5,6 +5,7 @@ import io.freshet.client.Request;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -20,8 +21,56 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AuditCommand extends RemoteCommand {
   private static final int EXAMPLES = 10;
 
+  @Option(
+      names = "--sources",
+      description =
+          "Compares staging with the lookups instead, and announces the versions that were never sent. It asks them about every item.")
+  private boolean sources;
+
   @Override
   protected int run(FreshetClient client) {
+    return sources ? auditSources(client) : auditReplicas(client);
+  }
+
+  private int auditSources(FreshetClient client) {
+    long compared = 0;
+    long unchecked = 0;
+    long missed = 0;
+    ArrayNode examples = JsonNodeFactory.instance.arrayNode();
+    String cursor = null;
+    do {
+      JsonNode page =
+          client.call(
+              Request.of("POST", "/v1/audit/sources").with("cursor", cursor).safeToRepeat());
+      compared += page.path("compared").asLong();
+      unchecked += page.path("unchecked").asLong();
+      missed += page.path("missed").size();
+      page.path("missed")
+          .valueStream()
+          .limit(EXAMPLES - (long) examples.size())
+          .forEach(examples::add);
+      cursor = page.path("cursor").stringValue(null);
+    } while (cursor != null);
+
+    boolean equal = missed == 0 && unchecked == 0;
+    String summary =
+        "Compared %,d values: %,d had a newer version, which is now announced. %,d could not be checked."
+            .formatted(compared, missed, unchecked);
+    print(
+        object()
+            .put("equal", equal)
+            .put("compared", compared)
+            .put("unchecked", unchecked)
+            .put("missed", missed)
+            .set("examples", examples),
+        _ -> {
+          say(summary);
+          examples.forEach(example -> say("  " + TextTable.text(example)));
+        });
+    return equal ? 0 : 1;
+  }
+
+  private int auditReplicas(FreshetClient client) {
     Map<String, ObjectNode> replicas = new LinkedHashMap<>();
     long rows = 0;
     String cursor = null;

@@ -178,6 +178,33 @@ paths:
                               kind: {enum: [missing, stale, wrong_value, wrong_visibility, ghost]}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/audit/sources:
+    post:
+      operationId: auditSourcesPage
+      summary: Asks the lookups about one page of items, and announces the versions that were never sent.
+      x-roles: [admin]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: From the last page; none for the first.}
+      responses:
+        "200":
+          description: One page. The last has no cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [compared, unchecked, missed]
+                properties:
+                  compared: {type: integer}
+                  unchecked: {type: integer}
+                  cursor: {type: string}
+                  missed:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, group, version]
+                      properties: {id: {type: string}, group: {type: string}, version: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/feed/notices:
     get:
       operationId: readNotices
