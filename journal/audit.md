@@ -43,6 +43,7 @@ three. `AuditTest` audits three processes under puts, takedowns, announcements a
 | `audit` on three nodes, beside `bench --items 60000 --bulk` (4,443 changes and 95,609 bulk rows a second) | Equal, in 34 s. 84% of the records were compared, and the rest had changed under their page |
 | The same cluster, quiet: 63,995 rows, three copies | 6.2 s, and about 95 µs of the nodes' CPU a row. At the background's 25 rows a second, that works out at 0.24% of a core for each auditor |
 | 60 `random` and 30 `rebuild` simulator seeds, with the pause cut from 10 s to 0.3 s | 18,510 pages of a replica compared, no alarm, and every promise kept. The simulator's index lists no ordinals, so this leaves out the second direction |
+| `faults --fault kill-shard-leader,wiped-disk,crash-in-rebuild --seed 1 --untimed`, with the pause cut to 0.5 s | 1,296 pages of a replica compared, no alarm, and all three pass |
 
 **Against the sources.** A source that is ahead of staging may only have an event on its way. So the
 audit waits 5 s and then announces the version: staging's own answer, `applied` or `superseded`, says
