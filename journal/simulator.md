@@ -34,6 +34,7 @@ Seeds are those of the build at the time.
 | No query answered, for good (5 nodes, seed 82) | Drains shrank the cut's keepers to two, of which one had just been destroyed. The epoch could never be sealed | Keepers shrink only after the control group has |
 | A restarted node waited for ever (5 nodes, seed 105) | Its only witness was destroyed. That cannot be told from an old disk | Not a bug in the rule; `freshet vouch` is the way out |
 | No shard ever began (6 of 900 seeds, with faults three times as frequent) | A founder whose log was damaged before the founding started afresh as if the group existed, and so refused to found it | It keeps what it knew, as a wiped founder would |
+| An honest disk was called an old copy, and the control group lost its majority (3 nodes, seed 101584; 1 in about 15,000) | My own fix above. A new segment recorded the position of the last *synced* entries while a later batch was on its way; that batch's segment was then deleted, and a restart found a lower position than peers had seen | The record carries the position of the last *written* entries |
 | Two shards never began (25 nodes, seed 30) | A machine was destroyed between the first placement and their founding, which needs every founder | Left as a documented limit: an empty node at that address ends it. Naming another founder could race with the first founding, and give one shard two histories |
 
 ## Mistakes in the tests themselves

@@ -52,6 +52,13 @@ final class SharedLog {
   private long latest;
   private long durable;
   private long position;
+
+  /**
+   * What the position will be once all that is written is fsynced. The disk's state carries this,
+   * since it may outlive the segment of a batch that is still on its way.
+   */
+  private long writtenPosition;
+
   private final TreeMap<Long, List<Runnable>> waiters = new TreeMap<>();
   private boolean writing;
   private boolean failing;
@@ -72,6 +79,7 @@ final class SharedLog {
     damaged |= !groups.values().stream().allMatch(StoredGroup::hasAllEntries);
     durable = latest;
     position = Math.max(position, disk.getPosition());
+    writtenPosition = position;
   }
 
   private void replay(Frame frame) {
@@ -128,11 +136,12 @@ final class SharedLog {
   }
 
   long write(Entries.Builder entries) {
-    return write(LogRecord.newBuilder().setEntries(entries).build());
+    writtenPosition = write(LogRecord.newBuilder().setEntries(entries).build());
+    return writtenPosition;
   }
 
   long write(DiskState.Builder state) {
-    return write(LogRecord.newBuilder().setDisk(state.setPosition(position)).build());
+    return write(LogRecord.newBuilder().setDisk(state.setPosition(writtenPosition)).build());
   }
 
   private long write(LogRecord record) {
@@ -153,7 +162,8 @@ final class SharedLog {
       long number = segments.isEmpty() ? 1 : segments.getLast().number() + 1;
       segments.add(new Segment(number, Ids.fresh(env.loop())));
       segmentBytes = 0;
-      batch.addRecords(LogRecord.newBuilder().setDisk(disk.toBuilder().setPosition(position)));
+      batch.addRecords(
+          LogRecord.newBuilder().setDisk(disk.toBuilder().setPosition(writtenPosition)));
       groups.values().forEach(g -> batch.addRecords(LogRecord.newBuilder().setState(g.edit())));
     }
     if (!writing) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Entries;
 import io.freshet.consensus.wire.Entry;
 import io.freshet.consensus.wire.GroupState;
@@ -54,6 +55,20 @@ class SharedLogTest {
 
   private String firstSegment() {
     return node.disk().files().getFirst();
+  }
+
+  @Test
+  void positionOutlivesTheSegmentOfTheLastEntries() {
+    append(1, 1, (int) LIMITS.segmentBytes());
+    world.runFor(Duration.ZERO);
+    // The next segment opens while that batch is still on its way, and makes the first one
+    // obsolete.
+    log.write(log.group("g").edit().setCheckpoint(Checkpoint.newBuilder().setIndex(1).setTerm(1)));
+    world.await(log.sync());
+    long shown = log.position();
+
+    assertThat(node.disk().files()).hasSize(1);
+    assertThat(new SharedLog(node.restart(), LIMITS).position()).isEqualTo(shown).isPositive();
   }
 
   @Test

@@ -119,7 +119,13 @@ final class Connection extends ByteToMessageDecoder {
   void close(String reason, boolean refused) {
     if (!closed) {
       closed = true;
-      channel.close();
+      // A dial that is given up skips TLS's farewell, which the peer would report as a failure.
+      ChannelHandlerContext outermost = channel.pipeline().firstContext();
+      if (established || refused || outermost == null) {
+        channel.close();
+      } else {
+        outermost.close();
+      }
       loop.execute(() -> owner.closed(this, reason, refused));
     }
   }
