@@ -22,3 +22,9 @@ connector are already safe to start from nothing, so a restore starts them from 
 We believed that this needed no state at all. A test that deleted a row between backup and restore showed otherwise: the item
 stayed for good. A sweep removes only values of earlier epochs, and the new cluster's first epoch was 1, like the old one's. So
 a backup carries the last epoch, read after the rows, and a restore sets it before any connector starts.
+
+## Under load
+
+One run by hand, on a busy machine: three nodes held 600,000 items, and an import was raising all of them to version 2. A full
+backup ran beside it, and one node was killed while it wrote. An incremental backup afterwards held 463,767 changes. Restoring both
+into one node took 9.5 s, and gave exactly 600,000 items, all at version 2.
