@@ -55,6 +55,9 @@ final class Trial {
     attempt(this::readFinalState, troubles);
     List<Event> history = recorder.history();
     Checker.Verdict verdict = Checker.check(history, timed);
+    if (troubles.isEmpty()) {
+      attempt(() -> new OwnAudit(http, verdict.findings()).run(), troubles);
+    }
     troubles.forEach(trouble -> verdict.findings().add(Findings.Promise.RECOVERS, trouble));
     return new Result(verdict.findings(), Summary.of(history, verdict.delays()));
   }
