@@ -1,12 +1,14 @@
 package io.freshet.testbed.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import tools.jackson.databind.JsonNode;
+
 import io.freshet.testbed.load.Http;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Asks the cluster what its own audit says. That audit repairs what it finds, so a wrong record could
- * be gone before the final pass reads it. It also reaches replicas that no gateway happened to ask.
+ * Asks the cluster what its own audit says. That audit repairs what it finds, so a wrong record
+ * could be gone before the final pass reads it. It also reaches replicas that no gateway happened
+ * to ask.
  */
 final class OwnAudit {
   private static final String DIFFERENCES = "freshet_audit_differences_total ";
@@ -34,7 +36,8 @@ final class OwnAudit {
       page.path("replicas")
           .valueStream()
           .filter(replica -> !replica.path("differences").isEmpty())
-          .forEach(replica -> findings.add(Findings.Promise.CONVERGES, "the audit found " + replica));
+          .forEach(
+              replica -> findings.add(Findings.Promise.CONVERGES, "the audit found " + replica));
       query = page.hasNonNull("cursor") ? "?cursor=" + page.path("cursor").asString() : "";
     } while (!query.isEmpty());
   }
