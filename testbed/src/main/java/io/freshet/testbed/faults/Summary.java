@@ -9,9 +9,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a history held, in figures: a check that saw little has shown little. */
 final class Summary {
+  /** So many lines nearly always go to several shards. */
+  private static final int BATCH_LINES = 9;
+
   private Summary() {}
 
   static String of(List<Event> history, List<Freshness.Delay> delays) {
@@ -37,8 +41,11 @@ final class Summary {
             read -> queried.computeIfAbsent(read.node(), _ -> new ArrayList<>()).add(read.end()));
     long began = reads.stream().mapToLong(Event::start).min().orElse(0);
     Map<Integer, List<Long>> written = new TreeMap<>();
-    writes.stream()
-        .filter(write -> write.start() > began && write.changes().size() > 8)
+    List<Event.Write> batches =
+        writes.stream()
+            .filter(write -> write.start() > began && write.changes().size() >= BATCH_LINES)
+            .toList();
+    batches.stream()
         .filter(write -> write.answers().stream().noneMatch(Event.Answer::needsResend))
         .forEach(write ->
             written.computeIfAbsent(write.node(), _ -> new ArrayList<>()).add(write.start()));
@@ -54,8 +61,8 @@ final class Summary {
             answered,
             reads.size() - answered,
             describe(delays),
-            gaps(queried, struck),
-            gaps(written, struck));
+            gaps(queried, lastStart(reads), struck),
+            gaps(written, lastStart(batches), struck));
   }
 
   private static String describe(List<Freshness.Delay> delays) {
@@ -81,10 +88,15 @@ final class Summary {
             String.join(", ", worst.values()));
   }
 
-  private static String gaps(Map<Integer, List<Long>> timesByNode, Set<Integer> struck) {
+  private static long lastStart(List<? extends Event> events) {
+    return events.stream().mapToLong(Event::start).max().orElse(0);
+  }
+
+  /** A silence that lasts until the end counts too. */
+  private static String gaps(Map<Integer, List<Long>> timesByNode, long end, Set<Integer> struck) {
     List<String> gaps = new ArrayList<>();
     timesByNode.forEach((node, times) -> {
-      long[] sorted = times.stream().mapToLong(time -> time).sorted().toArray();
+      long[] sorted = Stream.concat(times.stream(), Stream.of(end)).mapToLong(time -> time).sorted().toArray();
       long longest =
           IntStream.range(1, sorted.length)
               .mapToLong(i -> sorted[i] - sorted[i - 1])
