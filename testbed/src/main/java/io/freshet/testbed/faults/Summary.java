@@ -96,7 +96,8 @@ final class Summary {
   private static String gaps(Map<Integer, List<Long>> timesByNode, long end, Set<Integer> struck) {
     List<String> gaps = new ArrayList<>();
     timesByNode.forEach((node, times) -> {
-      long[] sorted = Stream.concat(times.stream(), Stream.of(end)).mapToLong(time -> time).sorted().toArray();
+      long[] sorted =
+          Stream.concat(times.stream(), Stream.of(end)).mapToLong(time -> time).sorted().toArray();
       long longest =
           IntStream.range(1, sorted.length)
               .mapToLong(i -> sorted[i] - sorted[i - 1])
