@@ -1,0 +1,83 @@
+# The promise check: judging the system from outside
+
+## The problem
+
+The simulator runs the real protocol code, but not the sockets, RocksDB, Lucene, the HTTP layer or the
+lookups. Its checker also sees inside the nodes. So a second check was written from the promises in
+`docs/guarantees.md` by an author of none of the code under test: real processes, HTTP only, and a
+checker that is a pure function of what clients sent and got back.
+
+## How to judge a history
+
+| Option | Why, or why not |
+|---|---|
+| A general linearizability search | Not built. Its cost explodes with the writes whose fate is unknown, and queries are not linearizable anyway: they may lag, and must only never go back. |
+| Compare the versions that answers show | Not enough. A stale filter, sort or count shows no version at all. |
+| **Floors and ceilings for each group of each item** | Chosen. One sweep in order of start times. The floor is what ended before a request began, and the ceiling what was sent before it ended. |
+
+Three things made that enough:
+
+- A value is a function of its item and version. A stale lookup under a new version gives itself away.
+- Each pool of items has one reason to be absent from an answer. Then an absence raises the floor just as
+  a hit does, and a takedown that flickers is caught. Items that move between creators have several
+  reasons, so their absence is judged only at the end.
+- Staging numbers the writes to a register, which fixes their order. Linearizability is then three local
+  rules: one write for each version, that write expected the version before, and versions follow real time.
+
+For partitions, each node resolves its peers' names to a loopback address of its own, where a relay
+listens. That needs no privileges and no hook in the product, and works under TLS.
+
+## Planted bugs
+
+Seed 1 (3 for the power cut), with no fault unless one is named.
+
+| Defence taken away | What the checker said |
+|---|---|
+| `BULK_PRECEDENCE` | 32,357 bulk rows over newer values, 7,647 wrong final values |
+| `PERMANENT_TOMBSTONES` | 10,279 returns of deleted items |
+| `LOOKUP_FENCE` | 14,916 values older than announced |
+| `FETCH_FENCE` | 84 backward reads, 18 missed tokens, 233 wrong final values |
+| `DISK_CHECK`, with `old-snapshot` | 1,384 signs of lost writes, 20,851 backward reads, 679 miscounts |
+| `FSYNC_BEFORE_ACK`, with a power cut of nine machines | Eight logs had holes, no shard found a leader again, and 9,688 items could not be read |
+| `EXACT_CUT` | **Nothing, twice.** Then 551 pairs of answers that differ at one cut |
+
+Serving past the cut makes a read go back only if one replica stays ahead for longer than a request
+takes, and healthy replicas are closer than that. Chasing each edit from node to node did not catch it
+either. What did was a promise that the first list had missed: two answers that name one cut must agree.
+The made-up history for that rule then failed, because Jackson's hash of a tree is a sum in which
+a changed version and a changed field cancel out. `BULK_PACING` changes no answer, and is the benchmark's to show.
+
+## What it found
+
+1. **An old disk could form a majority** (before 884ca93). A node's volume was copied in the instant that
+   a second node was killed, and restored later. The two elected leaders without the third, which crashed
+   when it returned with the longer log. The simulator had just found the same. A restarted node now waits
+   for every peer that could know better; [the disk check](disk-check.md) has the price.
+2. **With any node frozen, a ban took 3.7 to 4.2 s,** and all else under 1.3 s. It passed, but the worst
+   time for each group showed it. A fan-out round went to the frozen leader with the 3.6 s timeout of a
+   bulk row. Since 9430bbb a call leaves a deposed leader at once.
+3. **One cut link between two shard leaders stopped fan-outs** for as long as it lasted (10.8 s of 10, and
+   20.6 s of 20), and both gateways acknowledged no whole batch. Since 9430bbb a follower relays the call.
+   Writes now go on, but a ban still took up to 6.3 s there. That is a stated limit; the cause was not traced.
+4. **A node could not restart,** and said only "Address already in use". On that machine the test's ports
+   lay in the range of outgoing ports, and a peer that redialled the dead node connected to itself. The
+   error now names the address. The run was repeated with lower ports.
+
+One more run failed without a finding in the product: `crash-in-transfer` on a machine with a load
+average of 90 for 18 cores. The cluster was throttling throughout, and was not healthy again within two
+minutes under that load. No answer was wrong. The runs beside it were stopped,
+and later runs had a machine to themselves.
+
+## Changes to other tests that were reviewed
+
+| Change | Verdict |
+|---|---|
+| The simulator's old-disk scenario kept 1.5 s between a snapshot and the cut-off | Weaker. It was put back, and the system was fixed (1 above). |
+| The simulator sends one value for an item under one as-of fence | Accepted. Two values have no order; that is now a stated limit. |
+| A simulated operator vouches for a disk once its witnesses are destroyed | Accepted, and documented as an assumption. |
+| Two nodes of three no longer come back alone after a power cut | Accepted: it follows from 1, and the safety assertions stayed. |
+| A vector test on large segments asks for a recall of 0.98, not the exact list | Looser, and accepted: the search is documented as approximate. |
+| A machine destroyed during the founding is replaced by an empty one | Accepted, and a stated limit. |
+| The missing fsync is sought with a scripted power cut, not random seeds | As strict: the same check must break. |
+| The simulator's checker knows of second indexes; a linked-groups test reads every page | As strict. |
+
