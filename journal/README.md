@@ -43,3 +43,5 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
 | [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |
+| [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load in any order and into any number of shards. |
+| [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |
