@@ -54,3 +54,15 @@ flaw must fail the check that is meant for it.
   counts the rows that get ahead of a live edit: at most 4,000 of 80,000 with pacing, and all without.
 
 The generator offers 200,000 changes a second with 1.2 cores, measured against a server that only counts lines.
+
+## What the long runs showed that the short ones did not
+
+- Rates that held for 20 s failed over five minutes on four machines of six, each time through stalls of 1 to 3 s.
+  So a published rate is always confirmed at full length, and lowered until it holds.
+- On one core and 4 GiB, the first 14 minutes of a 30-minute run looked healthy. The rest did not.
+- A wiped node was called healthy 5 s after it started, with 1 MB on its disk. Timing a rebuild found that, and
+  `d634d64` fixed it.
+- The flood scenario at full size has given a p99 of 1,082, 832, 529, 662 and 1,033 ms as the pacer changed, the last
+  three on one build. Its limit of 1 s was left as it is, so it still fails on a slow machine.
+
+`docs/performance.md` has the figures.

@@ -67,6 +67,10 @@ Returning less is slower, because the source must then be parsed. So the peer re
    way, and what it had done of that when the window closed was lost. A batch now counts by the share of its
    flight that lay inside the window.
 
+4. **The quick run.** Over five minutes on a warm cluster, segment replication took about 16,000 changes/s, half as much
+   again as in any table above. Quick runs, after a churn of 60 s, gave it 13,095 and 8,888. Its shortest churn is now
+   120 s, but only the long runs are published.
+
 ## Not tried
 
 A refresh interval above 1 s (it would give up on freshness altogether), merging changes to one item in the

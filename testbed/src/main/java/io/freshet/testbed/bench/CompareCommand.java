@@ -57,7 +57,7 @@ final class CompareCommand implements Subcommand {
   @Option(
       names = "--quick",
       description =
-          "200,000 items, 12 seconds a figure, and only segment replication: about ten minutes.")
+          "200,000 items, 12 seconds a figure, and only segment replication: about 11 minutes.")
   private boolean quick;
 
   @Option(
