@@ -35,7 +35,7 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   private static final Duration SHORTEST_CHURN = Duration.ofSeconds(20);
 
   /** It makes fewer changes in a second, and takes longer to compile its code. */
-  private static final Duration PEERS_SHORTEST_CHURN = Duration.ofSeconds(120);
+  private static final Duration PEERS_SHORTEST_CHURN = Duration.ofMinutes(2);
 
   private static final Duration WARM_UP_SLICE = Duration.ofSeconds(6);
   private static final int MOST_WARM_UP_SLICES = 30;
