@@ -58,7 +58,7 @@ a changed version and a changed field cancel out. `BULK_PACING` changes no answe
    bulk row. Since 9430bbb a call leaves a deposed leader at once.
 3. **One cut link between two shard leaders stopped fan-outs** for as long as it lasted (10.8 s of 10, and
    20.6 s of 20), and both gateways acknowledged no whole batch. Since 9430bbb a follower relays the call.
-   Writes now go on, but a ban still took up to 6.3 s there. That is a stated limit; the cause was not traced.
+   Writes now go on, but a ban still took up to 6.8 s there. That is a stated limit; the cause was not traced.
 4. **A node could not restart,** and said only "Address already in use". On that machine the test's ports
    lay in the range of outgoing ports, and a peer that redialled the dead node connected to itself. The
    error now names the address. The run was repeated with lower ports.
@@ -81,3 +81,48 @@ and later runs had a machine to themselves.
 | The missing fsync is sought with a scripted power cut, not random seeds | As strict: the same check must break. |
 | The simulator's checker knows of second indexes; a linked-groups test reads every page | As strict. |
 
+## The last check: bd6f1ed, seed 11
+
+All 34 runs passed: each of the 26 faults on three nodes, and the 8 kills and freezes again on 11 nodes
+with separate roles. Each run had a virtual machine of 8 cores to itself. The 7 network and random
+runs had TLS on. Without the overload run, they held 4.3 million applied changes and 163,000 answered
+reads. Some 85 runs on earlier commits, with seeds 1 to 10, had passed too, and the three described above had failed.
+
+The times include the start of the load on cold JVMs. Freshness counts from the acknowledgement to the
+end of the first answer that shows the change. A stall is the longest gap between answers through a
+node that was not struck, of which about 0.2 s is the pace of the readers.
+
+| Fault, held for 10 s | Worst freshness | Longest query stall |
+|---|---|---|
+| None | 0.8 s | 0.4 s |
+| One node killed: 3 nodes; 11 nodes | 1.3 s; 2.4 s | 0.3 s; 0.8 s |
+| One node frozen: 3 nodes; 11 nodes | 1.3 s; 2.4 s | 0.2 s; 0.8 s |
+| One node cut off, both ways or one | 3.9 s | 0.4 s |
+| One link cut | 6.8 s for a linked group, else 0.9 s | 0.3 s |
+| A full disk, a wiped disk, or a crash in a rebuild | 1.5 s | 0.3 s |
+| A majority killed; all killed | 14.8 s; 17.2 s | 14.4 s; 17.2 s |
+| 20,000 changes a second, raised five times for 60 s | 5.1 s for a linked group, else 2.5 s | 0.6 s |
+
+Five times 4,444 changes a second hardly slowed these machines, hence the higher rate. At that rate for
+120 s (fed6b03), 11.7 million changes were applied, 1.9 million lines were throttled, and nothing was lost.
+
+## Nine machines
+
+Two cores each, in three zones, with TLS and nine shards. All five runs passed. The machines are virtual,
+and their speeds differ. A power cut there drops what was not fsynced.
+
+| Commit, seed | Faults | Applied, reads | Freshness: p99, worst |
+|---|---|---|---|
+| 16588d7, 1 | One at a time: a power cut, a freeze, a node cut off, a clock an hour ahead and back, a disk at 20 IOPS, a machine destroyed | 974,000, 75,000 | 0.28 s, 3.9 s |
+| 16588d7, 2 | Three power cuts of all, a split in halves, a one-way partition, a full disk, a new empty machine | 1,007,000, 78,000 | 2.2 s, 32 s |
+| 43f0e84, 4 | Two power cuts of all, a split, a one-way partition | 548,000, 48,000 | 4.6 s, 14 s |
+| 43f0e84, 5 | As the first | 952,000, 76,000 | 0.19 s, 2.0 s |
+| bd6f1ed, 6 | A power cut of all the eight that were left | 354,000, 33,000 | 5.3 s, 21 s |
+
+## What it does not show
+
+- The data is about 10,000 items, so copies and fan-outs are short. A kill in a transfer follows the log
+  line that starts it, and may land just after its end.
+- Each client has at most 64 open requests, so the load falls somewhat while a node hangs.
+- With separate roles, the assembler or search node that is struck is drawn at random.
+- `docs/guarantees.md` lists the features that this check leaves out.
