@@ -36,3 +36,24 @@ rate. These do grow with the fleet, and were left as they are:
   load is the same in all three runs, and so the cut's total traffic rose eightfold.
 - **A gateway's connections.** A fence and a search touch every shard, so a busy gateway ends up
   connected to most nodes.
+
+## On real machines
+
+The plan was 12, 24, 48 and 96 machines, and 50 million items. Only 37 could be had, for half an hour,
+so the curve is 12, 24 and 36, with short runs and 10.8 million items. The figures are in
+[docs/sizing.md](../docs/sizing.md). Nothing was tuned in response to them.
+
+- **A fixed cost dominates at the brief's rate.** On 12 machines, 10,000 and 30,000 changes a second
+  both kept about 8 cores busy. I expected CPU to follow the load. My reading is that it follows the
+  number of rounds: commits, generations and releases happen at their own pace, whatever they carry.
+- **CPU a change rises with the shards**: 71, 85 and 102 µs flat out. A client's batch is split by shard,
+  so each message carries 167, 83 and then 56 changes. That is the likely cause; no profile was taken.
+  Merging the requests of concurrent batches at the gateway is the thing to try.
+- **The first minute after a large load was bad**: freshness of 14.8 s, and over a third of the queries
+  failed, with 34 cores busy at a light load. The next run, at seven times the rate, was fine. Cold query
+  code, merges left from the load, and overlays not yet drained are all suspects. The smaller clusters,
+  with a third of the items a machine, did not show it. It is open.
+- **A kill is barely visible** (389 ms), because peers see the connection close. A freeze costs an
+  election timeout, and a whole zone cost 2.6 s.
+- With TLS, giving up the losing dial of a pair made the peer log a failed handshake at each mass
+  start. Such a dial now closes its socket without TLS's farewell.

@@ -34,7 +34,7 @@ Seeds are those of the build at the time.
 | No query answered, for good (5 nodes, seed 82) | Drains shrank the cut's keepers to two, of which one had just been destroyed. The epoch could never be sealed | Keepers shrink only after the control group has |
 | A restarted node waited for ever (5 nodes, seed 105) | Its only witness was destroyed. That cannot be told from an old disk | Not a bug in the rule; `freshet vouch` is the way out |
 | No shard ever began (6 of 900 seeds, with faults three times as frequent) | A founder whose log was damaged before the founding started afresh as if the group existed, and so refused to found it | It keeps what it knew, as a wiped founder would |
-| An honest disk was called an old copy, and the control group lost its majority (3 nodes, seed 101584; 1 in about 15,000) | My own fix above. A new segment recorded the position of the last *synced* entries while a later batch was on its way; that batch's segment was then deleted, and a restart found a lower position than peers had seen | The record carries the position of the last *written* entries |
+| An honest disk was called an old copy, and the control group lost its majority (3 nodes, seed 101584; 1 in 18,000) | My own fix above. A new segment recorded the position of the last *synced* entries while a later batch was on its way; that batch's segment was then deleted, and a restart found a lower position than peers had seen | The record carries the position of the last *written* entries |
 | Two shards never began (25 nodes, seed 30) | A machine was destroyed between the first placement and their founding, which needs every founder | Left as a documented limit: an empty node at that address ends it. Naming another founder could race with the first founding, and give one shard two histories |
 
 ## Mistakes in the tests themselves
@@ -45,3 +45,16 @@ Seeds are those of the build at the time.
   machines. The cluster was doing as told. A simulated operator now takes such requests back.
 - When `old-disk` first failed, I moved it outside the window that the disk check documented, and it
   passed. That hid a lost write behind a footnote. The scenario is back as it was, and the system changed.
+
+## The long runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 3bf3055 | 10,000 | 0 |
+| 7700ff3 | 8,000, then stopped | 1: the honest disk above |
+| be786c9 | 10,000, starting with the same 8,000 | 0 |
+
+The last run had 8,500 seeds of `random` (4,000 on 3 nodes, 500 on 4, 3,000 on 5 and 1,000 on 7), 500 of
+`old-disk`, 300 each of `snapshot` and `one-down`, and 200 each of `power-cut` and `rebuild`. It took
+about 11 minutes on 8 cores, and checked 15 million writes and 12 million reads. A clean run of 10,000
+had just missed a real bug, so one clean run is weak proof that none is left.
