@@ -69,7 +69,7 @@ Returning less is slower, because the source must then be parsed. So the peer re
 
 4. **The quick run.** Over five minutes on a warm cluster, segment replication took about 16,000 changes/s, half as much
    again as in any table above. Quick runs, after a churn of 60 s, gave it 13,095 and 8,888. Its shortest churn is now
-   120 s, but only the long runs are published.
+   120 s. On the machine of the first run that gave 13,351, so warm-up is not the whole gap. Only the long runs are published.
 
 ## Not tried
 
