@@ -6,12 +6,16 @@ import io.freshet.cli.CommandException;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A child process that serves from a temporary folder, and ends with this program at the latest.
  */
 final class ServerProcess implements AutoCloseable {
+  private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
 
   final Path folder;
@@ -34,9 +39,18 @@ final class ServerProcess implements AutoCloseable {
   }
 
   static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    for (int tries = 0; tries < 100; tries++) {
+      // Below the ports of outgoing connections, so that it is still free when its server restarts.
+      int port = ThreadLocalRandom.current().nextInt(16_000, 32_000);
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        if (GIVEN_PORTS.add(port)) {
+          return port;
+        }
+      } catch (BindException taken) {
+        // Another program has it.
+      }
     }
+    throw new IOException("no free port was found from 16000 to 31999");
   }
 
   Path log() {
