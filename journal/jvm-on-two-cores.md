@@ -20,7 +20,7 @@ All are single runs: 200,000 items, 35,000 changes/s.
 | Parallel collector | With rows as objects, 6% of a core in one run and 22% in another, against G1's 16%. Once rows were bytes, 8% against 1%. Its full collections would also stop a node for longer than an election timeout | no |
 | `MaxTenuringThreshold=1` | No difference | no |
 | Transparent huge pages | Within noise for writes; 18% less CPU a query in one pair of runs | yes |
-| Lower scheduling priority for indexing, compaction and the compiler | p99 under a bulk load 262 against 284 ms: within noise, and it needs root or a warning at each start | no |
+| Lower scheduling priority for indexing, compaction and the compiler | p99 under a bulk load 262 against 284 ms: within noise. [Later runs](stalls.md) at a high rate did show a gain | no |
 | No class unloading in concurrent cycles, a later start for them | The 20 to 50 ms remark pauses, several in 10 s, left the list of long pauses | yes |
 
 ## What remains

@@ -34,7 +34,7 @@ silently. So scan pages name the replica's incarnation, which changes whenever i
 
 - **Notices travel as one number.** The design had the assembler receive item ids and send them back
   in its fetch. But the fetch must return every item changed up to its snapshot anyway, so the ids
-  add nothing. The ring still holds whole notices, for the fetch and for the public feed.
+  add nothing. Staging still holds whole notices, for the fetch and for the public feed.
 - **The staging leader picks the assembler,** and picks its own node if it can. The fetch is then a
   local call, and the assembler fails over with the Raft election, without the control group.
 - **Generations are clocked by the replicas.** The next closes when two have applied the last, so under
