@@ -1,5 +1,7 @@
 package io.freshet.runtime.disk;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.KeyValueStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,10 +14,12 @@ import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 
@@ -33,6 +37,7 @@ final class RocksStores implements AutoCloseable {
 
   RocksStores(long memoryBytes) throws IOException {
     loadLibrary();
+    startUpkeepThreads();
     cache = new LRUCache(memoryBytes);
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     filter = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -66,6 +71,18 @@ final class RocksStores implements AutoCloseable {
             .setMaxLogFileSize(MIB)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
+  }
+
+  /** RocksDB's threads take their priority from the thread that starts them. */
+  private static void startUpkeepThreads() {
+    Thread starter =
+        BackgroundThreads.named("rocksdb-starter")
+            .newThread(() ->
+                Env.getDefault()
+                    .setBackgroundThreads(1, Priority.LOW)
+                    .setBackgroundThreads(1, Priority.HIGH));
+    starter.start();
+    Uninterruptibles.joinUninterruptibly(starter);
   }
 
   /** Left to itself, RocksDB leaves a copy of its library behind each time a node is killed. */

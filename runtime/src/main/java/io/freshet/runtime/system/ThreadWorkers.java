@@ -1,6 +1,7 @@
 package io.freshet.runtime.system;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.Workers;
 import java.time.Duration;
@@ -19,6 +20,8 @@ final class ThreadWorkers implements Workers, AutoCloseable {
 
   private final Loop loop;
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
+  private final ExecutorService background =
+      Executors.newCachedThreadPool(BackgroundThreads.named("freshet-upkeep"));
   private final ExecutorService queries =
       Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), threads("query"));
 
@@ -32,6 +35,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public Executor background(String name) {
+    return guarded(name, MoreExecutors.newSequentialExecutor(background));
+  }
+
+  @Override
   public Executor queries() {
     return guarded("queries", queries);
   }
@@ -39,6 +47,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
+    MoreExecutors.shutdownAndAwaitTermination(background, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
   }
 

@@ -3,6 +3,7 @@ package io.freshet.search.index;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Environment;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
@@ -30,14 +32,16 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public ShardIndexes(Path root, long heapBytes, VectorIndex.Factory vectors) {
     this.root = root;
     Lanes lanes =
-        new Lanes(thread("files"), thread("drains"), thread("merges"), thread("checkpoints"));
+        new Lanes(
+            lane(Thread.ofPlatform().name("index-files").daemon().factory()),
+            lane(BackgroundThreads.named("index-drains")),
+            lane(BackgroundThreads.named("index-merges")),
+            lane(BackgroundThreads.named("index-checkpoints")));
     resources = new NodeResources(lanes, System::nanoTime, heapBytes, vectors);
   }
 
-  private Executor thread(String name) {
-    threads.add(
-        Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("index-" + name).daemon().factory()));
+  private Executor lane(ThreadFactory thread) {
+    threads.add(Executors.newSingleThreadExecutor(thread));
     return threads.getLast();
   }
 
