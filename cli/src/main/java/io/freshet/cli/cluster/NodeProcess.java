@@ -15,13 +15,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** A node's process, which may have been started by another program. */
-record NodeProcess(long pid, Path data) {
+public record NodeProcess(long pid, Path data) {
   private static final Duration POLL = Duration.ofMillis(10);
 
   /**
    * @param wrapper programs such as {@code taskset}, which replace themselves with the JVM
    */
-  static NodeProcess start(List<String> wrapper, Path data, List<String> javaArguments)
+  public static NodeProcess start(List<String> wrapper, Path data, List<String> javaArguments)
       throws IOException {
     List<String> command = new ArrayList<>(wrapper);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -40,7 +40,7 @@ record NodeProcess(long pid, Path data) {
     return node;
   }
 
-  static Path log(Path data) {
+  public static Path log(Path data) {
     return data.resolveSibling(data.getFileName() + ".log");
   }
 
@@ -49,16 +49,16 @@ record NodeProcess(long pid, Path data) {
   }
 
   /** The process, unless it has ended. A process id alone may since have gone to a stranger. */
-  Optional<ProcessHandle> handle() {
+  public Optional<ProcessHandle> handle() {
     return ProcessHandle.of(pid)
         .filter(process -> process.info().commandLine().orElse("").contains(mark(data) + " "));
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return handle().isPresent();
   }
 
-  void signal(String name) {
+  public void signal(String name) {
     if (!isRunning()) {
       throw new CommandException("the node in " + data + " is not running");
     }

@@ -131,6 +131,11 @@ public final class Http implements AutoCloseable {
   }
 
   public Reply call(int node, String method, String path, byte[] body) {
+    return callWith(key, node, method, path, body);
+  }
+
+  /** A call with another key than the usual one, or with none. */
+  public Reply callWith(@Nullable String key, int node, String method, String path, byte[] body) {
     RequestOptions options =
         new RequestOptions()
             .setMethod(HttpMethod.valueOf(method))
