@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Turns YAML into a configuration, refusing whatever is wrong with it. */
@@ -28,6 +29,10 @@ final class ConfigurationReader {
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
   private static final List<String> TYPES =
       Stream.of(FieldType.values()).map(FieldType::label).toList();
+  private static final String STANDARD_ANALYZER = "standard";
+  private static final List<String> ANALYZERS =
+      Stream.concat(Stream.of(STANDARD_ANALYZER), Stream.of(Language.values()).map(Language::label))
+          .toList();
 
   private final Setting groups;
   private final Ids ids;
@@ -107,7 +112,7 @@ final class ConfigurationReader {
   private static FieldSpec field(int id, String name, Setting spec) {
     boolean longForm = spec.json().isObject();
     if (longForm) {
-      spec.allowOnly("type", "index", "weight", "phrases", "dimensions");
+      spec.allowOnly("type", "index", "weight", "phrases", "analyzer", "dimensions");
     }
     String label = (longForm ? spec.get("type") : spec).oneOf("type", TYPES);
     FieldType type = FieldType.valueOf(label.toUpperCase(Locale.ROOT));
@@ -125,7 +130,13 @@ final class ConfigurationReader {
         indexed,
         weight.isGiven() ? weight.positiveNumber(MAX_WEIGHT) : 1,
         phrases.flagOr(true),
-        dimensions.isGiven() ? (int) dimensions.integer(1, FieldSpec.MAX_DIMENSIONS) : 0);
+        dimensions.isGiven() ? (int) dimensions.integer(1, FieldSpec.MAX_DIMENSIONS) : 0,
+        language(optionOf(FieldType.TEXT, type, spec.get("analyzer"))));
+  }
+
+  private static @Nullable Language language(Setting analyzer) {
+    String name = analyzer.isGiven() ? analyzer.oneOf("analyzer", ANALYZERS) : STANDARD_ANALYZER;
+    return name.equals(STANDARD_ANALYZER) ? null : Language.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   private static Setting optionOf(FieldType needed, FieldType actual, Setting option) {

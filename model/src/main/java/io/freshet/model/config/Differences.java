@@ -107,6 +107,7 @@ final class Differences {
       rebuildIf(was.type() != now.type(), "change type" + of + " to " + now.type().label());
       rebuildIf(was.indexed() != now.indexed(), "change index" + of);
       rebuildIf(was.phrases() != now.phrases(), "change phrases" + of);
+      rebuildIf(was.language() != now.language(), "change analyzer" + of);
       rebuildIf(was.dimensions() != now.dimensions(), "change dimensions" + of);
       if (was.weight() != now.weight()) {
         inPlace("change weight" + of + " to " + now.weight());

@@ -1,5 +1,7 @@
 package io.freshet.model.config;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One field of a group.
  *
@@ -8,6 +10,7 @@ package io.freshet.model.config;
  * @param weight a text field's share of a hit's score
  * @param phrases whether a text field keeps word positions
  * @param dimensions a vector's length; 0 if any length is taken, and for other types
+ * @param language the one whose stems a text field holds too; null with the standard analyzer
  */
 public record FieldSpec(
     int id,
@@ -16,6 +19,19 @@ public record FieldSpec(
     boolean indexed,
     float weight,
     boolean phrases,
-    int dimensions) {
+    int dimensions,
+    @Nullable Language language) {
   public static final int MAX_DIMENSIONS = 4096;
+
+  /** A field with the standard analyzer. */
+  public FieldSpec(
+      int id,
+      String name,
+      FieldType type,
+      boolean indexed,
+      float weight,
+      boolean phrases,
+      int dimensions) {
+    this(id, name, type, indexed, weight, phrases, dimensions, null);
+  }
 }

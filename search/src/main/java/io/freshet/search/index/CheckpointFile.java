@@ -26,7 +26,10 @@ record CheckpointFile(ByteReader description, Columns columns) {
   private static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** It differs only in that no field has a language. */
+  private static final int OLDEST_VERSION = 2;
 
   /** Null if the folder has no checkpoint. */
   static @Nullable CheckpointFile read(Path folder) throws IOException {
@@ -35,7 +38,7 @@ record CheckpointFile(ByteReader description, Columns columns) {
     }
     try (Directory directory = new MMapDirectory(folder);
         IndexInput in = directory.openInput(NAME, IOContext.READONCE)) {
-      CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
+      CodecUtil.checkHeader(in, FORMAT, OLDEST_VERSION, VERSION);
       CodecUtil.checksumEntireFile(in);
       in.seek(CodecUtil.headerLength(FORMAT));
       byte[] description = new byte[in.readVInt()];

@@ -59,7 +59,7 @@ final class FieldIndexes implements Closeable {
     void set(int ordinal, @Nullable Object value) throws IOException;
   }
 
-  private record Text(int id, TermField field) {}
+  private record Text(int id, TermField field, @Nullable Stemmer stemmer) {}
 
   private record Other(int id, Setter setter) {}
 
@@ -156,7 +156,7 @@ final class FieldIndexes implements Closeable {
           textGroups = Ints.concat(textGroups, new int[] {ref.group()});
           group.writes(text.locations());
         }
-        group.texts.add(new Text(ref.field(), field.asText()));
+        group.texts.add(new Text(ref.field(), field.asText(), field.stemmer()));
       }
       case VECTOR ->
           group.others.add(
@@ -235,17 +235,20 @@ final class FieldIndexes implements Closeable {
       for (Text field : group.texts) {
         ByteBuffer words = held.utf8(field.id());
         if (words != null) {
-          indexWords(field.field(), words);
+          indexWords(field, words);
         }
       }
     }
   }
 
-  private void indexWords(TermField field, ByteBuffer words) {
+  private void indexWords(Text field, ByteBuffer words) {
     text.index(
-        field,
-        terms ->
-            splitter.split(words, (term, from, to, step, _, _) -> terms.add(term, from, to, step)));
+        field.field(),
+        terms -> {
+          WordSplitter.Sink sink = (term, from, to, step, _, _) -> terms.add(term, from, to, step);
+          splitter.split(
+              words, field.stemmer() == null ? sink : field.stemmer().addingStems(words, sink));
+        });
   }
 
   /** Shows, hides or removes an item that has a text document. */

@@ -7,13 +7,18 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Language;
 import io.freshet.search.index.terms.TermField;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.IndexOptions;
+import org.jspecify.annotations.Nullable;
 
 /** All that an index needs to know of a field, and keeps of the configuration. */
-record IndexedField(FieldRef ref, FieldType type, boolean phrases) {
+record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Language language) {
+  private static final int PHRASES = 1;
+  private static final int LANGUAGE = 2;
+
   static List<IndexedField> of(Configuration configuration) {
     List<IndexedField> fields = new ArrayList<>();
     for (GroupSpec group : configuration.groups()) {
@@ -21,7 +26,10 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases) {
         if (field.indexed() && field.type() != FieldType.JSON) {
           fields.add(
               new IndexedField(
-                  new FieldRef(group.id(), field.id()), field.type(), field.phrases()));
+                  new FieldRef(group.id(), field.id()),
+                  field.type(),
+                  field.phrases(),
+                  field.language()));
         }
       }
     }
@@ -29,14 +37,26 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases) {
   }
 
   static IndexedField readFrom(ByteReader in) {
+    FieldRef ref = new FieldRef(in.varint32(), in.varint32());
+    FieldType type = FieldType.valueOf(in.string());
+    int flags = in.varint32();
     return new IndexedField(
-        new FieldRef(in.varint32(), in.varint32()),
-        FieldType.valueOf(in.string()),
-        in.varint() == 1);
+        ref,
+        type,
+        (flags & PHRASES) != 0,
+        (flags & LANGUAGE) == 0 ? null : Language.valueOf(in.string()));
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(ref.group()).varint(ref.field()).string(type.name()).varint(phrases ? 1 : 0);
+    out.varint(ref.group()).varint(ref.field()).string(type.name());
+    out.varint((phrases ? PHRASES : 0) | (language == null ? 0 : LANGUAGE));
+    if (language != null) {
+      out.string(language.name());
+    }
+  }
+
+  @Nullable Stemmer stemmer() {
+    return language == null ? null : Stemmer.of(language);
   }
 
   String name() {

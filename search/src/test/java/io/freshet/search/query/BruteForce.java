@@ -2,12 +2,16 @@ package io.freshet.search.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableMap;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.search.query.wire.WordStatistics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,14 +20,27 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import tools.jackson.databind.JsonNode;
 
 /**
  * What {@code docs/search.md} says that a request means, worked out item by item from its JSON. It
- * shares no code with the product, and knows only words of lower-case letters.
+ * shares no code with the product, and knows only words of lower-case letters. It asks Lucene for
+ * their stems.
  */
 final class BruteForce {
   private record Clause(List<String> words, boolean prefix, int typos) {}
+
+  private static final Map<String, Analyzer> ANALYZERS =
+      ImmutableMap.of(
+          "story.english", new EnglishAnalyzer(CharArraySet.EMPTY_SET),
+          "story.french", new FrenchAnalyzer(CharArraySet.EMPTY_SET));
+  private static final Map<List<String>, String> STEMS = new HashMap<>();
 
   private final JsonNode request;
   private final Map<String, Double> weights = new LinkedHashMap<>();
@@ -40,6 +57,8 @@ final class BruteForce {
       weights.put("catalog.title", 3.0);
       weights.put("catalog.body", 1.0);
       weights.put("tags.caption", 1.0);
+      weights.put("story.english", 2.0);
+      weights.put("story.french", 1.0);
     }
     wanted = clauses(request.path("q").asString(""));
   }
@@ -65,8 +84,10 @@ final class BruteForce {
     Predicate<Clause> met =
         clause ->
             weights.keySet().stream()
-                .anyMatch(
-                    field -> occurrences(clause, item, field) + looseWays(clause, item, field) > 0);
+                .anyMatch(field ->
+                    looseWays(clause, item, field) > 0
+                        || forms(clause).stream()
+                            .anyMatch(form -> occurrences(form, item, field) > 0));
     boolean any = request.path("match").asString("").equals("any") && !wanted.isEmpty();
     return item.visibility() == ItemRecord.Visibility.VISIBLE
         && (any ? wanted.stream().anyMatch(met) : wanted.stream().allMatch(met))
@@ -77,11 +98,11 @@ final class BruteForce {
   }
 
   double score(ItemRecord item, WordStatistics statistics) {
-    List<String> terms =
-        wanted.stream().flatMap(clause -> clause.words().stream()).distinct().toList();
+    List<Clause> forms = wanted.stream().flatMap(clause -> forms(clause).stream()).toList();
+    List<String> terms = forms.stream().flatMap(form -> form.words().stream()).distinct().toList();
     List<String> fields = List.copyOf(weights.keySet());
     double score = wanted.isEmpty() ? 1 : 0;
-    for (Clause clause : wanted) {
+    for (Clause clause : forms) {
       double rarity = 0;
       for (String word : clause.words()) {
         long with = statistics.getItemsWithTerm(terms.indexOf(word));
@@ -93,7 +114,8 @@ final class BruteForce {
             words(item, field).size()
                 / (double) statistics.getAverageLengths(fields.indexOf(field));
         double bm25 = rarity * count / (count + 1.2 * (0.25 + 0.75 * length));
-        score += weights.get(field) * (bm25 + 0.5 * looseWays(clause, item, field));
+        double weight = weights.get(field) / (ANALYZERS.containsKey(field) ? 2 : 1);
+        score += weight * (bm25 + 0.5 * looseWays(clause, item, field));
       }
     }
     return score * boost(item);
@@ -184,8 +206,36 @@ final class BruteForce {
         : ((Comparable<Object>) one).compareTo(other);
   }
 
+  /** The clause as it was typed, and as the stems of each searched field that has a language. */
+  private List<Clause> forms(Clause clause) {
+    return Stream.concat(
+            Stream.of(clause),
+            weights.keySet().stream()
+                .filter(ANALYZERS::containsKey)
+                .map(field -> new Clause(stems(clause.words(), field), false, 0)))
+        .toList();
+  }
+
+  /** Each is marked with its field's name, so that it equals no word. */
+  private static List<String> stems(List<String> words, String field) {
+    return words.stream()
+        .map(word -> STEMS.computeIfAbsent(List.of(field, word), _ -> field + stem(word, field)))
+        .toList();
+  }
+
+  private static String stem(String word, String field) {
+    try (TokenStream stream = ANALYZERS.get(field).tokenStream("", word)) {
+      stream.reset();
+      stream.incrementToken();
+      return stream.getAttribute(CharTermAttribute.class).toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static int occurrences(Clause clause, ItemRecord item, String field) {
-    List<String> words = words(item, field);
+    boolean isStemmed = clause.words().getFirst().startsWith(field);
+    List<String> words = isStemmed ? stems(words(item, field), field) : words(item, field);
     int length = clause.words().size();
     if (length > 1 && field.equals("catalog.body")) {
       return 0;

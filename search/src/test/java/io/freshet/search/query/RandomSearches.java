@@ -27,6 +27,8 @@ final class RandomSearches {
   private static final List<String> KEYWORDS =
       List.of("", "a", "a\0", "ab", "longer than eight", "longer than eighty", "é", "\uffee", "😀");
 
+  private static final List<String> ENDINGS = List.of("s", "ing", "ed", "es");
+
   private final Random random;
   private final int items;
   private final List<String> vocabulary;
@@ -54,6 +56,8 @@ final class RandomSearches {
     values.put("catalog.title", words(random.nextInt(1, 6)));
     values.put("catalog.body", words(random.nextInt(20)));
     values.put("tags.caption", words(random.nextInt(4)));
+    values.put("story.english", words(random.nextInt(5)));
+    values.put("story.french", words(random.nextInt(3)));
     FIELDS.forEach(field -> values.put(field, value(field)));
     values.put(
         "tags.tags", Stream.generate(() -> pick(KEYWORDS)).limit(random.nextInt(4)).toList());
@@ -75,6 +79,8 @@ final class RandomSearches {
     }
     if (oneIn(4)) {
       request.putObject("search_in").put("catalog.title", 1).put("catalog.body", 2.5);
+    } else if (oneIn(4)) {
+      request.putObject("search_in").put("story.english", 1.5);
     }
     if (oneIn(6)) {
       request.put("without", words(random.nextInt(1, 3)));
@@ -170,6 +176,7 @@ final class RandomSearches {
   private String words(int count) {
     return Stream.generate(
             () -> vocabulary.get((int) Math.pow(vocabulary.size(), random.nextDouble()) - 1))
+        .map(word -> oneIn(4) ? word + pick(ENDINGS) : word)
         .limit(count)
         .collect(Collectors.joining(" "));
   }

@@ -128,6 +128,35 @@ class SearchFeaturesTest {
   }
 
   @Test
+  void aFieldWithALanguageMatchesOtherFormsOfAWordAndRanksTheExactOneFirst() {
+    cluster.commit(
+        List.of(
+            cluster.record("exact", Map.of("story.english", "Running dogs")),
+            cluster.record("form", Map.of("story.english", "runs dog")),
+            cluster.record("plain", Map.of("catalog.title", "runs dog")),
+            cluster.record("french", Map.of("story.french", "Les chevaux de l'école"))));
+    assertThat(ids(cluster.search("{'q':'running'}"))).containsExactly("exact", "form");
+    assertThat(ids(cluster.search("{'q':'`running dogs`'}"))).containsExactly("exact", "form");
+    assertThat(ids(cluster.search("{'q':'`dogs running`'}"))).isEmpty();
+    assertThat(ids(cluster.search("{'q':'runni','prefix':true}"))).containsExactly("exact");
+    assertThat(ids(cluster.search("{'q':'runnimg','typos':true}"))).containsExactly("exact");
+    assertThat(ids(cluster.search("{'q':'dog','without':'run'}"))).containsExactly("plain");
+    assertThat(
+            cluster
+                .search("{'q':'cheval ecoles','highlight':'story.french'}")
+                .at("/hits/0/highlights/story.french")
+                .valueStream()
+                .filter(piece -> piece.get("match").asBoolean())
+                .map(piece -> piece.get("text").asString()))
+        .containsExactly("chevaux", "l'école");
+    assertThat(
+            cluster
+                .search("{'q':'`run dog`','search_in':'story.english','highlight':'story.english'}")
+                .findValuesAsString("text"))
+        .containsExactlyInAnyOrder("Running dogs", "runs dog");
+  }
+
+  @Test
   void aLongTextIsHighlightedAroundItsFirstMatch() {
     titles("filler ".repeat(500) + "needle" + " filler".repeat(500));
     List<String> pieces =

@@ -71,6 +71,10 @@ final class TestCluster implements AutoCloseable, ClusterView {
               fields: {tags: keyword, caption: text}
             embedding:
               fields: {vector: vector}
+            story:
+              fields:
+                english: {type: text, analyzer: english, weight: 2}
+                french: {type: text, analyzer: french}
           """);
 
   /** So little that even small shards move their text from the heap to segments. */

@@ -119,6 +119,27 @@ class RebuildTest {
         .contains("later", "\"year\":7");
   }
 
+  @Test
+  void anotherAnalyzerReachesStoredTextAndOutlastsARestart() throws IOException {
+    node.write(
+        put("a", "catalog", 1, "{'year':'1'}"), put("a", "extra", 1, "{'note':'Baking loaves'}"));
+    String baked = "{'q':'baked','count':true}";
+    String english = YAML.replace("note: text", "note: {type: text, analyzer: english}");
+    assertThat(apply(english.replace("english", "englsh")).err())
+        .contains("did you mean 'english'");
+    assertThat(search(baked)).contains("\"total\":0");
+
+    assertThat(apply(english).out())
+        .contains("change analyzer of extra.note (builds a second index)");
+    assertThat(search(baked)).contains("\"total\":1");
+    cluster.restart(0);
+    cluster.awaitServing();
+    assertThat(search(baked)).contains("\"total\":1");
+
+    assertThat(node.command("config", "rollback").exitCode()).isZero();
+    assertThat(search(baked)).contains("\"total\":0");
+  }
+
   private Run apply(String yaml) throws IOException {
     return node.command("config", "apply", Files.writeString(folder.resolve("next.yaml"), yaml));
   }

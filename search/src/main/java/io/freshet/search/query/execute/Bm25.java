@@ -51,7 +51,8 @@ final class Bm25 extends IndexSearcher {
       String name = Segment.name(field.getField());
       float length =
           (float) reader.getSumTotalTermFreq(name) / Math.max(1, reader.getDocCount(name));
-      measured.addAverageLengths(Math.max(1, length));
+      // Stems are counted among a field's terms, but not in a document's length.
+      measured.addAverageLengths(Math.max(1, field.getLanguage().isEmpty() ? length : length / 2));
     }
     for (String term : Cursors.scoredTerms(words)) {
       int most = 1;

@@ -2,6 +2,7 @@ package io.freshet.search.query.execute;
 
 import io.freshet.model.Fields;
 import io.freshet.model.Row;
+import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.request.Token;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.FieldId;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Cuts a hit's text into the pieces that match the query and those between them. It adds no markup,
@@ -26,10 +28,12 @@ final class Highlighter {
   private static final Piece ELLIPSIS = Piece.newBuilder().setText("…").build();
 
   private final Words words;
+  private final List<Clause> clauses;
   private final List<LooseWord> loose = new ArrayList<>();
 
   Highlighter(Words words) {
     this.words = words;
+    this.clauses = Cursors.withStems(words.getWantedList());
     words.getWantedList().forEach(clause -> loose.addAll(LooseWord.of(clause)));
   }
 
@@ -42,7 +46,7 @@ final class Highlighter {
       if (group != null && group.get(field.getField()) instanceof String text) {
         List<Token> tokens =
             Token.allOf(text.substring(0, Math.min(text.length(), MOST_CHARS_READ)));
-        BitSet marked = matchingChars(tokens);
+        BitSet marked = matchingChars(withStems(tokens, text, asked.getLanguage()));
         if (!marked.isEmpty()) {
           highlights.add(
               Highlight.newBuilder()
@@ -55,6 +59,12 @@ final class Highlighter {
     return highlights;
   }
 
+  private static List<Token> withStems(List<Token> tokens, String text, String language) {
+    return language.isEmpty()
+        ? tokens
+        : tokens.stream().flatMap(word -> Stream.of(word, word.stemmed(text, language))).toList();
+  }
+
   private record Occurrence(String term, int position) {}
 
   private BitSet matchingChars(List<Token> tokens) {
@@ -65,7 +75,7 @@ final class Highlighter {
       if (loose.stream().anyMatch(word -> word.accepts(token.term()))) {
         marked.set(token.start(), token.end());
       }
-      for (Clause clause : words.getWantedList()) {
+      for (Clause clause : clauses) {
         if (clause.getTerms(0).equals(token.term())) {
           marked.set(token.start(), endOfClause(clause, token, occurrences));
         }

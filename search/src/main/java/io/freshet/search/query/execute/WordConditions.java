@@ -2,6 +2,7 @@ package io.freshet.search.query.execute;
 
 import io.freshet.search.query.execute.Condition.Use;
 import io.freshet.search.query.execute.Condition.Way;
+import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
@@ -44,8 +45,8 @@ final class WordConditions {
       boolean phrase = clause.getTermsCount() > 1;
       conditions.add(
           new Condition(ways(List.of(clause), scoring), phrase ? Use.REQUIRED_LAST : Use.REQUIRED));
-      for (String term : phrase ? clause.getTermsList() : List.<String>of()) {
-        conditions.add(inSomePhraseField(term));
+      for (int place = 0; phrase && place < clause.getTermsCount(); place++) {
+        conditions.add(inSomePhraseField(clause, place));
       }
     }
     return conditions;
@@ -56,11 +57,13 @@ final class WordConditions {
   }
 
   /** A phrase implies this for each of its terms, and it is far cheaper to test. */
-  private Condition inSomePhraseField(String term) throws IOException {
+  private Condition inSomePhraseField(Clause phrase, int place) throws IOException {
     List<Way> ways = new ArrayList<>();
     for (TextField field : words.getFieldsList()) {
       if (field.getPhrases()) {
-        ways.add(term(term, field, null));
+        for (Clause form : Cursors.withStems(List.of(phrase))) {
+          ways.add(term(form.getTerms(place), field, null));
+        }
       }
     }
     return new Condition(ways, Use.REQUIRED);
@@ -68,7 +71,7 @@ final class WordConditions {
 
   private List<Way> ways(List<Clause> clauses, @Nullable Bm25 scoring) throws IOException {
     List<Way> ways = new ArrayList<>();
-    for (Clause clause : clauses) {
+    for (Clause clause : Cursors.withStems(clauses)) {
       List<LooseWord> loose = LooseWord.of(clause);
       if (clause.getTermsCount() == 1) {
         ways.addAll(word(clause.getTerms(0), scoring));

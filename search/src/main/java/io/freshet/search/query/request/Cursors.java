@@ -3,11 +3,13 @@ package io.freshet.search.query.request;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.model.InvalidInputException;
+import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,10 +54,20 @@ public final class Cursors {
     return cursor;
   }
 
+  /** Each clause, followed by its stemmed forms. */
+  public static List<Clause> withStems(List<Clause> clauses) {
+    List<Clause> all = new ArrayList<>();
+    for (Clause clause : clauses) {
+      all.add(clause);
+      all.addAll(clause.getStemmedList());
+    }
+    return all;
+  }
+
   /** The terms that {@link WordStatistics} counts, in its order. */
   public static List<String> scoredTerms(Words words) {
     Set<String> terms = new LinkedHashSet<>();
-    words.getWantedList().forEach(clause -> terms.addAll(clause.getTermsList()));
+    withStems(words.getWantedList()).forEach(clause -> terms.addAll(clause.getTermsList()));
     return List.copyOf(terms);
   }
 

@@ -200,7 +200,7 @@ public final class RequestParser {
       NamedField field =
           NamedField.find(configuration, name.text(), name)
               .requireType(EnumSet.of(FieldType.TEXT), name);
-      fields.add(TextField.newBuilder().setField(field.id()).build());
+      fields.add(WordsParser.textField(field, 0));
     }
     return Words.newBuilder().addAllWanted(words.getWantedList()).addAllFields(fields).build();
   }

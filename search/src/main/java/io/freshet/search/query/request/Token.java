@@ -1,5 +1,7 @@
 package io.freshet.search.query.request;
 
+import io.freshet.model.config.Language;
+import io.freshet.search.index.Stemmer;
 import io.freshet.search.index.TextAnalyzer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +31,12 @@ public record Token(String term, int position, int start, int end) {
       throw new UncheckedIOException(e);
     }
     return tokens;
+  }
+
+  /** The stem of this word of the text. */
+  public Token stemmed(String text, String language) {
+    Stemmer stemmer = Stemmer.of(Language.valueOf(language));
+    return new Token(stemmer.stem(text.substring(start, end)), position, start, end);
   }
 
   /** Leaves out the single characters of unspaced scripts wherever a pair implies them. */

@@ -1,9 +1,11 @@
 package io.freshet.search.query.request;
 
+import com.google.common.collect.Lists;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Language;
 import io.freshet.model.config.Names;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.TextField;
@@ -60,6 +62,7 @@ final class WordsParser {
     for (Clause clause : clauses) {
       lookups +=
           clause.getTermsCount() + (clause.getPrefix() ? 1 : 0) + Math.min(1, clause.getTypos());
+      lookups += lookups(clause.getStemmedList());
     }
     return lookups;
   }
@@ -108,10 +111,15 @@ final class WordsParser {
     return NamedField.indexed(configuration, name, EnumSet.of(FieldType.TEXT), at);
   }
 
-  private static TextField textField(NamedField field, float weight) {
+  /**
+   * A word and its stem each earn half the weight, so that a language makes no field count more.
+   */
+  static TextField textField(NamedField field, float weight) {
+    Language language = field.spec().language();
     return TextField.newBuilder()
         .setField(field.id())
-        .setWeight(weight)
+        .setWeight(language == null ? weight : weight / 2)
+        .setLanguage(language == null ? "" : language.name())
         .setPhrases(field.spec().phrases())
         .build();
   }
@@ -136,19 +144,31 @@ final class WordsParser {
       if (i % 2 == 0 || last) {
         for (Token token : tokens) {
           boolean open = last && token.end() == parts[i].length();
-          clauses.add(new Typed(clause(List.of(token)), false, open));
+          clauses.add(new Typed(withStems(List.of(token), parts[i], words), false, open));
         }
       } else if (!tokens.isEmpty()) {
         if (tokens.size() > 1 && words.getFieldsList().stream().noneMatch(TextField::getPhrases)) {
           throw input.refuse("a phrase needs a searched field that has phrases: true");
         }
-        clauses.add(new Typed(clause(tokens), true, false));
+        clauses.add(new Typed(withStems(tokens, parts[i], words), true, false));
       }
     }
     if (terms > Limits.TERMS) {
       throw input.refuse("at most " + Limits.TERMS + " words are allowed, not " + terms);
     }
     return clauses;
+  }
+
+  private static Clause withStems(List<Token> tokens, String text, WordsOrBuilder words) {
+    Clause.Builder clause = clause(tokens).toBuilder();
+    words.getFieldsList().stream()
+        .map(TextField::getLanguage)
+        .filter(language -> !language.isEmpty())
+        .distinct()
+        .forEach(language ->
+            clause.addStemmed(
+                clause(Lists.transform(tokens, word -> word.stemmed(text, language)))));
+    return clause.build();
   }
 
   private static Clause clause(List<Token> tokens) {
