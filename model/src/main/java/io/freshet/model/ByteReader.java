@@ -21,6 +21,11 @@ public final class ByteReader {
     this.bytes = bytes;
   }
 
+  public ByteReader(byte[] bytes, int position) {
+    this.bytes = bytes;
+    this.position = position;
+  }
+
   public ByteReader(ByteString bytes) {
     this(bytes.toByteArray());
   }
@@ -38,20 +43,38 @@ public final class ByteReader {
   }
 
   public long varint() {
-    byte first = bytes[position++];
-    return first >= 0 ? first : longVarint(first);
+    byte first = bytes[position];
+    if (first >= 0) {
+      position++;
+      return first;
+    }
+    return longVarint();
   }
 
   /** Apart, so that the common case of one byte is small enough to be inlined everywhere. */
-  private long longVarint(byte first) {
-    long value = first & 0x7F;
-    for (int shift = 7; ; shift += 7) {
-      byte next = bytes[position++];
+  private long longVarint() {
+    int at = position;
+    position = pastVarint(bytes, at);
+    return varintAt(bytes, at);
+  }
+
+  static long varintAt(byte[] bytes, int offset) {
+    long value = 0;
+    for (int at = offset, shift = 0; ; at++, shift += 7) {
+      byte next = bytes[at];
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
         return value;
       }
     }
+  }
+
+  static int pastVarint(byte[] bytes, int offset) {
+    int at = offset;
+    while (bytes[at] < 0) {
+      at++;
+    }
+    return at + 1;
   }
 
   public int varint32() {

@@ -3,6 +3,7 @@ package io.freshet.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
@@ -15,8 +16,12 @@ public final class ByteWriter {
     bytes = new byte[expectedBytes];
   }
 
+  public static int varintBytes(long value) {
+    return CodedOutputStream.computeUInt64SizeNoTag(value);
+  }
+
   public ByteWriter varint(long value) {
-    reserve(10);
+    reserve(varintBytes(value));
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       bytes[size++] = (byte) (rest | 0x80);
@@ -65,6 +70,11 @@ public final class ByteWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  /** As {@link #toByteArray}, for a writer that is not used again. A full one copies nothing. */
+  public byte[] finish() {
+    return size == bytes.length ? bytes : toByteArray();
   }
 
   /** What was written so far, without a copy. Later writes only append, so it never changes. */

@@ -86,6 +86,18 @@ public record Cell(
     }
   }
 
+  /** How many bytes {@link #writeTo} writes. */
+  int encodedBytes() {
+    return ByteWriter.varintBytes(changedAt)
+        + 1
+        + (version == null ? 0 : version.encodedBytes())
+        + (owed == null ? 0 : owed.encodedBytes())
+        + (precedence == 0 ? 0 : ByteWriter.varintBytes(precedence))
+        + (fields == null
+            ? 0
+            : ByteWriter.varintBytes(fields.bytes().length) + fields.bytes().length);
+  }
+
   static Cell readFrom(int group, ByteReader in) {
     long changedAt = in.varint();
     int flags = in.varint32();

@@ -41,18 +41,23 @@ public final class Row {
 
   /** The sequence of the row's last change; 0 if it was never written. */
   public long sequence() {
-    return new ByteReader(bytes).varint();
+    return sequenceAt(bytes, 0);
+  }
+
+  /** The {@link #sequence} of a row whose encoding starts at an offset. */
+  public static long sequenceAt(byte[] bytes, int offset) {
+    return ByteReader.varintAt(bytes, offset);
   }
 
   public boolean isDeleted() {
-    return deletedAt() != null;
+    return bytes[ByteReader.pastVarint(bytes, 0)] == 1;
   }
 
   /** The version of the delete, if this is a tombstone. */
   public @Nullable Version deletedAt() {
-    ByteReader in = new ByteReader(bytes);
-    in.varint();
-    return in.varint() == 1 ? Version.readFrom(in) : null;
+    return isDeleted()
+        ? Version.readFrom(new ByteReader(bytes, ByteReader.pastVarint(bytes, 0) + 1))
+        : null;
   }
 
   /** The group's cell, or {@link Cell#absent}. */
@@ -73,6 +78,18 @@ public final class Row {
     List<Cell> cells = new ArrayList<>(4);
     for (Cursor at = new Cursor(); at.next(); ) {
       if (at.changedAt() > sequence) {
+        cells.add(at.cell());
+      }
+    }
+    return cells;
+  }
+
+  /** The cells that changed after a sequence, and whose values this copy does not carry. */
+  public List<Cell> cellsLeftOutAfter(long sequence) {
+    List<Cell> cells = new ArrayList<>();
+    for (Cursor at = new Cursor(); at.next(); ) {
+      if ((at.flags() & (Cell.HAS_VERSION | Cell.HAS_FIELDS)) == Cell.HAS_VERSION
+          && at.changedAt() > sequence) {
         cells.add(at.cell());
       }
     }
@@ -102,17 +119,19 @@ public final class Row {
         break;
       }
     }
-    ByteWriter body = new ByteWriter(64);
-    cell.writeTo(body);
-    return new Row(
-        new ByteWriter(bytes.length + body.size() + 32)
-            .varint(Math.max(sequence(), cell.changedAt()))
-            .varint(0)
-            .raw(bytes, firstCell, from)
-            .varint(cell.group())
-            .sized(body.toByteArray())
-            .raw(bytes, to, bytes.length)
-            .toByteArray());
+    long sequence = Math.max(sequence(), cell.changedAt());
+    int cellBytes = cell.encodedBytes();
+    int size =
+        ByteWriter.varintBytes(sequence)
+            + 1
+            + (from - firstCell)
+            + ByteWriter.varintBytes(cell.group())
+            + ByteWriter.varintBytes(cellBytes)
+            + cellBytes
+            + (bytes.length - to);
+    ByteWriter out = new ByteWriter(size).varint(sequence).varint(0).raw(bytes, firstCell, from);
+    cell.writeTo(out.varint(cell.group()).varint(cellBytes));
+    return new Row(out.raw(bytes, to, bytes.length).finish());
   }
 
   /** This row as it is stored: every version, and only the small values. */
@@ -133,11 +152,8 @@ public final class Row {
    */
   public Row withValuesAfter(long sequence, IntFunction<Fields> largeValues) {
     Row row = this;
-    for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags() & (Cell.HAS_VERSION | Cell.HAS_FIELDS)) == Cell.HAS_VERSION
-          && at.changedAt() > sequence) {
-        row = row.with(at.cell().withFields(largeValues.apply(at.group)));
-      }
+    for (Cell cell : cellsLeftOutAfter(sequence)) {
+      row = row.with(cell.withFields(largeValues.apply(cell.group())));
     }
     return row;
   }
@@ -159,23 +175,34 @@ public final class Row {
 
   /** Steps over the encoded cells without decoding them. */
   private final class Cursor {
-    private final ByteReader in = new ByteReader(bytes);
     private int body;
     int start;
     int end;
     int group;
 
     Cursor() {
-      in.varint();
-      end = in.varint() == 1 ? bytes.length : in.position();
+      int tombstone = ByteReader.pastVarint(bytes, 0);
+      end = bytes[tombstone] == 1 ? bytes.length : tombstone + 1;
     }
 
     boolean next() {
-      if (end == bytes.length) {
+      start = end;
+      if (start == bytes.length) {
         return false;
       }
-      in.seek(end);
-      start = end;
+      group = bytes[start];
+      int length = bytes[start + 1];
+      if ((group | length) < 0) {
+        return nextWithLongHeader();
+      }
+      body = start + 2;
+      end = body + length;
+      return true;
+    }
+
+    /** Apart, so that the usual case is small enough to be inlined everywhere. */
+    private boolean nextWithLongHeader() {
+      ByteReader in = new ByteReader(bytes, start);
       group = in.varint32();
       int length = in.varint32();
       body = in.position();
@@ -184,22 +211,16 @@ public final class Row {
     }
 
     long changedAt() {
-      in.seek(body);
-      return in.varint();
+      return ByteReader.varintAt(bytes, body);
     }
 
     /** They follow the sequence, and fit in one byte. */
     int flags() {
-      int at = body;
-      while (bytes[at] < 0) {
-        at++;
-      }
-      return bytes[at + 1];
+      return bytes[ByteReader.pastVarint(bytes, body)];
     }
 
     Cell cell() {
-      in.seek(body);
-      return Cell.readFrom(group, in);
+      return Cell.readFrom(group, new ByteReader(bytes, body));
     }
   }
 }

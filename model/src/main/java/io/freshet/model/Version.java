@@ -45,6 +45,15 @@ public final class Version implements Comparable<Version> {
     }
   }
 
+  /** How many bytes {@link #writeTo} writes. */
+  int encodedBytes() {
+    int bytes = ByteWriter.varintBytes(parts.length);
+    for (long part : parts) {
+      bytes += ByteWriter.varintBytes(part);
+    }
+    return bytes;
+  }
+
   public int size() {
     return parts.length;
   }

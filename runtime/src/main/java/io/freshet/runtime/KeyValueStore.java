@@ -34,7 +34,12 @@ public interface KeyValueStore extends AutoCloseable {
   void scan(byte[] from, byte @Nullable [] to, Visitor visitor);
 
   /** Applies the writes atomically. It is fastest when they are in key order. */
-  void write(List<Write> batch);
+  default void write(List<Write> batch) {
+    write(batch, 0);
+  }
+
+  /** The same for a large batch, of about so many bytes, whose writes are made as they are read. */
+  void write(Iterable<Write> batch, long expectedBytes);
 
   /** Makes every earlier batch survive a power cut. */
   void sync();

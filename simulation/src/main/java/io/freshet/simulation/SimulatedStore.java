@@ -1,7 +1,7 @@
 package io.freshet.simulation;
 
+import com.google.common.collect.ImmutableList;
 import io.freshet.runtime.KeyValueStore;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An open store on a simulated disk. */
@@ -31,10 +31,10 @@ final class SimulatedStore implements KeyValueStore {
   }
 
   @Override
-  public void write(List<Write> batch) {
+  public void write(Iterable<Write> batch, long expectedBytes) {
     checkOpen();
     disk.beforeWriteThatNeedsSpace();
-    content.write(batch);
+    content.write(ImmutableList.copyOf(batch));
   }
 
   @Override

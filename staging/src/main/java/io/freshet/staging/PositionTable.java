@@ -3,8 +3,8 @@ package io.freshet.staging;
 import java.util.Arrays;
 
 /**
- * From an id's hash to the position of its last entry in the {@link ChangeLog}: open addressing
- * over one array, so a lookup costs one cache miss. Ids that share a hash each have a place.
+ * From an id's hash to the position of its row in the {@link RowCache}: open addressing over one
+ * array, so a lookup costs one cache miss. Ids that share a hash each have a place.
  */
 final class PositionTable {
   /** A hash of 0 is stored as 1, so that 0 can mean a free place. */
@@ -47,12 +47,18 @@ final class PositionTable {
     insert(pack(stored(hash), position));
   }
 
-  /** Closes the gap, so that no search ends early. */
-  void remove(int hash, int position) {
-    int gap = find(hash);
-    while (position(gap) != position) {
-      gap = next(gap);
+  /** The place of a position that is present. */
+  int placeOf(int hash, int position) {
+    int place = find(hash);
+    while (position(place) != position) {
+      place = next(place);
     }
+    return place;
+  }
+
+  /** Closes the gap, so that no search ends early. */
+  void remove(int emptied) {
+    int gap = emptied;
     int mask = places.length - 1;
     for (int place = (gap + 1) & mask; places[place] != 0; place = (place + 1) & mask) {
       if (((place - home(hashAt(place))) & mask) >= ((place - gap) & mask)) {

@@ -22,6 +22,10 @@ import java.util.function.IntFunction;
 final class RowFetcher {
 
   private static final int MAX_ROWS_SEEN_BY_A_PAGE = 100_000;
+
+  /** Each holds the loop for some microseconds. */
+  private static final int MAX_STORE_READS = 2000;
+
   private static final long HEAP_BYTES_PER_REPLY_BYTE = 128;
 
   /** What a scan sends. */
@@ -56,15 +60,19 @@ final class RowFetcher {
     if (after < shard.changes.tail()) {
       return reply.setTooOld(true).build();
     }
-    long through = Math.min(after + limit, shard.changes.spanning(after, maxReplyBytes));
-    int[] hiding = hidingGroups(shard);
-    ByteWriter out = new ByteWriter(Math.clamp(300 * (through - after), 64, maxReplyBytes));
-    for (long sequence = after + 1; sequence <= through; sequence++) {
-      ChangeLog.Entry change = shard.changes.entry(sequence);
-      ItemId id = change.isLastThrough(through) ? change.id() : null;
+    long last = Math.min(after + limit, shard.sequence());
+    int[] sentWhole = groupsSentWhole(shard);
+    ByteWriter out = new ByteWriter(Math.clamp(300 * (last - after), 64, maxReplyBytes));
+    long through = after;
+    int storeReads = 0;
+    while (through < last && out.size() < maxReplyBytes && storeReads < MAX_STORE_READS) {
+      ChangeLog.Entry change = shard.changes.entry(++through);
+      // An item goes once, with the first of its changes.
+      ItemId id = change.previous() <= after ? change.id() : null;
       if (id != null && !Parents.isParent(id)) {
-        Rows.Held held = shard.rows.get(id, change);
-        write(out, id, held.row, after, hiding, held);
+        Rows.Held held = shard.rows.get(id);
+        storeReads += held.isCached() ? 0 : 1;
+        write(out, id, held.row, after, sentWhole, held);
       }
     }
     return reply.setThrough(through).setRows(out.toByteString()).build();
@@ -78,15 +86,15 @@ final class RowFetcher {
     return shard
         .writeBack()
         .thenCompose(_ -> {
-          int[] hiding = hidingGroups(shard);
-          Page page = new Page(after, extent, hiding, limit);
+          int[] sentWhole = groupsSentWhole(shard);
+          Page page = new Page(after, extent, sentWhole, limit);
           KeyValueStore.Snapshot snapshot = shard.store.snapshot();
           return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from));
         })
         .thenApply(page -> page.setConfiguration(shard.configurationVersion()).build());
   }
 
-  private static int[] hidingGroups(Shard shard) {
+  private static int[] groupsSentWhole(Shard shard) {
     Configuration configuration = shard.configuration();
     return configuration == null ? new int[0] : configuration.groupsSentWhole();
   }
@@ -96,10 +104,10 @@ final class RowFetcher {
       ItemId id,
       Row held,
       long after,
-      int[] hiding,
+      int[] sentWhole,
       IntFunction<Fields> largeValues) {
     Row row = held.withValuesAfter(after, largeValues);
-    for (int group : hiding) {
+    for (int group : sentWhole) {
       Cell cell = row.cell(group);
       if (cell.isLeftOut()) {
         row = row.with(cell.withFields(largeValues.apply(group)));
@@ -115,15 +123,15 @@ final class RowFetcher {
     private final long after;
     private final Extent extent;
     private final long valuesAfter;
-    private final int[] hiding;
+    private final int[] sentWhole;
     private int room;
     private int seen;
 
-    Page(long after, Extent extent, int[] hiding, int limit) {
+    Page(long after, Extent extent, int[] sentWhole, int limit) {
       this.after = after;
       this.extent = extent;
       this.valuesAfter = extent == Extent.CHANGED_VALUES ? after : -1;
-      this.hiding = hiding;
+      this.sentWhole = sentWhole;
       this.room = limit;
     }
 
@@ -151,7 +159,7 @@ final class RowFetcher {
             id,
             row,
             valuesAfter,
-            hiding,
+            sentWhole,
             group -> Fields.wrap(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
         room--;
       }

@@ -2,6 +2,8 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -14,61 +16,33 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * A shard's rows: the recently changed ones from the {@link ChangeLog}, and the rest from the
- * store. The Raft log makes a change durable, so a hot row can change a thousand times and be
- * stored once.
+ * A shard's rows: those in use from the {@link RowCache}, and the rest from the store. The Raft log
+ * makes a change durable, so a hot row can change a thousand times and be stored once.
  *
- * <p>A row is always given without its large values. Each is in the entry of its cell's last
- * change, and that entry is dropped only once the store has the value.
+ * <p>A row is always given without its large values. Each is in the {@link ChangeLog}'s entry for
+ * its cell's last change. Neither a row nor an entry is dropped before the store has it.
  */
 final class Rows {
-  /** The changes in (after, through], on their way to the store. A worker reads it. */
-  record Outgoing(ChangeLog.Range changes, long after, long through) {
-    /** Adds each changed row once, then the new large values, each in key order. */
-    void addTo(List<KeyValueStore.Write> batch) {
-      LongStream.Builder order = LongStream.builder();
-      for (long sequence = after + 1; sequence <= through; sequence++) {
-        ChangeLog.Entry entry = changes.entry(sequence);
-        ItemId id = entry.isLastThrough(through) ? entry.id() : null;
-        if (id != null) {
-          order.add(Integer.toUnsignedLong(id.hash()) << 31 | (sequence - after));
-        }
-      }
-      List<KeyValueStore.Write> values = new ArrayList<>();
-      for (long hashAndPlace : order.build().sorted().toArray()) {
-        ChangeLog.Entry entry = changes.entry(after + (hashAndPlace & Integer.MAX_VALUE));
-        ItemId id = requireNonNull(entry.id());
-        Row row = entry.row();
-        batch.add(new KeyValueStore.Write(RowKeys.row(id), row.bytes()));
-        for (Cell cell : row.cellsChangedAfter(after)) {
-          if (cell.isLeftOut()) {
-            values.add(
-                new KeyValueStore.Write(
-                    RowKeys.largeValue(id, cell.group()),
-                    changes.entry(cell.changedAt()).largeValue(cell.group()).bytes()));
-          }
-        }
-      }
-      batch.addAll(values);
-    }
-  }
+  /** So many cache misses overlap well, and what they fetch is still there when it is used. */
+  static final int WARMED_AT_ONCE = 64;
+
+  /** Copying them for a write-back holds the loop for about 20 ms. */
+  private static final int MOST_ROWS_PER_WRITE_BACK = 200_000;
+
+  private static final int OUTGOING_PAGE_BYTES = 128 << 10;
 
   /** An item's row now. It is valid until the next change to the shard. */
   final class Held implements IntFunction<Fields> {
     final ItemId id;
     final Row row;
-    private final ChangeLog.@Nullable Entry entry;
     private final int place;
 
-    private Held(ItemId id, Row row, ChangeLog.@Nullable Entry entry, int place) {
+    private Held(ItemId id, Row row, int place) {
       this.id = id;
       this.row = row;
-      this.entry = entry;
       this.place = place;
     }
 
@@ -87,53 +61,48 @@ final class Rows {
     Row whole() {
       return row.withValuesAfter(-1, this);
     }
+
+    boolean isCached() {
+      return place != RowCache.ABSENT;
+    }
   }
 
   private final KeyValueStore store;
   private final ChangeLog log;
-  private final PositionTable positions;
+  private final RowCache cache;
+
+  // What has changed since the last write-back took its rows.
   private long takenThrough;
-  private long takenBytes;
+  private long logBytesWhenTaken;
+  private IntStream.Builder changedHashes = IntStream.builder();
+  private int changedRows;
+  private long changedRowBytes;
+
   private long storedThrough;
+  private long outgoingRowBytes;
 
-  /** Keeps the compiler from dropping the reads that warm the processor's cache. */
-  @SuppressWarnings("unused")
-  private int touched;
-
-  Rows(KeyValueStore store, ChangeLog log, RandomGenerator random) {
+  Rows(KeyValueStore store, ChangeLog log, RowCache cache) {
     this.store = store;
     this.log = log;
-    this.positions = new PositionTable(random.nextInt());
+    this.cache = cache;
     this.takenThrough = log.head();
     this.storedThrough = log.head();
   }
 
   Held get(ItemId id) {
-    for (int place = positions.find(id.hash()); place >= 0; place = positions.next(place)) {
-      ChangeLog.Entry entry = log.entryAt(positions.position(place));
-      if (entry.hasId(id)) {
-        return new Held(id, entry.row(), entry, place);
-      }
+    int place = cache.find(id);
+    if (place != RowCache.ABSENT) {
+      return new Held(id, cache.row(place), place);
     }
     byte[] stored = store.get(RowKeys.row(id));
-    return new Held(id, stored == null ? Row.EMPTY : Row.wrap(stored), null, -1);
+    return new Held(id, stored == null ? Row.EMPTY : Row.wrap(stored), place);
   }
 
-  /**
-   * The row of an entry's item, only to be read. It needs no lookup if the entry is the item's
-   * last.
-   */
-  Held get(ItemId id, ChangeLog.Entry entry) {
-    return entry.isLastThrough(log.head()) ? new Held(id, entry.row(), null, -1) : get(id);
-  }
-
-  /** Looks rows up in tight loops ahead of their use, so that their cache misses overlap. */
+  /** Readies the processor's cache for changes that are about to be applied. */
   void warm(List<Change> changes) {
-    int[] places = new int[changes.size()];
-    Arrays.setAll(places, i -> positions.find(changes.get(i).id().hash()));
-    for (int place : places) {
-      touched += place < 0 ? 0 : log.touch(positions.position(place));
-    }
+    int[] hashes = new int[changes.size()];
+    Arrays.setAll(hashes, i -> changes.get(i).id().hash());
+    cache.warm(hashes);
   }
 
   /**
@@ -143,7 +112,7 @@ final class Rows {
    */
   void set(Held before, Row after, List<Cell> cells, int group, Version version, long nowNanos) {
     Row row = after;
-    List<Cell> large = new ArrayList<>(1);
+    List<Cell> large = new ArrayList<>();
     for (Cell cell : cells) {
       if (cell.isLeftOut()) {
         large.add(cell.withFields(before.apply(cell.group())));
@@ -152,44 +121,66 @@ final class Rows {
         row = row.with(cell.withFields(null));
       }
     }
-    int position =
-        log.append(before.id.utf8(), row, group, version, large, before.entry, nowNanos).position();
-    if (before.place >= 0) {
-      positions.move(before.place, position);
+    long previous = before.row.sequence();
+    log.append(before.id.utf8(), previous, group, version, large, nowNanos);
+    cache.put(before.place, before.id, row);
+    if (previous <= takenThrough) {
+      changedHashes.add(before.id.hash());
+      changedRows++;
+      changedRowBytes += RowCache.slotBytes(before.id, row);
     } else {
-      positions.add(before.id.hash(), position);
+      changedRowBytes += row.bytes().length - before.row.bytes().length;
     }
   }
 
-  /** The size of the changes that the next write-back would take. */
+  /** The memory that only the next write-back can free. */
   long changedBytes() {
-    return log.appendedBytes() - takenBytes;
+    return log.appendedBytes() - logBytesWhenTaken + changedRowBytes;
   }
 
-  Outgoing takeChanged() {
-    Outgoing outgoing = new Outgoing(log.after(takenThrough), takenThrough, log.head());
+  boolean isDueForWriteBack(long budgetBytes) {
+    return changedBytes() > budgetBytes / 2 || changedRows >= MOST_ROWS_PER_WRITE_BACK;
+  }
+
+  OutgoingRows takeChanged() {
+    // With the sign flipped they sort as unsigned, which is the order of the keys.
+    int[] hashes = changedHashes.build().map(hash -> hash ^ Integer.MIN_VALUE).toArray();
+    Arrays.sort(hashes);
+    Arrays.setAll(hashes, i -> hashes[i] ^ Integer.MIN_VALUE);
+    List<ByteString> pages = new ArrayList<>();
+    ByteWriter page = new ByteWriter(OUTGOING_PAGE_BYTES);
+    for (int i = 0; i < hashes.length; i++) {
+      if (i % WARMED_AT_ONCE == 0) {
+        cache.warm(Arrays.copyOfRange(hashes, i, Math.min(hashes.length, i + WARMED_AT_ONCE)));
+      }
+      if (i == 0 || hashes[i] != hashes[i - 1]) {
+        cache.copyChanged(hashes[i], takenThrough, page);
+      }
+      if (page.size() > OUTGOING_PAGE_BYTES * 31 / 32) {
+        pages.add(page.toByteString());
+        page = new ByteWriter(OUTGOING_PAGE_BYTES);
+      }
+    }
+    pages.add(page.toByteString());
+    OutgoingRows outgoing =
+        new OutgoingRows(pages, log.after(takenThrough), takenThrough, log.head());
     takenThrough = log.head();
-    takenBytes = log.appendedBytes();
+    logBytesWhenTaken = log.appendedBytes();
+    outgoingRowBytes = changedRowBytes;
+    changedHashes = IntStream.builder();
+    changedRows = 0;
+    changedRowBytes = 0;
     return outgoing;
   }
 
-  void markStored(Outgoing outgoing) {
+  void markStored(OutgoingRows outgoing) {
     storedThrough = outgoing.through();
+    outgoingRowBytes = 0;
   }
 
-  /** Forgets the oldest changes that the store has, until the rest fit. */
+  /** Forgets the oldest of what the store has, until the rest fits. */
   void shrinkTo(long budgetBytes) {
-    boolean dropped = true;
-    while (dropped && log.heldBytes() > budgetBytes) {
-      dropped =
-          log.dropOldest(
-              storedThrough,
-              entry -> {
-                ItemId id = entry.id();
-                if (id != null) {
-                  positions.remove(id.hash(), entry.position());
-                }
-              });
-    }
+    log.shrinkTo(budgetBytes / 4, storedThrough);
+    cache.shrink(budgetBytes * 3 / 4, storedThrough, changedRowBytes + outgoingRowBytes);
   }
 }

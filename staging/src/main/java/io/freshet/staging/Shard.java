@@ -2,6 +2,7 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -44,8 +45,6 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   static final byte[] STATE_KEY = {'s'};
 
-  private static final int CHANGES_WARMED_AT_ONCE = 64;
-
   final Rows rows;
   final ChangeLog changes;
   final DebtIndex debts;
@@ -70,14 +69,15 @@ final class Shard implements StateMachine<List<ByteString>> {
     byte[] index = store.get(StateMachine.appliedIndexKey());
     this.env = env;
     this.store = store;
-    this.cacheBytes = cacheBytes;
+    RowCache cache = new RowCache(env.heapBytes(), env.loop().random());
+    this.cacheBytes = () -> Math.min(cacheBytes.getAsLong(), cache.largestBudget());
     this.appliedIndex = index == null ? 0 : Longs.fromByteArray(index);
     this.items = state.getItems();
     if (!state.getConfiguration().isEmpty()) {
       adopt(Configuration.decode(state.getConfiguration()));
     }
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes());
-    this.rows = new Rows(store, changes, env.loop().random());
+    this.rows = new Rows(store, changes, cache);
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys);
     this.links = new LinkIndex(sideKeys);
@@ -145,8 +145,8 @@ final class Shard implements StateMachine<List<ByteString>> {
     for (Batch batch : entry.getBatchesList()) {
       ByteWriter out = new ByteWriter(8 * batch.getCount());
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-        List<Change> next = new ArrayList<>(CHANGES_WARMED_AT_ONCE);
-        while (in.hasMore() && next.size() < CHANGES_WARMED_AT_ONCE) {
+        List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
+        while (in.hasMore() && next.size() < Rows.WARMED_AT_ONCE) {
           next.add(ChangeCodec.read(in));
         }
         rows.warm(next);
@@ -157,11 +157,12 @@ final class Shard implements StateMachine<List<ByteString>> {
       }
       if (batch.hasLinks()) {
         new LinkApplier(this, now).apply(batch.getLinks(), out);
+        rows.shrinkTo(budget);
       }
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
-    if (rows.changedBytes() > budget / 2) {
+    if (rows.isDueForWriteBack(budget)) {
       writeBack.request();
     }
 
@@ -185,8 +186,7 @@ final class Shard implements StateMachine<List<ByteString>> {
       linkedGroups.stream()
           .filter(group -> sequence() > 0 && !known.contains(group.id()))
           .forEach(group -> links.needsBackfill(group.id()));
-      changes.append(
-          new byte[0], Row.EMPTY, next.owner(), Version.of(next.version()), List.of(), null, now);
+      changes.append(new byte[0], 0, next.owner(), Version.of(next.version()), List.of(), now);
     }
   }
 
@@ -301,13 +301,11 @@ final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
-    Rows.Outgoing outgoing = rows.takeChanged();
+    long bytes = rows.changedBytes();
+    OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(
-        () -> {
-          List<KeyValueStore.Write> batch = new ArrayList<>(first);
-          outgoing.addTo(batch);
-          return batch;
-        },
+        Iterables.concat(first, outgoing.writes()),
+        bytes,
         () -> {
           rows.markStored(outgoing);
           sideKeys.markStored();

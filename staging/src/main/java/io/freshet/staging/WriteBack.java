@@ -26,10 +26,11 @@ final class WriteBack {
   /**
    * Everything changed up to one moment.
    *
-   * @param batch runs on the worker
+   * @param batch is read on the worker
+   * @param bytes about its size
    * @param stored runs on the loop, once the store has the batch
    */
-  record Changes(Supplier<List<KeyValueStore.Write>> batch, Runnable stored) {}
+  record Changes(Iterable<KeyValueStore.Write> batch, long bytes, Runnable stored) {}
 
   private final Loop loop;
   private final Executor worker;
@@ -84,7 +85,7 @@ final class WriteBack {
   private void write(Changes changes) {
     worker.execute(() -> {
       try {
-        store.write(changes.batch().get());
+        store.write(changes.batch(), changes.bytes());
         loop.execute(() -> finish(changes));
       } catch (UncheckedIOException e) {
         loop.execute(() -> retry(changes, e));

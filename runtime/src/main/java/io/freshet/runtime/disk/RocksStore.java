@@ -2,10 +2,10 @@ package io.freshet.runtime.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.freshet.runtime.KeyValueStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -48,11 +48,11 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
-  public void write(List<Write> batch) {
+  public void write(Iterable<Write> batch, long expectedBytes) {
     use(
         "write to",
         () -> {
-          try (WriteBatch writes = new WriteBatch()) {
+          try (WriteBatch writes = new WriteBatch(Ints.saturatedCast(expectedBytes))) {
             for (Write write : batch) {
               byte[] value = write.value();
               if (value == null) {

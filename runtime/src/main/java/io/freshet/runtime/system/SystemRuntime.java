@@ -12,8 +12,11 @@ import java.util.function.Consumer;
 
 /** A real node's environment, and everything behind it that must be closed. */
 public final class SystemRuntime implements AutoCloseable {
-  /** The stores' cache and write buffers lie outside the heap, and take this part of its size. */
-  private static final int HEAP_TO_STORE_MEMORY = 3;
+  /**
+   * The stores' cache and write buffers lie outside the heap, and take this part of its size. It is
+   * small, since the rows in use are on the heap and the page cache has the rest.
+   */
+  private static final int HEAP_TO_STORE_MEMORY = 10;
 
   private final NettyLoop loop;
   private final ThreadWorkers workers;
