@@ -44,6 +44,12 @@ public interface Admin {
 
   CompletableFuture<Void> setSearchCopies(int copies);
 
+  /** Starts to split shards, the widest first, until there are this many. */
+  CompletableFuture<Void> splitInto(int shards);
+
+  /** Says whether shards are split as nodes join and items pile up. */
+  CompletableFuture<Void> setAutomaticSplits(boolean automatic);
+
   /** The copies on live nodes that have not caught up, in words, as the control leader sees it. */
   CompletableFuture<List<String>> missingCopies();
 

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The control group's decisions at one moment. A node's copy may be out of date.
  *
- * @param shards in the order of their hash ranges; a shard's number is its place in the list
  * @param configuration null until the first one is applied
  * @param connectors the node that runs each configured source
  */
@@ -18,30 +17,50 @@ public record ClusterMap(
     long version,
     String clusterId,
     SortedMap<NodeId, NodeInfo> nodes,
-    List<Placement> shards,
+    Sharding sharding,
     @Nullable Configuration configuration,
     SortedMap<String, NodeId> connectors) {
 
+  public ClusterMap(
+      long version,
+      String clusterId,
+      SortedMap<NodeId, NodeInfo> nodes,
+      List<Placement> placements,
+      @Nullable Configuration configuration,
+      SortedMap<String, NodeId> connectors) {
+    this(version, clusterId, nodes, new Sharding(placements), configuration, connectors);
+  }
+
+  /** The shards that serve, by number. A split adds one, and none is ever taken away. */
+  public List<Placement> shards() {
+    return sharding.serving();
+  }
+
+  /** The shards that serve, and then those that a split is still filling. */
+  public List<Placement> placements() {
+    return sharding.placements();
+  }
+
   public Placement placement(int shard) {
-    return shards.get(shard);
+    return placements().get(shard);
   }
 
   public int shardOf(ItemId id) {
-    int low = 0;
-    int high = shards.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (Integer.compareUnsigned(shards.get(middle).firstHash(), id.hash()) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return shards.get(low).shard();
+    return sharding.shardOf(id.hash());
+  }
+
+  /** The highest unsigned hash of a shard that serves. */
+  public int lastHash(int shard) {
+    return sharding.lastHash(shard);
   }
 
   public boolean isAlive(NodeId node) {
     NodeInfo info = nodes.get(node);
     return info != null && info.alive();
+  }
+
+  /** Whether every member, alive or not, understands what was added after release 0.1.0. */
+  public boolean isUpgraded() {
+    return nodes.values().stream().allMatch(node -> node.protocol() > 0);
   }
 }

@@ -24,7 +24,7 @@ public record ClusterSettings(
     @Nullable Configuration configuration) {
   public static final int DEFAULT_COPIES = 3;
   private static final int MAX_NODES = 10_000;
-  private static final int MAX_SHARDS = 4096;
+  public static final int MAX_SHARDS = 4096;
   private static final int MAX_STAGING_COPIES = 5;
   private static final int MAX_SEARCH_COPIES = 100;
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader null unless this node has heard from a leader lately
  * @param moving how many replicas are catching up or handing over
  * @param problem why this node has no map yet or gets no news of it, for the operator
+ * @param shardsWanted how many shards there will be once the splits that were begun or asked for
+ *     have ended
  */
 public record ControlStatus(
     @Nullable NodeId leader,
@@ -17,4 +19,6 @@ public record ControlStatus(
     int stagingCopies,
     int searchCopies,
     int moving,
-    @Nullable String problem) {}
+    @Nullable String problem,
+    int shardsWanted,
+    boolean automaticSplits) {}

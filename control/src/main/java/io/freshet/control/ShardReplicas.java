@@ -2,8 +2,10 @@ package io.freshet.control;
 
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
+import io.freshet.control.wire.ShardReport;
 import io.freshet.runtime.KeyValueStore;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The staging replicas that placement has put on this node. Use it on the loop.
@@ -22,4 +24,7 @@ public interface ShardReplicas<M extends StateMachine<R>, R> {
 
   /** Runs a listener after a replica comes or goes, or its machine, leader or members change. */
   void onChange(Runnable listener);
+
+  /** Tells the control leader how a shard stands while this node leads it, and null after that. */
+  void report(int shard, @Nullable ShardReport report);
 }

@@ -71,8 +71,14 @@ final class Controller {
   }
 
   Reply heartbeat(NodeId from, Heartbeat beat) {
-    hasNews |= roster.heard(from.address(), beat);
-    if (beat.getLeaving()) {
+    boolean isNews = roster.heard(from.address(), beat);
+    hasNews |= isNews;
+    // A sealed shard's writes wait for the switch to its child, so that cannot wait for a tick.
+    boolean opened =
+        isNews
+            && beat.getShardReportsMap().values().stream()
+                .anyMatch(report -> report.getOpenedAt() > 0);
+    if (beat.getLeaving() || opened) {
       plan();
     }
     return Reply.newBuilder().addAllDeltas(machine.deltasAfter(beat.getVersion())).build();

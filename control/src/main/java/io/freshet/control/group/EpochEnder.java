@@ -1,9 +1,11 @@
 package io.freshet.control.group;
 
 import io.freshet.control.cut.Sealing;
+import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
 import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,7 +49,7 @@ final class EpochEnder {
   private void seal(Epoch epoch) {
     Callbacks.whenDone(
         env.loop(),
-        Sealing.seal(env, epoch, heads),
+        Sealing.seal(env, epoch, () -> heads.get().thenApply(fence -> covering(epoch, fence))),
         floor -> {
           floors.put(epoch, floor);
           replan.run();
@@ -61,5 +63,14 @@ final class EpochEnder {
   private void retry(Epoch epoch) {
     begun.remove(epoch);
     replan.run();
+  }
+
+  /** This node's own map may not have the latest split yet. */
+  private static Fence covering(Epoch epoch, Fence heads) {
+    if (heads.sequences().size()
+        < epoch.getRange() * KeeperPlanner.SHARDS_A_RANGE + epoch.getFloorCount()) {
+      throw new UnavailableException("this node has not heard of every shard yet");
+    }
+    return heads;
   }
 }

@@ -5,10 +5,13 @@ import io.freshet.control.Role;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Keeper;
+import io.freshet.control.wire.Shard;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the keepers of the cut. They hold no data worth copying, so one that dies or restarts is
@@ -31,17 +34,56 @@ public final class KeeperPlanner {
             layout, Role.CONTROL, Pace.unlimited(), layout.epochs().stream().map(Layout::keepers));
   }
 
-  /** The epochs that change. */
-  static List<Epoch> plan(Layout layout, Observations seen, int shards) {
+  /**
+   * The epochs that change.
+   *
+   * @param opened a child that waits to be admitted
+   */
+  static List<Epoch> plan(Layout layout, Observations seen, int shards, @Nullable Shard opened) {
     KeeperPlanner planner = new KeeperPlanner(layout, seen);
     if (layout.epochs().isEmpty()) {
       return IntStream.range(0, IntMath.divide(shards, SHARDS_A_RANGE, RoundingMode.CEILING))
           .mapToObj(range -> planner.first(range, shards))
           .toList();
     }
+    List<Epoch> affected = opened == null ? List.of() : affectedBy(layout, opened);
+    boolean ending =
+        affected.stream().allMatch(epoch -> epoch.getEnding() || planner.canSeal(epoch));
     return layout.epochs().stream()
-        .map(planner::step)
+        .map(epoch ->
+            ending && affected.contains(epoch)
+                ? epoch.toBuilder().setEnding(true).build()
+                : planner.step(epoch))
         .filter(epoch -> !epoch.equals(layout.epochs().get(epoch.getRange())))
+        .toList();
+  }
+
+  /**
+   * The epochs that take a child into the cut; none until those that they follow are sealed. From
+   * then on no query can be answered under the old map, in which the parent has the child's items.
+   */
+  static List<Epoch> admit(Layout layout, Observations seen, Shard child) {
+    List<Epoch> affected = affectedBy(layout, child);
+    if (!seen.floors().keySet().containsAll(affected)) {
+      return List.of();
+    }
+    KeeperPlanner planner = new KeeperPlanner(layout, seen);
+    List<Epoch> next = new ArrayList<>(affected.stream().map(planner::step).toList());
+    int range = child.getNumber() / SHARDS_A_RANGE;
+    if (range == layout.epochs().size()) {
+      next.add(planner.first(range, child.getNumber()));
+    }
+    next.add(next.removeLast().toBuilder().addFloor(child.getSplit().getOpenedAt()).build());
+    return next;
+  }
+
+  /** Those of the parent's range, and then of the child's. */
+  private static List<Epoch> affectedBy(Layout layout, Shard child) {
+    return IntStream.of(child.getSplit().getParent(), child.getNumber())
+        .map(shard -> shard / SHARDS_A_RANGE)
+        .distinct()
+        .filter(range -> range < layout.epochs().size())
+        .mapToObj(layout.epochs()::get)
         .toList();
   }
 
@@ -55,11 +97,16 @@ public final class KeeperPlanner {
       List<Long> floor = seen.floors().get(epoch);
       return floor == null ? epoch : successor(epoch, floor);
     }
-    // Sealing less than a majority would help nobody, and might stop those who can still reach one.
-    long reachable = Layout.keepers(epoch).stream().filter(seen.heartbeats()::containsKey).count();
-    boolean ends =
-        2 * reachable > epoch.getKeepersCount() && !keepers(epoch).equals(epoch.getKeepersList());
+    boolean ends = canSeal(epoch) && !keepers(epoch).equals(epoch.getKeepersList());
     return epoch.toBuilder().setEnding(ends).build();
+  }
+
+  /**
+   * Sealing less than a majority would help nobody, and might stop those who can still reach one.
+   */
+  private boolean canSeal(Epoch epoch) {
+    long reachable = Layout.keepers(epoch).stream().filter(seen.heartbeats()::containsKey).count();
+    return 2 * reachable > epoch.getKeepersCount();
   }
 
   private Epoch successor(Epoch epoch, List<Long> floor) {

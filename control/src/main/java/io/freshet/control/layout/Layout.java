@@ -13,6 +13,7 @@ import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.Split;
 import io.freshet.control.wire.StoredLayout;
 import io.freshet.runtime.NodeId;
 import java.util.ArrayList;
@@ -56,6 +57,9 @@ public record Layout(
           List.of(),
           List.of());
   private static final int FORMAT = 1;
+
+  /** Release 0.1.0 would send items to the wrong shards, so it must not read such a layout. */
+  private static final int FORMAT_WITH_SPLITS = 2;
 
   public boolean exists() {
     return version > 0;
@@ -130,6 +134,21 @@ public record Layout(
         .build();
   }
 
+  /** How many shards serve. They come first, and the rest are being filled. */
+  public int servingShards() {
+    int count = shards.size();
+    while (count > 0
+        && shards.get(count - 1).hasSplit()
+        && shards.get(count - 1).getSplit().getStage() != Split.Stage.STAGE_SERVING) {
+      count--;
+    }
+    return count;
+  }
+
+  public boolean hasSplits() {
+    return !shards.isEmpty() && shards.getLast().hasSplit();
+  }
+
   public boolean isAlive(String node) {
     Member member = members.get(node);
     return member != null && member.getAlive();
@@ -192,17 +211,21 @@ public record Layout(
   }
 
   public byte[] encode() {
-    return StoredLayout.newBuilder().setFormat(FORMAT).setLayout(whole()).build().toByteArray();
+    return StoredLayout.newBuilder()
+        .setFormat(hasSplits() ? FORMAT_WITH_SPLITS : FORMAT)
+        .setLayout(whole())
+        .build()
+        .toByteArray();
   }
 
   public static Layout decode(byte[] bytes) throws InvalidProtocolBufferException {
     StoredLayout stored = StoredLayout.parseFrom(bytes);
-    if (stored.getFormat() != FORMAT) {
+    if (stored.getFormat() != FORMAT && stored.getFormat() != FORMAT_WITH_SPLITS) {
       throw new IllegalStateException(
           "the stored cluster map has format "
               + stored.getFormat()
-              + ", but this release reads "
-              + FORMAT);
+              + ", but this release reads at most "
+              + FORMAT_WITH_SPLITS);
     }
     return NONE.with(stored.getLayout());
   }

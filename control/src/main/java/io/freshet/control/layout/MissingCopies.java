@@ -3,6 +3,7 @@ package io.freshet.control.layout;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.Split;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,10 @@ public final class MissingCopies {
     }
     for (Shard shard : layout.shards()) {
       int number = shard.getNumber();
+      if (shard.hasSplit()
+          && shard.getSplit().getStageValue() < Split.Stage.STAGE_TAKING_OVER_VALUE) {
+        continue; // Its parent still holds everything.
+      }
       List<String> voters =
           led.getOrDefault(number, GroupMembers.getDefaultInstance()).getVotersList();
       for (String node : shard.getStaging().getWantedList()) {

@@ -5,8 +5,10 @@ import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Shard;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,10 +25,21 @@ public final class Planner {
   public static Delta plan(Layout present, Delta news, Observations seen) {
     Layout layout = present.with(news);
     Delta.Builder delta = news.toBuilder();
-    List<Shard> shards = ShardPlanner.plan(layout, seen);
-    delta.addAllEpochs(KeeperPlanner.plan(layout, seen, shards.size()));
+    List<Shard> shards = new ArrayList<>(ShardPlanner.plan(layout, seen));
+    Shard opened = new SplitPlanner(layout, seen).opened();
+    List<Epoch> switched = opened == null ? List.of() : KeeperPlanner.admit(layout, seen, opened);
+    if (opened != null && !switched.isEmpty()) {
+      // In one delta, so that whoever reads the new epochs has the new map.
+      shards.set(
+          opened.getNumber(),
+          shards.get(opened.getNumber()).toBuilder().setSplit(opened.getSplit()).build());
+      delta.addAllEpochs(switched);
+    } else {
+      delta.addAllEpochs(KeeperPlanner.plan(layout, seen, shards.size(), opened));
+    }
     for (Shard shard : shards) {
-      if (layout.shards().isEmpty() || !shard.equals(layout.shards().get(shard.getNumber()))) {
+      if (shard.getNumber() >= layout.shards().size()
+          || !shard.equals(layout.shards().get(shard.getNumber()))) {
         delta.addShards(shard);
       }
     }

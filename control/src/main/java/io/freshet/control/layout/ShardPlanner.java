@@ -6,12 +6,14 @@ import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.Split;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ final class ShardPlanner {
             shards.stream().map(Shard::getAssemblersList));
     // Otherwise, following would leave some search nodes idle.
     searchFollowsStaging = layout.candidates(Role.STAGING).equals(layout.candidates(Role.SEARCH));
-    layout.shards().forEach(shard -> leads.merge(shard.getStaging().getWanted(0), 1, Integer::sum));
+    shards.forEach(shard -> leads.merge(shard.getStaging().getWanted(0), 1, Integer::sum));
   }
 
   /** Every shard as it should be next; none while the first placement must wait. */
@@ -52,8 +54,46 @@ final class ShardPlanner {
           ? List.of()
           : new ShardPlanner(layout, seen, List.of()).placeFirst();
     }
-    ShardPlanner planner = new ShardPlanner(layout, seen, layout.shards());
-    return planner.shards.stream().map(planner::step).toList();
+    SplitPlanner splits = new SplitPlanner(layout, seen);
+    List<Shard> shards = new ArrayList<>(layout.shards());
+    Shard child = splits.nextChild();
+    if (child != null) {
+      new ShardPlanner(layout, seen, layout.shards()).placeChild(child).ifPresent(shards::add);
+    }
+    for (Shard shard : layout.shards()) {
+      if (splits.hasLostAFounder(shard)) {
+        Split.Builder again =
+            shard.getSplit().toBuilder().setAttempt(shard.getSplit().getAttempt() + 1);
+        new ShardPlanner(
+                layout, seen, shards.stream().filter(other -> !other.equals(shard)).toList())
+            .placeChild(shard.toBuilder().setSplit(again).build())
+            .ifPresent(placed -> shards.set(shard.getNumber(), placed));
+      }
+    }
+    ShardPlanner planner = new ShardPlanner(layout, seen, shards);
+    return shards.stream().map(planner::step).map(splits::advance).toList();
+  }
+
+  /** Places a new shard, if it can have as many copies as its parent, all on steady nodes. */
+  private Optional<Shard> placeChild(Shard child) {
+    Shard parent = layout.shards().get(child.getSplit().getParent());
+    Copies replicas = nextStaging(Copies.getDefaultInstance());
+    Copies copies = nextSearch(Copies.getDefaultInstance(), replicas);
+    if (!isFull(replicas, parent.getStaging()) || !isFull(copies, parent.getSearch())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        child.toBuilder()
+            .setStaging(replicas)
+            .setSearch(copies)
+            .clearAssemblers()
+            .addAllAssemblers(nextAssemblers(List.of(), replicas))
+            .build());
+  }
+
+  private boolean isFull(Copies copies, Copies model) {
+    return copies.getWantedCount() >= model.getWantedCount()
+        && seen.steady().containsAll(copies.getWantedList());
   }
 
   private Spread spread(Role role, Function<Shard, Copies> kind) {
@@ -137,8 +177,9 @@ final class ShardPlanner {
   private @Nullable GroupMembers leadersReport(Shard shard) {
     for (String node : Layout.holders(shard.getStaging())) {
       Heartbeat beat = heartbeatSince(node, shard.getStaging());
-      if (beat != null && beat.containsLed(shard.getNumber())) {
-        return beat.getLedOrThrow(shard.getNumber());
+      GroupMembers members = beat == null ? null : beat.getLedMap().get(shard.getNumber());
+      if (members != null && members.getAttempt() == shard.getSplit().getAttempt()) {
+        return members;
       }
     }
     return null;

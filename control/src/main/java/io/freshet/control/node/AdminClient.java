@@ -9,6 +9,7 @@ import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.Role;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.layout.SplitPlanner;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
@@ -121,6 +122,11 @@ public final class AdminClient implements Admin {
       throw new InvalidInputException(
           "another configuration was applied meanwhile; look at the plan again, then apply again");
     }
+    if (next.building() != null && layout.servingShards() < layout.shards().size()) {
+      throw new InvalidInputException(
+          "this change needs a second index, which cannot be built while a shard is being split;"
+              + " apply it again once `freshet status` shows no split");
+    }
     return layout.change().setConfiguration(encoded);
   }
 
@@ -203,6 +209,28 @@ public final class AdminClient implements Admin {
     });
   }
 
+  @Override
+  public CompletableFuture<Void> splitInto(int shards) {
+    return edit(layout -> {
+      if (shards < layout.shards().size() || shards > ClusterSettings.MAX_SHARDS) {
+        throw new InvalidInputException(
+            "shards are never merged, so their number must be from %d to %d, not %d"
+                .formatted(layout.shards().size(), ClusterSettings.MAX_SHARDS, shards));
+      }
+      String obstacle = shards > layout.shards().size() ? SplitPlanner.obstacle(layout) : null;
+      if (obstacle != null) {
+        throw new InvalidInputException("no shard can be split now: " + obstacle);
+      }
+      return layout.change().setPolicy(layout.policy().toBuilder().setLeastShards(shards));
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> setAutomaticSplits(boolean automatic) {
+    return edit(layout ->
+        layout.change().setPolicy(layout.policy().toBuilder().setAutomaticSplits(automatic)));
+  }
+
   private CompletableFuture<Void> edit(Function<Layout, Delta.Builder> change) {
     return Futures.onLoop(env.loop(), () -> edit(change, MAX_ATTEMPTS)).thenRun(() -> {});
   }
@@ -253,7 +281,9 @@ public final class AdminClient implements Admin {
             .allCopies()
             .mapToInt(copies -> Math.max(copies.getJoiningCount(), copies.getLeavingCount()))
             .sum(),
-        problem(layout, leader));
+        problem(layout, leader),
+        Math.max(layout.shards().size(), layout.policy().getLeastShards()),
+        SplitPlanner.isAutomatic(layout));
   }
 
   private @Nullable String problem(Layout layout, @Nullable NodeId leader) {

@@ -5,6 +5,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
+import io.freshet.control.Sharding;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Delta;
@@ -33,8 +34,14 @@ final class ClusterMaps {
         delta.getVersion(),
         delta.getWhole() ? delta.getCluster() : before.clusterId(),
         nodes(base.nodes(), delta),
-        Layout.replaced(
-            base.shards(), delta.getShardsList(), Shard::getNumber, ClusterMaps::placement),
+        delta.getShardsCount() == 0
+            ? base.sharding()
+            : new Sharding(
+                Layout.replaced(
+                    base.placements(),
+                    delta.getShardsList(),
+                    Shard::getNumber,
+                    ClusterMaps::placement)),
         delta.getConfiguration().isEmpty()
             ? base.configuration()
             : Configuration.decode(delta.getConfiguration()),
@@ -59,7 +66,8 @@ final class ClusterMaps {
               member.getZone(),
               member.getUrl(),
               member.getAlive(),
-              member.getDraining()));
+              member.getDraining(),
+              member.getProtocol()));
     }
     Layout.nodeIds(delta.getForgottenList()).forEach(nodes::remove);
     return Collections.unmodifiableNavigableMap(nodes);
@@ -71,7 +79,8 @@ final class ClusterMaps {
         shard.getFirstHash(),
         Layout.nodeIds(Layout.holders(shard.getStaging())),
         Layout.nodeIds(Layout.holders(shard.getSearch())),
-        Layout.nodeIds(shard.getAssemblersList()));
+        Layout.nodeIds(shard.getAssemblersList()),
+        shard.hasSplit() ? shard.getSplit() : null);
   }
 
   private static SortedMap<String, NodeId> connectors(Connectors connectors) {

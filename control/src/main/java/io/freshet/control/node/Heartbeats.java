@@ -1,6 +1,7 @@
 package io.freshet.control.node;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.NodeInfo;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
 import io.freshet.control.group.Protocol;
@@ -9,6 +10,7 @@ import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Request;
+import io.freshet.control.wire.ShardReport;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
@@ -34,6 +36,7 @@ public final class Heartbeats {
   private final ByteString firstConfiguration;
   private final long incarnation;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
+  private final Map<Integer, ShardReport> reports = new TreeMap<>();
   private final Set<Integer> searchReady = new TreeSet<>();
   private final Set<Integer> stagingReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
@@ -58,6 +61,7 @@ public final class Heartbeats {
             .setZone(
                 settings.zone().isEmpty() ? address.replaceFirst(":\\d+$", "") : settings.zone())
             .setUrl(settings.url())
+            .setProtocol(NodeInfo.PROTOCOL)
             .build();
     firstConfiguration = first == null ? ByteString.EMPTY : first.encode();
     link.onNewLeader(this::beatSoon);
@@ -80,6 +84,13 @@ public final class Heartbeats {
   /** Notes a shard's members while this node leads it, and null otherwise. */
   void leads(int shard, @Nullable GroupMembers members) {
     if (!Objects.equals(members, members == null ? led.remove(shard) : led.put(shard, members))) {
+      beatSoon();
+    }
+  }
+
+  void report(int shard, @Nullable ShardReport report) {
+    if (!Objects.equals(
+        report, report == null ? reports.remove(shard) : reports.put(shard, report))) {
       beatSoon();
     }
   }
@@ -128,6 +139,7 @@ public final class Heartbeats {
                 .setSelf(self)
                 .setVersion(layout.version())
                 .putAllLed(led)
+                .putAllShardReports(reports)
                 .addAllSearchReady(searchReady)
                 .addAllStagingReady(stagingReady)
                 .setLeaving(local.hasLeft())

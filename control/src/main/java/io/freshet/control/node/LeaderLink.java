@@ -1,5 +1,6 @@
 package io.freshet.control.node;
 
+import io.freshet.control.NodeInfo;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
@@ -110,7 +111,8 @@ public final class LeaderLink {
           lastProblem = problem;
           answer.completeExceptionally(new UnavailableException(problem));
         };
-    Request sent = request.setCluster(local.latest().cluster()).build();
+    Request sent =
+        request.setCluster(local.latest().cluster()).setProtocol(NodeInfo.PROTOCOL).build();
     Callbacks.whenDone(
         env.loop(),
         env.rpc().call(to, Protocol.REQUEST, sent, timeout),

@@ -1,13 +1,13 @@
 package io.freshet.control.node;
 
-import static java.util.Objects.requireNonNull;
-
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.ShardReplicas;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.ShardReport;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The staging replicas of this node. It also moves leadership to each shard's preferred node. */
 public final class ShardHost<M extends StateMachine<R>, R> implements ShardReplicas<M, R> {
@@ -34,6 +36,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final Machines<M> machines;
   private final SortedMap<Integer, HostedGroup<M, R>> groups = new TreeMap<>();
   private final Map<Integer, Integer> checksLeadingForAnother = new HashMap<>();
+  private final Map<Integer, Integer> attempts = new HashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private SortedMap<Integer, Replica<M, R>> replicas = Collections.emptySortedMap();
 
@@ -63,13 +66,22 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     listeners.add(listener);
   }
 
+  @Override
+  public void report(int shard, @Nullable ShardReport report) {
+    heartbeats.report(shard, report);
+  }
+
   private void follow() {
     Layout layout = local.saved();
     Set<String> onDisk = Set.copyOf(consensus.groupsOnDisk());
     for (Shard shard : layout.shards()) {
       int number = shard.getNumber();
-      // With the cluster in its name, a group can never take in a replica of another cluster.
-      String name = "shard-" + number + "-" + layout.cluster();
+      int attempt = shard.getSplit().getAttempt();
+      String name = groupName(layout.cluster(), number, attempt);
+      if (attempt > attempts.getOrDefault(number, 0)) {
+        attempts.put(number, attempt);
+        giveUpEarlierAttempts(layout, shard, onDisk);
+      }
       if (onDisk.contains(name)
           || groups.containsKey(number)
           || Layout.holders(shard.getStaging()).contains(env.self().address())) {
@@ -84,19 +96,44 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     }
   }
 
+  /** With the cluster in its name, a group can never take in a replica of another cluster. */
+  public static String groupName(String cluster, int shard, int attempt) {
+    return "shard-" + shard + "-" + cluster + (attempt == 0 ? "" : "-" + attempt);
+  }
+
+  /**
+   * They hold nothing, since a child begins to copy only once the layout says that it is founded.
+   */
+  private void giveUpEarlierAttempts(Layout layout, Shard shard, Set<String> onDisk) {
+    HostedGroup<M, R> open = groups.remove(shard.getNumber());
+    if (open != null) {
+      open.follow(Copies.getDefaultInstance(), List.of());
+    }
+    IntStream.range(0, shard.getSplit().getAttempt())
+        .mapToObj(attempt -> groupName(layout.cluster(), shard.getNumber(), attempt))
+        .filter(onDisk::contains)
+        .forEach(consensus::remove);
+  }
+
   private HostedGroup<M, R> host(int shard, String name) {
     return new HostedGroup<>(
         env, consensus, local, name, store -> machines.create(shard, store), () -> changed(shard));
   }
 
   private void changed(int shard) {
-    Replica<M, R> replica = requireNonNull(groups.get(shard)).replica();
+    HostedGroup<M, R> group = groups.get(shard);
+    Replica<M, R> replica = group == null ? null : group.replica();
     // A new map each time, so that a caller may iterate while replicas come and go.
     SortedMap<Integer, Replica<M, R>> next = new TreeMap<>(replicas);
     next.compute(shard, (_, _) -> replica);
     replicas = Collections.unmodifiableSortedMap(next);
     heartbeats.leads(
-        shard, replica != null && replica.isLeader() ? Layout.report(replica.members()) : null);
+        shard,
+        replica != null && replica.isLeader()
+            ? Layout.report(replica.members()).toBuilder()
+                .setAttempt(attempts.getOrDefault(shard, 0))
+                .build()
+            : null);
     heartbeats.stagingReady(
         shard,
         replica != null

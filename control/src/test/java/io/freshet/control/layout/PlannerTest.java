@@ -109,7 +109,7 @@ class PlannerTest {
             List.of(),
             Map.of(epoch.build(), List.of(0L)));
 
-    assertThat(KeeperPlanner.plan(layout, sealed, 1).getFirst().getKeepersList()).hasSize(3);
+    assertThat(KeeperPlanner.plan(layout, sealed, 1, null).getFirst().getKeepersList()).hasSize(3);
   }
 
   private void start(int nodes, int shards) {
