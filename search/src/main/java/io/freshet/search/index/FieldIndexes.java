@@ -59,7 +59,7 @@ final class FieldIndexes implements Closeable {
     void set(int ordinal, @Nullable Object value) throws IOException;
   }
 
-  private record Text(int id, TermField field, @Nullable Stemmer stemmer) {}
+  private record Text(int id, TermField field, WordAnalysis analysis) {}
 
   private record Other(int id, Setter setter) {}
 
@@ -156,7 +156,8 @@ final class FieldIndexes implements Closeable {
           textGroups = Ints.concat(textGroups, new int[] {ref.group()});
           group.writes(text.locations());
         }
-        group.texts.add(new Text(ref.field(), field.asText(), field.stemmer()));
+        group.texts.add(
+            new Text(ref.field(), field.asText(), new WordAnalysis(splitter, field.stemmer())));
       }
       case VECTOR ->
           group.others.add(
@@ -235,20 +236,10 @@ final class FieldIndexes implements Closeable {
       for (Text field : group.texts) {
         ByteBuffer words = held.utf8(field.id());
         if (words != null) {
-          indexWords(field, words);
+          text.addText(field.field(), words, field.analysis());
         }
       }
     }
-  }
-
-  private void indexWords(Text field, ByteBuffer words) {
-    text.index(
-        field.field(),
-        terms -> {
-          WordSplitter.Sink sink = (term, from, to, step, _, _) -> terms.add(term, from, to, step);
-          splitter.split(
-              words, field.stemmer() == null ? sink : field.stemmer().addingStems(words, sink));
-        });
   }
 
   /** Shows, hides or removes an item that has a text document. */

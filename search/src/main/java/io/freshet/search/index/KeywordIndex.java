@@ -78,14 +78,9 @@ final class KeywordIndex {
       return;
     }
     rare.startDocument(ordinal, true);
-    rare.index(
-        RARE,
-        field -> {
-          for (String keyword : rareValues) {
-            byte[] term = keyword.getBytes(UTF_8);
-            field.add(term, 0, term.length, 1);
-          }
-        });
+    for (String keyword : rareValues) {
+      rare.addKeyword(RARE, keyword.getBytes(UTF_8));
+    }
   }
 
   private int addCommon(String keyword) {

@@ -55,6 +55,7 @@ final class DiskSegment implements Segment.Postings, Retired.Stored {
     }
     IndexWriterConfig settings =
         new IndexWriterConfig(null)
+            .setCodec(RewritingCodec.INSTANCE)
             .setMergePolicy(NoMergePolicy.INSTANCE)
             .setMergeScheduler(new SerialMergeScheduler());
     try (Directory directory = new MMapDirectory(path, NoLockFactory.INSTANCE);

@@ -3,35 +3,53 @@ package io.freshet.search.index.terms;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.apache.lucene.index.LeafReader;
 
 /** Postings on the heap, to which documents are only added. */
 final class Overlay implements Segment.Postings {
   private static final int BYTES_PER_DOC = 8;
 
+  /** A lexicon is handed on only up to this size, since it never forgets a term. */
+  private static final int MAX_INHERITED_BYTES = 8 << 20;
+
+  private final Lexicon lexicon;
   private final Map<String, OverlayField> fields = new LinkedHashMap<>();
 
-  /** An empty overlay with room for about as much as this one holds. */
-  Overlay successor() {
-    Overlay next = new Overlay();
-    fields.forEach((name, held) -> next.fields.put(name, new OverlayField(held.field, held)));
+  Overlay() {
+    this(new Lexicon());
+  }
+
+  private Overlay(Lexicon lexicon) {
+    this.lexicon = lexicon;
+  }
+
+  /**
+   * An empty overlay with room for about as much as this full one holds. It starts without the
+   * lexicon if that is a large part of what filled this one.
+   */
+  Overlay successorWhenFull() {
+    Overlay next = lexicon.bytes() < bytes(0) / 4 ? successor() : new Overlay();
+    fields.forEach(
+        (name, held) -> next.fields.put(name, new OverlayField(held.field, next.lexicon, held)));
     return next;
   }
 
-  void index(int doc, TermField field, Consumer<OverlayField> terms) {
-    OverlayField target = fields.get(field.name());
-    if (target == null) {
-      target = new OverlayField(field, null);
-      fields.put(field.name(), target);
+  /** An empty overlay that need not learn the same words again. */
+  Overlay successor() {
+    return lexicon.bytes() < MAX_INHERITED_BYTES ? new Overlay(lexicon) : new Overlay();
+  }
+
+  OverlayField field(TermField field) {
+    OverlayField known = fields.get(field.name());
+    if (known == null) {
+      known = new OverlayField(field, lexicon, null);
+      fields.put(field.name(), known);
     }
-    target.start(doc);
-    terms.accept(target);
-    target.finish();
+    return known;
   }
 
   long bytes(int maxDoc) {
-    long bytes = (long) maxDoc * BYTES_PER_DOC;
+    long bytes = lexicon.bytes() + (long) maxDoc * BYTES_PER_DOC;
     for (OverlayField field : fields.values()) {
       bytes += field.bytes();
     }

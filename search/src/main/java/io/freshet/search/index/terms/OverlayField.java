@@ -1,114 +1,156 @@
 package io.freshet.search.index.terms;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
 
-/** One field of an overlay. The writer gives it the terms of the newest document. */
-public final class OverlayField {
-  /** Terms are added this many at a time, for {@link TermTable#prefetch}. */
-  private static final int BATCH = 64;
+/**
+ * One field of an overlay, which holds either text or keywords. What it is given waits, across
+ * documents, until there is enough to look up together or until a view needs it.
+ */
+final class OverlayField {
+  private static final long ONES = 0x0101010101010101L;
 
   final TermField field;
-  private final TermTable table;
-  private final TermOrder order;
+  private final Lexicon lexicon;
+  private final PostingPool postings;
+  private final KeyBatch waiting = new KeyBatch();
+
+  /** Null for keywords. */
+  private @Nullable Runs runs;
+
+  // Occurrences of terms that are not in the postings yet.
+  private final int[] ids = new int[KeyBatch.SIZE];
+  private final int[] docs = new int[KeyBatch.SIZE];
+  private final int[] positions = new int[KeyBatch.SIZE];
+  private int found;
+
   private byte[] norms = {};
-
-  /**
-   * Positions of terms that a doc has more than once. Each pair is a position and what {@link
-   * PostingList#positions} gave before it was added.
-   */
-  private int[] repeats = {};
-
-  private int repeatsUsed;
-  private int occurrenceCount;
+  private long occurrenceCount;
   private int docCount;
 
-  private int doc;
+  // The doc of the latest occurrence.
+  private int doc = -1;
   private int position;
   private int length;
 
-  private final int[] hashes = new int[BATCH];
-  private final int[] positions = new int[BATCH];
-  private int[] keys = {};
-  private int keysUsed;
-  private int waiting;
-
-  OverlayField(TermField field, @Nullable OverlayField previous) {
+  OverlayField(TermField field, Lexicon lexicon, @Nullable OverlayField previous) {
     this.field = field;
-    table = new TermTable(field.hasPositions(), previous == null ? null : previous.table);
-    order = new TermOrder(table);
+    this.lexicon = lexicon;
+    postings = new PostingPool(field.hasPositions(), previous == null ? null : previous.postings);
   }
 
-  void start(int newDoc) {
-    doc = newDoc;
-    position = -1;
-    length = 0;
-  }
-
-  /**
-   * @param step how far the term is from the one before; 0 puts it at the same position
-   */
-  public void add(byte[] term, int from, int to, int step) {
-    int size = TermKeys.size(to - from);
-    keys = ArrayUtil.grow(keys, keysUsed + size);
-    TermKeys.write(term, from, to, keys, keysUsed);
-    position += step;
-    length += Integer.signum(step);
-    hashes[waiting] = TermKeys.hash(keys, keysUsed);
-    positions[waiting] = position;
-    keysUsed += size;
-    if (++waiting == BATCH) {
-      addWaiting();
+  void addKeyword(int newest, byte[] term) {
+    if (waiting.add(term, 0, term.length, newest)) {
+      lookUp();
     }
   }
 
-  private void addWaiting() {
-    table.prefetch(hashes, waiting);
-    boolean hasPositions = field.hasPositions();
-    for (int i = 0, at = 0; i < waiting; i++, at += TermKeys.size(keys[at])) {
-      int posting = table.add(keys, at, hashes[i], doc, positions[i]);
-      if (posting != 0 && hasPositions) {
-        addRepeat(table.pool(), posting + 1, positions[i]);
+  @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
+  void addText(int newest, ByteBuffer utf8, Analysis analysis) {
+    if (runs == null) {
+      runs = lexicon.runs(analysis);
+    }
+    byte[] text = utf8.array();
+    int limit = utf8.limit();
+    for (int start = utf8.position(), end; start < limit; start = end + 1) {
+      end = nextSpace(text, start, limit);
+      if (end > start && waiting.add(text, start, end, newest)) {
+        lookUp();
       }
     }
-    occurrenceCount += waiting;
-    waiting = 0;
-    keysUsed = 0;
   }
 
-  private void addRepeat(int[] pool, int link, int repeatAt) {
-    repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
-    repeats[repeatsUsed] = repeatAt;
-    repeats[repeatsUsed + 1] = pool[link];
-    pool[link] = ~repeatsUsed;
-    repeatsUsed += 2;
+  /** Or the limit. It tests eight bytes at a time. */
+  private static int nextSpace(byte[] text, int from, int limit) {
+    for (int at = from; at < limit; at += Long.BYTES) {
+      long zeroAtSpaces = Keys.eightAt(text, at) ^ (' ' * ONES);
+      long marks = (zeroAtSpaces - ONES) & ~zeroAtSpaces & (ONES << 7);
+      if (marks != 0) {
+        return Math.min(limit, at + (Long.numberOfTrailingZeros(marks) >>> 3));
+      }
+    }
+    return limit;
   }
 
-  void finish() {
-    addWaiting();
-    if (position >= 0) {
+  private void lookUp() {
+    Runs known = runs;
+    (known == null ? lexicon.ids : known.answers).prefetch(waiting);
+    for (int i = 0; i < waiting.count; i++) {
+      int answer =
+          known == null
+              ? lexicon.idOf(waiting.keys, waiting.starts[i], waiting.hashes[i])
+              : known.termsOf(waiting.keys, waiting.starts[i], waiting.hashes[i]);
+      if (answer >= 0) {
+        occurs(answer, waiting.docs[i], 1);
+      } else {
+        int[] lists = requireNonNull(known).lists();
+        for (int at = ~answer + 1, end = at + 2 * lists[~answer]; at < end; at += 2) {
+          occurs(lists[at], waiting.docs[i], lists[at + 1]);
+        }
+      }
+    }
+    waiting.clear();
+  }
+
+  private void occurs(int id, int in, int step) {
+    if (in != doc) {
+      writeNorm();
+      doc = in;
       docCount++;
+      position = -1;
+      length = 0;
+    }
+    position += step;
+    length += Integer.signum(step);
+    ids[found] = id;
+    docs[found] = in;
+    positions[found] = position;
+    if (++found == ids.length) {
+      post();
+    }
+  }
+
+  private void post() {
+    postings.add(ids, docs, positions, found, lexicon.size());
+    occurrenceCount += found;
+    found = 0;
+  }
+
+  private void writeNorm() {
+    if (doc >= 0) {
       norms = ArrayUtil.grow(norms, doc + 1);
       norms[doc] = SmallFloat.intToByte4(length);
     }
   }
 
   long bytes() {
-    return table.bytes() + norms.length + (long) Integer.BYTES * repeats.length;
+    return postings.bytes() + norms.length;
   }
 
   /** The field as it is now, for any thread; null if it has no terms. */
   @Nullable OverlayTerms freeze(int maxDoc) {
+    lookUp();
+    post();
+    writeNorm();
     if (docCount == 0) {
       return null;
     }
-    long total = field.hasFrequencies() ? occurrenceCount : table.postings();
     return new OverlayTerms(
         field,
-        table,
-        order,
+        lexicon,
+        postings,
         new OverlayTerms.Extent(
-            maxDoc, table.listing(), norms, repeats, docCount, table.postings(), total));
+            maxDoc,
+            lexicon.size(),
+            postings.terms(),
+            norms,
+            postings.repeats(),
+            docCount,
+            postings.postings(),
+            field.hasFrequencies() ? occurrenceCount : postings.postings()));
   }
 }

@@ -68,7 +68,7 @@ final class OverlayPostings extends PostingsEnum {
   @Override
   public int freq() {
     int frequency = hasFrequencies ? postings.frequency(index) : 1;
-    if (frequency < TermTable.MAX_FREQUENCY || !hasPositions) {
+    if (frequency < PostingPool.MAX_FREQUENCY || !hasPositions) {
       return frequency;
     }
     loadPositions();

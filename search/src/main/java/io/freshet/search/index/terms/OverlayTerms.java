@@ -17,11 +17,13 @@ final class OverlayTerms extends Terms {
   /**
    * How far the field had come.
    *
+   * @param lexiconSize every term of these docs has an id below this
    * @param norms by doc; it ends early if the last docs lack the field
    */
   record Extent(
       int maxDoc,
-      TermTable.Listing terms,
+      int lexiconSize,
+      int termCount,
       byte[] norms,
       int[] repeats,
       int docCount,
@@ -30,13 +32,13 @@ final class OverlayTerms extends Terms {
 
   final TermField field;
   final Extent extent;
-  private final TermTable table;
-  private final TermOrder order;
+  private final Lexicon lexicon;
+  private final PostingPool pool;
 
-  OverlayTerms(TermField field, TermTable table, TermOrder order, Extent extent) {
+  OverlayTerms(TermField field, Lexicon lexicon, PostingPool pool, Extent extent) {
     this.field = field;
-    this.table = table;
-    this.order = order;
+    this.lexicon = lexicon;
+    this.pool = pool;
     this.extent = extent;
   }
 
@@ -47,7 +49,7 @@ final class OverlayTerms extends Terms {
 
   @Override
   public long size() {
-    return extent.terms().count();
+    return extent.termCount();
   }
 
   @Override
@@ -97,8 +99,7 @@ final class OverlayTerms extends Terms {
     @Override
     public boolean seekExact(BytesRef text) {
       sorted = null;
-      int block = table.find(TermKeys.of(text));
-      return block != 0 && moveTo(block);
+      return moveTo(lexicon.find(text));
     }
 
     @Override
@@ -116,8 +117,8 @@ final class OverlayTerms extends Terms {
       if (sorted == null && postings != null) {
         next = indexOf(term()) + 1;
       }
-      for (int[] blocks = sorted(); next < blocks.length; ) {
-        if (moveTo(blocks[next++])) {
+      for (int[] ids = sorted(); next < ids.length; ) {
+        if (moveTo(ids[next++])) {
           return term();
         }
       }
@@ -126,21 +127,22 @@ final class OverlayTerms extends Terms {
 
     private int[] sorted() {
       if (sorted == null) {
-        sorted = order.covering(extent.terms());
+        sorted = lexicon.order.covering(extent.lexiconSize());
       }
       return sorted;
     }
 
     private int indexOf(BytesRef text) {
-      int[] blocks = sorted();
-      return TermOrder.firstAtOrAfter(table.pool(), blocks, 0, TermKeys.of(text), 0);
+      return lexicon.order.firstAtOrAfter(sorted(), text);
     }
 
-    /** False for a term that only later documents have. */
-    private boolean moveTo(int block) {
-      postings = PostingList.of(table, block, extent.maxDoc());
-      TermKeys.read(postings.pool(), block + 1, term);
-      return postings.count() > 0;
+    /** False for a term that only other fields or other documents have. */
+    private boolean moveTo(int id) {
+      postings = pool.find(id, extent.maxDoc());
+      if (postings != null) {
+        lexicon.read(id, term);
+      }
+      return postings != null;
     }
 
     @Override

@@ -1,39 +1,46 @@
 package io.freshet.search.index.terms;
 
-import java.lang.invoke.VarHandle;
-
-/** The first {@code count} postings of one block of a {@link TermTable}. */
-record PostingList(int[] pool, int first, int stride, int count) {
-  /** The postings below a doc of the term that has, or once had, this block. */
-  static PostingList of(TermTable table, int block, int maxDoc) {
-    int[] pool = table.pool();
-    int current = block;
-    int state = pool[current];
-    while (state < 0) {
-      VarHandle.loadLoadFence();
-      current = ~state;
-      state = pool[current];
+/**
+ * The first {@code count} postings of one term of a {@link PostingPool}.
+ *
+ * @param origins by slice, where the posting of index 0 would be if the slice reached back to it
+ */
+record PostingList(int[] pool, int[] origins, int stride, int count) {
+  static PostingList of(int[] pool, int firstSlice, int stride, int count) {
+    int[] origins = new int[sliceOf(count - 1) + 1];
+    origins[0] = firstSlice;
+    for (int slice = 1; slice < origins.length; slice++) {
+      int before = ((PostingPool.FIRST << slice) - PostingPool.FIRST) * stride;
+      origins[slice] = pool[origins[slice - 1] + before] - before;
     }
-    VarHandle.loadLoadFence();
-    int first = current + 1 + TermKeys.size(pool[current + 1]);
-    PostingList all = new PostingList(pool, first, table.stride, state & TermTable.COUNT_MASK);
-    return all.doc(all.count - 1) < maxDoc
-        ? all
-        : new PostingList(pool, first, table.stride, all.firstAtOrAfter(maxDoc, 0));
+    return new PostingList(pool, origins, stride, count);
+  }
+
+  private static int sliceOf(int index) {
+    return Integer.numberOfLeadingZeros(PostingPool.FIRST)
+        - Integer.numberOfLeadingZeros(index + PostingPool.FIRST);
+  }
+
+  private int address(int index) {
+    return origins[sliceOf(index)] + index * stride;
+  }
+
+  PostingList first(int fewer) {
+    return fewer == count ? this : new PostingList(pool, origins, stride, fewer);
   }
 
   int doc(int index) {
-    return pool[first + index * stride] >>> TermTable.FREQUENCY_BITS;
+    return pool[address(index)] >>> PostingPool.FREQUENCY_BITS;
   }
 
-  /** It stops at {@link TermTable#MAX_FREQUENCY}. */
+  /** It stops at {@link PostingPool#MAX_FREQUENCY}. */
   int frequency(int index) {
-    return pool[first + index * stride] & TermTable.MAX_FREQUENCY;
+    return pool[address(index)] & PostingPool.MAX_FREQUENCY;
   }
 
-  /** The only position, or the complement of an index into the overlay field's repeats. */
+  /** The only position, or the complement of an index into the pool's repeats. */
   int positions(int index) {
-    return pool[first + index * stride + 1];
+    return pool[address(index) + 1];
   }
 
   /** The first index from {@code from} on whose doc is not below the target, or {@code count}. */

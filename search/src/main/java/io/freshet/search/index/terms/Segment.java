@@ -1,6 +1,7 @@
 package io.freshet.search.index.terms;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
@@ -25,6 +26,8 @@ final class Segment {
   private int currentCount;
   private @Nullable SegmentView view;
 
+  private OptionalLong firstSeenNanos = OptionalLong.empty();
+
   /** A segment in which no doc counts yet. */
   Segment(int id, Postings postings, int[] ordinals) {
     this.id = id;
@@ -37,6 +40,16 @@ final class Segment {
 
   int maxDoc() {
     return maxDoc;
+  }
+
+  void seenAt(long nowNanos) {
+    if (firstSeenNanos.isEmpty()) {
+      firstSeenNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  long ageNanos(long nowNanos) {
+    return nowNanos - firstSeenNanos.orElse(nowNanos);
   }
 
   int ordinal(int doc) {

@@ -10,6 +10,7 @@ import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,9 +99,9 @@ public final class TermIndex implements Closeable {
     return lost;
   }
 
-  /** Replaces the item's document by an empty one, which {@link #index} then fills. */
+  /** Replaces the item's document by an empty one, to which text or keywords are then added. */
   public void startDocument(int ordinal, boolean show) throws IOException {
-    if (segments.getLast().maxDoc() >= TermTable.MAX_DOCS) {
+    if (segments.getLast().maxDoc() >= PostingPool.MAX_DOCS) {
       drain();
     }
     discard(ordinal);
@@ -109,10 +109,18 @@ public final class TermIndex implements Closeable {
     place(overlay, overlay.addDoc(), ordinal, show);
   }
 
-  /** Gives the newest document one of its fields. */
-  public void index(TermField field, Consumer<OverlayField> terms) {
-    Segment overlay = segments.getLast();
-    ((Overlay) overlay.postings).index(overlay.maxDoc() - 1, field, terms);
+  /** Gives the newest document one of its text fields. A field's analysis never changes. */
+  public void addText(TermField field, ByteBuffer utf8, Analysis analysis) {
+    overlay().field(field).addText(segments.getLast().maxDoc() - 1, utf8, analysis);
+  }
+
+  /** Gives the newest document one value of a keyword field. */
+  public void addKeyword(TermField field, byte[] keyword) {
+    overlay().field(field).addKeyword(segments.getLast().maxDoc() - 1, keyword);
+  }
+
+  private Overlay overlay() {
+    return (Overlay) segments.getLast().postings;
   }
 
   public void remove(int ordinal) {
@@ -164,13 +172,12 @@ public final class TermIndex implements Closeable {
 
   /** About how much heap the open overlay takes. */
   public long overlayBytes() {
-    Segment overlay = segments.getLast();
-    return ((Overlay) overlay.postings).bytes(overlay.maxDoc());
+    return overlay().bytes(segments.getLast().maxDoc());
   }
 
   /** Starts a new overlay, and has the old one written to the disk. */
   public void drain() throws IOException {
-    drain(((Overlay) segments.getLast().postings).successor());
+    drain(overlay().successorWhenFull());
   }
 
   private void drain(Overlay next) throws IOException {
@@ -193,9 +200,10 @@ public final class TermIndex implements Closeable {
 
   /** Takes in the drains and the merge that have ended, and starts those that are due. */
   public void upkeep(long nowNanos) throws IOException {
+    segments.forEach(segment -> segment.seenAt(nowNanos));
     if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
       // Its size says nothing of what the next overlay will need.
-      drain(new Overlay());
+      drain(timing.isIdle() ? new Overlay() : overlay().successor());
     }
     while (!drains.isEmpty() && drains.getFirst().result().isDone()) {
       install(drains.remove());
@@ -209,8 +217,8 @@ public final class TermIndex implements Closeable {
       onDisk().stream().filter(segment -> segment.currentCount() == 0).forEach(this::retire);
       List<Segment> chosen =
           timing.isIdle() && drains.isEmpty()
-              ? MergeChoice.whileIdle(onDisk())
-              : MergeChoice.among(onDisk());
+              ? MergeChoice.whileIdle(onDisk(), nowNanos)
+              : MergeChoice.among(onDisk(), nowNanos);
       merge = chosen.isEmpty() ? null : rewrite(space.lanes().merges(), chosen);
     }
   }

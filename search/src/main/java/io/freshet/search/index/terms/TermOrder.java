@@ -1,43 +1,58 @@
 package io.freshet.search.index.terms;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.MSBRadixSorter;
 
-/** Sorts the terms of a table, on demand, since most queries look terms up exactly. */
+/**
+ * Sorts the terms of a lexicon, on demand, since most queries look terms up exactly. Any thread may
+ * call. There is no lock, so that a query never waits for a drain, whose priority is low.
+ */
 final class TermOrder {
-  private final TermTable table;
-  private int[] sorted = {};
+  private final Lexicon lexicon;
+  private volatile int[] latest = {};
 
-  TermOrder(TermTable table) {
-    this.table = table;
+  TermOrder(Lexicon lexicon) {
+    this.lexicon = lexicon;
   }
 
-  /** A block of each listed term, and maybe of later ones, in the terms' order. */
-  synchronized int[] covering(TermTable.Listing listing) {
-    if (listing.count() > sorted.length) {
-      int[] pool = table.pool();
-      int[] fresh = Arrays.copyOfRange(listing.blocks(), sorted.length, listing.count());
-      sort(pool, fresh);
-      int[] merged = new int[listing.count()];
-      int taken = 0;
-      for (int i = 0; i < fresh.length; i++) {
-        int upTo = firstAtOrAfter(pool, sorted, taken, pool, fresh[i] + 1);
-        System.arraycopy(sorted, taken, merged, taken + i, upTo - taken);
-        merged[upTo + i] = fresh[i];
-        taken = upTo;
-      }
-      System.arraycopy(sorted, taken, merged, taken + fresh.length, sorted.length - taken);
-      sorted = merged;
+  /** The ids of the first terms, and maybe of later ones, in the terms' order. */
+  int[] covering(int count) {
+    int[] sorted = latest;
+    if (count <= sorted.length) {
+      return sorted;
     }
-    return sorted;
+    int[] addresses = lexicon.addresses();
+    long[] entries = lexicon.ids.entries();
+    int[] fresh = IntStream.range(sorted.length, count).toArray();
+    sort(entries, addresses, fresh);
+    int[] merged = new int[count];
+    int taken = 0;
+    for (int i = 0; i < fresh.length; i++) {
+      int upTo = firstAtOrAfter(sorted, taken, entries, addresses[fresh[i]]);
+      System.arraycopy(sorted, taken, merged, taken + i, upTo - taken);
+      merged[upTo + i] = fresh[i];
+      taken = upTo;
+    }
+    System.arraycopy(sorted, taken, merged, taken + fresh.length, sorted.length - taken);
+    if (count > latest.length) {
+      latest = merged;
+    }
+    return merged;
   }
 
-  /** The first index from {@code from} on whose term is not below the key. */
-  static int firstAtOrAfter(int[] pool, int[] blocks, int from, int[] keys, int at) {
+  /** The first index in what {@link #covering} gave whose term is not below this one. */
+  int firstAtOrAfter(int[] sorted, BytesRef term) {
+    return firstAtOrAfter(sorted, 0, Keys.of(term), 0);
+  }
+
+  private int firstAtOrAfter(int[] sorted, int from, long[] keys, int at) {
+    int[] addresses = lexicon.addresses();
+    long[] entries = lexicon.ids.entries();
     int low = from;
-    for (int high = blocks.length; low < high; ) {
+    for (int high = sorted.length; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (TermKeys.compare(pool, blocks[middle] + 1, keys, at) < 0) {
+      if (Keys.compare(entries, addresses[sorted[middle]], keys, at) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -46,33 +61,19 @@ final class TermOrder {
     return low;
   }
 
-  /** Each term's first eight bytes are copied out, so that few steps need the pool. */
-  private static void sort(int[] pool, int[] blocks) {
-    long[] prefixes = new long[blocks.length];
-    for (int i = 0; i < blocks.length; i++) {
-      for (int index = 0; index < Long.BYTES; index++) {
-        prefixes[i] = (prefixes[i] << 8) | Math.max(0, TermKeys.byteAt(pool, blocks[i] + 1, index));
-      }
-      while (pool[blocks[i]] < 0) {
-        blocks[i] = ~pool[blocks[i]];
-      }
-    }
+  private static void sort(long[] entries, int[] addresses, int[] ids) {
     new MSBRadixSorter(Integer.MAX_VALUE) {
       @Override
       protected int byteAt(int i, int index) {
-        int known = index < Long.BYTES ? (int) (prefixes[i] >>> (56 - 8 * index)) & 0xFF : 0;
-        return known != 0 ? known : TermKeys.byteAt(pool, blocks[i] + 1, index);
+        return Keys.byteAt(entries, addresses[ids[i]], index);
       }
 
       @Override
       protected void swap(int i, int j) {
-        int block = blocks[i];
-        blocks[i] = blocks[j];
-        blocks[j] = block;
-        long prefix = prefixes[i];
-        prefixes[i] = prefixes[j];
-        prefixes[j] = prefix;
+        int id = ids[i];
+        ids[i] = ids[j];
+        ids[j] = id;
       }
-    }.sort(0, blocks.length);
+    }.sort(0, ids.length);
   }
 }

@@ -1,0 +1,68 @@
+package io.freshet.search.index.terms;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/**
+ * Numbers the terms of all fields, from 0, for one overlay or several in a row. One thread adds,
+ * and any thread reads the terms that were there when its view was opened.
+ */
+final class Lexicon {
+  final KeyTable ids = new KeyTable();
+  final TermOrder order = new TermOrder(this);
+
+  private final Map<Analysis, Runs> runs = new HashMap<>();
+
+  /** By id, the term's entry in {@link #ids}. */
+  private volatile int[] addresses = {};
+
+  private int size;
+
+  /** The term's id, which it is given now if it is new. */
+  int idOf(long[] keys, int at, int hash) {
+    int id = ids.find(keys, at, hash);
+    if (id != KeyTable.ABSENT) {
+      return id;
+    }
+    if (size == addresses.length) {
+      addresses = ArrayUtil.grow(addresses);
+    }
+    addresses[size] = ids.add(keys, at, size);
+    return size++;
+  }
+
+  /** What the analysis has said of the runs of text so far. */
+  Runs runs(Analysis analysis) {
+    return runs.computeIfAbsent(analysis, _ -> new Runs(analysis, this));
+  }
+
+  /** The term's id, or {@link KeyTable#ABSENT}. */
+  int find(BytesRef term) {
+    long[] key = Keys.of(term);
+    return ids.find(key, 0, Keys.hash(key, 0));
+  }
+
+  void read(int id, BytesRefBuilder term) {
+    Keys.read(ids.entries(), addresses[id], term);
+  }
+
+  int[] addresses() {
+    return addresses;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    // Each term has an address, and a place in the order.
+    long bytes = ids.bytes() + 2L * Integer.BYTES * size;
+    for (Runs known : runs.values()) {
+      bytes += known.bytes();
+    }
+    return bytes;
+  }
+}
