@@ -7,11 +7,6 @@ public interface Workers {
   /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
   Executor serial(String name);
 
-  /** As {@link #serial}, for upkeep, which gives way to all other work. */
-  default Executor background(String name) {
-    return serial(name);
-  }
-
   /** The shared pool, sized to the cores, for queries. */
   Executor queries();
 }

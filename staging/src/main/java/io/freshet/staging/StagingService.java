@@ -59,7 +59,7 @@ public final class StagingService {
     this.env = env;
     this.cluster = cluster;
     this.fetcher = new RowFetcher(env);
-    Executor writer = env.workers().background("staging-write-back");
+    Executor writer = env.workers().serial("staging-write-back");
     this.replicas =
         host.host((_, store) -> new Shard(env, store, writer, this::cacheBytesPerShard));
     this.client = new StagingClient(env, cluster, this::knownLeader);

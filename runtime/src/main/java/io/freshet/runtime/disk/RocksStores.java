@@ -37,7 +37,7 @@ final class RocksStores implements AutoCloseable {
 
   RocksStores(long memoryBytes) throws IOException {
     loadLibrary();
-    startUpkeepThreads();
+    startCompactionThread();
     cache = new LRUCache(memoryBytes);
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     filter = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -73,14 +73,14 @@ final class RocksStores implements AutoCloseable {
             .setStatsPersistPeriodSec(0);
   }
 
-  /** RocksDB's threads take their priority from the thread that starts them. */
-  private static void startUpkeepThreads() {
+  /**
+   * It takes its priority from the thread that starts it. Flushes free memory, so they keep the
+   * normal one.
+   */
+  private static void startCompactionThread() {
     Thread starter =
         BackgroundThreads.named("rocksdb-starter")
-            .newThread(() ->
-                Env.getDefault()
-                    .setBackgroundThreads(1, Priority.LOW)
-                    .setBackgroundThreads(1, Priority.HIGH));
+            .newThread(() -> Env.getDefault().setBackgroundThreads(1, Priority.LOW));
     starter.start();
     Uninterruptibles.joinUninterruptibly(starter);
   }

@@ -1,7 +1,6 @@
 package io.freshet.runtime.system;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.Workers;
 import java.time.Duration;
@@ -20,8 +19,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
 
   private final Loop loop;
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
-  private final ExecutorService background =
-      Executors.newCachedThreadPool(BackgroundThreads.named("freshet-upkeep"));
   private final ExecutorService queries =
       Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), threads("query"));
 
@@ -35,11 +32,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
-  public Executor background(String name) {
-    return guarded(name, MoreExecutors.newSequentialExecutor(background));
-  }
-
-  @Override
   public Executor queries() {
     return guarded("queries", queries);
   }
@@ -47,7 +39,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
-    MoreExecutors.shutdownAndAwaitTermination(background, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
   }
 
