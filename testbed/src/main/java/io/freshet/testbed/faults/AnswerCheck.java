@@ -6,11 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Judges one answer by itself: are its values real, and does it fit its question? */
 final class AnswerCheck {
+  private static final double ROUNDING = 1e-5;
+
   private final Ledger ledger;
   private final Findings findings;
 
@@ -22,13 +25,24 @@ final class AnswerCheck {
   void check(Event.Read read, JsonNode json, List<Shown> records) {
     for (Shown shown : records) {
       for (Group group : Group.values()) {
-        if (group != Group.REGISTER && !isTrue(read, shown, group)) {
+        if (!isTrue(read, shown, group)) {
           findings.add(
               promiseOf(group), read + " has a wrong " + group.key() + ": " + shown.json());
         }
       }
     }
-    String flaw = read.question().isSearch() ? flaw(read.question(), json, records) : null;
+    Question question = read.question();
+    if (question.kind() == Question.Kind.NEAR && !areScoredRight(question, records)) {
+      findings.add(Promise.NEIGHBOURS, read + ": " + read.body());
+    }
+    if (question.kind() == Question.Kind.IMPORTED) {
+      long current =
+          records.stream().filter(hit -> hit.version(Group.CATALOG) >= question.rank()).count();
+      if (current < question.items().size()) {
+        findings.add(Promise.IMPORT, read + " shows only " + current + " of its rows");
+      }
+    }
+    String flaw = question.isSearch() ? flaw(question, json, records) : null;
     if (flaw != null) {
       findings.add(Promise.TRUE_ANSWERS, read + " " + flaw + ": " + read.body());
     }
@@ -39,15 +53,23 @@ final class AnswerCheck {
       case MODERATION, LABEL -> Promise.NOT_OLDER_THAN_ANNOUNCED;
       case COUNTER -> Promise.EXACT_COUNTERS;
       case CREATOR -> Promise.LINKS;
-      case CATALOG, REGISTER -> Promise.TRUE_ANSWERS;
+      case TOKENS, EMBEDDING -> Promise.DERIVED;
+      case CATALOG, REGISTER, STORY, TABLE, TOPIC -> Promise.TRUE_ANSWERS;
     };
   }
 
-  private boolean isTrue(Event.Read read, Shown shown, Group group) {
+  /** Registers are left to {@link NumberingCheck}. */
+  boolean isTrue(Event.Read read, Shown shown, Group group) {
     boolean served = read.question().kind() != Question.Kind.STAGED;
     Lane lane = shown.lane(group);
     JsonNode cell = shown.cell(group);
     long version = shown.version(group);
+    if (group == Group.REGISTER) {
+      return true;
+    }
+    if (group.isDerived() && Lane.version(shown.position(group)) != shown.version(Group.STORY)) {
+      return false;
+    }
     if (!served && lane.creator() != null && cell.has("owed")) {
       return true; // Staging keeps the former creator's value until the new one is read.
     }
@@ -55,16 +77,43 @@ final class AnswerCheck {
       return false;
     }
     if (served && cell.has("pending")) {
-      return group == Group.LABEL && !cell.has("fields");
+      return (group == Group.LABEL || group == Group.TABLE || group.isDerived())
+          && !cell.has("fields");
     }
     if (version == 0) {
       return !served || (group != Group.CATALOG && lane.creator() == null);
     }
-    boolean canHide = group == Group.MODERATION || group == Group.CREATOR;
-    return !(served && canHide && Group.hides(version))
-        && shown
-            .fields(group)
-            .equals(group.fields(lane.source().item(), version, shown.isBulk(group)));
+    JsonNode written = group.fields(lane.source().item(), version, shown.isBulk(group));
+    return !(served && group.canHide() && Group.hides(version))
+        && (written.isEmpty()
+            ? shown.fields(group).isEmpty()
+            : shown.fields(group).equals(written));
+  }
+
+  private static boolean areScoredRight(Question question, List<Shown> hits) {
+    double previous = Double.MAX_VALUE;
+    for (Shown hit : hits) {
+      double score = hit.json().path("score").asDouble(0);
+      double[] shown =
+          hit.fields(Group.EMBEDDING)
+              .path("vector")
+              .valueStream()
+              .mapToDouble(JsonNode::asDouble)
+              .toArray();
+      double[] asked = question.vector();
+      if (shown.length != asked.length
+          || score > previous
+          || Math.abs(score - dot(shown, asked) / Math.sqrt(dot(shown, shown) * dot(asked, asked)))
+              > ROUNDING) {
+        return false;
+      }
+      previous = score;
+    }
+    return true;
+  }
+
+  private static double dot(double[] a, double[] b) {
+    return IntStream.range(0, a.length).mapToDouble(i -> a[i] * b[i]).sum();
   }
 
   private static @Nullable String flaw(Question question, JsonNode json, List<Shown> hits) {
@@ -75,11 +124,12 @@ final class AnswerCheck {
     }
     if (new HashSet<>(items).size() < items.size()
         || !new HashSet<>(question.items()).containsAll(items)
-        || !ranks.stream().allMatch(question::matches)) {
+        || !ranks.stream().allMatch(question::matches)
+        || !hits.stream().allMatch(hit -> question.matchesTokens(hit.position(Group.TOKENS)))) {
       return "has a hit twice, or one that does not match";
     }
     long total = json.path("total").asLong(-1);
-    if (question.kind() == Question.Kind.COUNT) {
+    if (question.kind() == Question.Kind.COUNT || question.kind() == Question.Kind.NEAR) {
       return null;
     }
     boolean top = question.kind() == Question.Kind.TOP;

@@ -32,6 +32,7 @@ final class Checker {
     QueryCheck queries = new QueryCheck(staged, ledger, freshness, findings);
     NumberingCheck numbering = new NumberingCheck(writes, findings);
     CutCheck cuts = new CutCheck(findings);
+    FeedCheck feed = new FeedCheck(staged, ledger, findings);
     FinalCheck finalState = new FinalCheck(ledger, findings);
 
     for (Event event : events) {
@@ -54,9 +55,19 @@ final class Checker {
         }
       } else if (event instanceof Event.Read read && !Recorder.asksForRetry(read.status())) {
         findings.add(Promise.RECOVERS, read + " got " + read.status() + " " + read.body());
+      } else if (event instanceof Event.Fed fed) {
+        feed.check(fed);
+      } else if (event instanceof Event.Walk walk) {
+        PagingCheck.check(walk, findings);
+      } else if (event instanceof Event.Restored restored) {
+        new RestoreCheck(events, answers, findings).check(restored);
+      } else if (event instanceof Event.Failure failure) {
+        findings.add(Promise.RECOVERS, Event.seconds(failure.start()) + ": " + failure.what());
       }
     }
     numbering.checkFences();
+    numbering.checkOrder();
+    KeyCheck.check(events, findings);
     finalState.requireWholePass();
 
     List<Event.Read> reads = only(Event.Read.class, events);

@@ -3,6 +3,7 @@ package io.freshet.testbed.faults;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,6 +22,12 @@ sealed interface Event {
   record Answer(String outcome, long version, long value) {
     /** The request failed as a whole, and may have landed. */
     static final Answer NONE = new Answer("none", 0, 0);
+
+    /** PostgreSQL or Kafka has it, and a connector is still to bring it. */
+    static final Answer COMMITTED = new Answer("committed", 0, 0);
+
+    /** An import has ended well. It does not tell each row's outcome. */
+    static final Answer IMPORTED = new Answer("imported", 0, 0);
 
     boolean isApplied() {
       return outcome.equals("applied");
@@ -43,6 +50,8 @@ sealed interface Event {
   record Write(
       int node, long start, long end, List<Change> changes, List<Answer> answers, String trouble)
       implements Event {
+    static final int ANY_NODE = -1;
+
     void forEach(BiConsumer<Change, Answer> action) {
       for (int i = 0; i < changes.size(); i++) {
         action.accept(changes.get(i), answers.get(i));
@@ -80,6 +89,38 @@ sealed interface Event {
 
   /** What the fault driver did, and to which nodes. */
   record Act(long start, long end, String what, List<Integer> nodes) implements Event {}
+
+  /** All pages of one search. */
+  record Walk(long start, long end, String search, List<Item> unchanged, List<Item> seen)
+      implements Event {}
+
+  /** Entries of the feed. */
+  record Fed(long start, long end, Part part, List<JsonNode> entries) implements Event {
+    enum Part {
+      /** The records of watched items on one page. */
+      PAGE,
+      /** Each item's last record, once the feed had no more. */
+      LAST_RECORDS,
+      LAST_NOTICES
+    }
+  }
+
+  record Backup(long start, long end, boolean whole, String output) implements Event {}
+
+  /** The final pass over a cluster that was restored from the backup. */
+  record Restored(long start, long end, List<Read> reads) implements Event {}
+
+  /** An API key was made or revoked. */
+  record KeyChange(long start, long end, String key, boolean revoked) implements Event {}
+
+  /**
+   * @param beyondRole the path that was tried, if the key's role does not allow it
+   */
+  record KeyUse(int node, long start, long end, String key, @Nullable String beyondRole, int status)
+      implements Event {}
+
+  /** A client met an error that no fault explains. */
+  record Failure(long start, long end, String what) implements Event {}
 
   static String seconds(long nanos) {
     return String.format(Locale.ROOT, "%.3f s", nanos / 1e9);

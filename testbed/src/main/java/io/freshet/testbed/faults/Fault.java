@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults;
 
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The faults that a local trial can run. */
@@ -11,11 +12,17 @@ enum Fault {
   FREEZE_CONTROL_LEADER,
   KILL_ASSEMBLER,
   FREEZE_ASSEMBLER,
+  KILL_CONNECTOR,
+  FREEZE_CONNECTOR,
   KILL_SEARCH,
   FREEZE_SEARCH,
   KILL_MAJORITY,
   KILL_ALL,
   ROLLING_RESTART,
+  UPGRADE,
+  KILL_POSTGRES,
+  KILL_KAFKA,
+  LOSE_SLOT,
   OVERLOAD,
   CRASH_IN_REBUILD,
   WIPED_DISK,
@@ -34,6 +41,11 @@ enum Fault {
   /** Whether changes must stay searchable within 5 s. */
   boolean isTimed() {
     return compareTo(FREEZE_SEARCH) <= 0;
+  }
+
+  boolean needsConnectors() {
+    return EnumSet.of(KILL_CONNECTOR, FREEZE_CONNECTOR, KILL_POSTGRES, KILL_KAFKA, LOSE_SLOT)
+        .contains(this);
   }
 
   boolean needsRelay() {

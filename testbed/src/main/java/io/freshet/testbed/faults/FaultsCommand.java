@@ -1,12 +1,10 @@
 package io.freshet.testbed.faults;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Defence;
-import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,8 +32,6 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class FaultsCommand implements Subcommand {
-  static final String HISTORY = "history.jsonl.gz";
-
   @Spec private CommandSpec spec;
 
   @Option(
@@ -75,6 +74,19 @@ public final class FaultsCommand implements Subcommand {
       description = "A file system of 1 to 4 GiB that full-disk may fill.")
   private @Nullable Path smallDisk;
 
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "DIR",
+      description = "The lib folder of an earlier release, on which the nodes of upgrade start.")
+  private @Nullable Path earlier;
+
+  @Option(
+      names = "--leave-out",
+      split = ",",
+      paramLabel = "FEATURE",
+      description = "Any of: ${COMPLETION-CANDIDATES}.")
+  private Set<Feature> leftOut = EnumSet.noneOf(Feature.class);
+
   @Option(names = "--dir", description = "Where the runs keep their files.")
   private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -95,7 +107,7 @@ public final class FaultsCommand implements Subcommand {
   @Option(
       names = "--lookup-address",
       paramLabel = "HOST:PORT",
-      description = "With --url: where the nodes reach this program's stand-in source.")
+      description = "With --url: where the nodes reach this program's stand-in services.")
   private String lookupAddress = "127.0.0.1";
 
   @Override
@@ -107,18 +119,37 @@ public final class FaultsCommand implements Subcommand {
     if (!urls.isEmpty()) {
       return runRemote() ? 0 : 1;
     }
-    if (smallDisk == null && faults.contains(Fault.FULL_DISK)) {
-      throw new InvalidInputException("full-disk needs --small-disk");
+    for (Fault fault : faults) {
+      if (need(fault) != null) {
+        throw new InvalidInputException(fault + " needs " + need(fault));
+      }
     }
     boolean held = true;
     for (Fault fault : faults.isEmpty() ? List.of(Fault.values()) : faults) {
-      if (fault == Fault.FULL_DISK && smallDisk == null) {
-        say("full-disk: skipped, for want of --small-disk");
+      if (need(fault) != null) {
+        say(fault + ": skipped, for want of " + need(fault));
       } else {
         held &= runLocal(fault);
       }
     }
     return held ? 0 : 1;
+  }
+
+  /** What a fault needs and was not given. */
+  private @Nullable String need(Fault fault) {
+    if (fault == Fault.FULL_DISK && smallDisk == null) {
+      return "--small-disk";
+    }
+    if (fault == Fault.UPGRADE && earlier == null) {
+      return "--upgrade-from";
+    }
+    return fault.needsConnectors() && leftOut.contains(Feature.CONNECTORS)
+        ? "the connectors"
+        : null;
+  }
+
+  private Trial.Load load() {
+    return new Trial.Load(seed, rate, Sets.complementOf(leftOut, Feature.class));
   }
 
   private boolean runLocal(Fault fault) throws IOException {
@@ -128,14 +159,12 @@ public final class FaultsCommand implements Subcommand {
         fault == Fault.FULL_DISK && smallDisk != null
             ? Files.createTempDirectory(smallDisk, "faults-")
             : null;
+    Path first = fault == Fault.UPGRADE && earlier != null ? earlier.toRealPath() : null;
     List<String> roles = separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
-    Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small);
+    Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small, first);
     LocalTrial trial =
-        new LocalTrial(List.of(fault), layout, seed, rate, Duration.ofSeconds(seconds), !untimed);
+        new LocalTrial(List.of(fault), layout, load(), Duration.ofSeconds(seconds), !untimed);
     boolean held = report(fault.toString(), trial.run(folder, this::say), folder);
-    if (held) {
-      Disks.wipe(folder);
-    }
     if (small != null) {
       Disks.wipe(small);
     }
@@ -143,41 +172,38 @@ public final class FaultsCommand implements Subcommand {
   }
 
   private boolean runRemote() throws IOException {
-    try (LaggingSource source = new LaggingSource(HostAndPort.fromString(lookupAddress));
-        Http http =
-            new Http(urls, authority, System.getenv("FRESHET_API_KEY"), Trial.CLIENT_TIMEOUT)) {
-      http.call(0, "PUT", "/v1/config", Group.configuration(source.url()).getBytes(UTF_8))
-          .require("apply the configuration");
-      Recorder recorder = new Recorder(http, source);
+    // Their servers listen only on this machine.
+    leftOut.add(Feature.CONNECTORS);
+    Path folder = Files.createTempDirectory(dir, "faults-remote-").toRealPath();
+    try (Outside outside = new Outside(HostAndPort.fromString(lookupAddress), load().features());
+        Trial trial = new Trial(new Access(urls, authority, null), outside, folder)) {
+      trial.operator.configure(outside.configuration());
       Duration length = Duration.ofSeconds(seconds);
+      List<Integer> all = IntStream.range(0, urls.size()).boxed().toList();
       Trial.Result result =
-          new Trial(http, recorder)
-              .run(
-                  seed,
-                  rate,
-                  length,
-                  !untimed,
-                  _ -> {
-                    say(
-                        "the load starts at "
-                            + Event.seconds(recorder.now())
-                            + ", "
-                            + Instant.now());
-                    Tasks.sleep(length);
-                  });
-      if (!result.findings().broken().isEmpty()) {
-        recorder.save(dir.resolve(HISTORY));
-      }
-      return report("remote", result, dir);
+          trial.run(
+              load(),
+              length,
+              !untimed,
+              _ -> {
+                long start = trial.recorder.note("may be struck", all).start();
+                say("the load starts at " + Event.seconds(start) + ", " + Instant.now());
+                Tasks.sleep(length);
+                trial.recorder.note("are left alone", all);
+              });
+      return report("remote", result, folder);
     }
   }
 
-  private boolean report(String name, Trial.Result result, Path folder) {
+  private boolean report(String name, Trial.Result result, Path folder) throws IOException {
     boolean held = result.findings().broken().isEmpty();
     say(
         result.summary()
             + result.findings()
             + (held ? "PASS " + name : "FAIL " + name + "; see " + folder));
+    if (held) {
+      Disks.wipe(folder);
+    }
     return held;
   }
 

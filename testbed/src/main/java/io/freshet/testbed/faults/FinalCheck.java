@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Compares the last pass, over staging and through every node, with what was acknowledged. */
 final class FinalCheck {
@@ -27,7 +26,7 @@ final class FinalCheck {
       missing.remove(shown.item());
       for (Group group : Group.values()) {
         Lane lane = shown.lane(group);
-        if (shown.position(group) != ledger.acknowledged(lane)) {
+        if (!ledger.isFinal(lane, shown.position(group))) {
           findings.add(
               Promise.CONVERGES,
               "%s should have %s, but %s has %s"
@@ -36,19 +35,8 @@ final class FinalCheck {
       }
     }
     missing.stream()
-        .filter(item -> !served || isVisible(item))
+        .filter(item -> !served || ledger.isVisible(item))
         .forEach(item -> findings.add(Promise.CONVERGES, item + " is missing from " + read));
-  }
-
-  private boolean isVisible(Item item) {
-    long catalog = ledger.acknowledged(new Lane(item, Group.CATALOG));
-    if (catalog == 0 || catalog == Lane.DELETED) {
-      return false;
-    }
-    Lane creator = new Lane(item, Group.CREATOR, item.creator(Lane.version(catalog)));
-    return Stream.of(creator, new Lane(item, Group.MODERATION))
-        .map(ledger::acknowledged)
-        .noneMatch(position -> position > 0 && Group.hides(Lane.version(position)));
   }
 
   /** A pass that skipped an item proves nothing about it. */

@@ -27,7 +27,7 @@ final class Freshness {
   private final Map<Lane, NavigableMap<Long, Long>> firstSeen = new HashMap<>();
 
   void reflected(Lane lane, long position, long time) {
-    if (position == 0 || !Item.WATCHED.contains(lane.item().pool())) {
+    if (position == 0 || !lane.item().isWatched()) {
       return;
     }
     NavigableMap<Long, Long> seen = firstSeen.computeIfAbsent(lane, _ -> new TreeMap<>());
@@ -50,7 +50,9 @@ final class Freshness {
     List<Delay> delays = new ArrayList<>();
     for (Event.Write write : writes) {
       write.forEach((change, answer) -> {
-        if (!answer.isApplied() && !answer.outcome().equals("duplicate")) {
+        if (!answer.isApplied()
+            && !answer.outcome().equals("duplicate")
+            && !answer.equals(Event.Answer.COMMITTED)) {
           return;
         }
         long position = change.hasVersion() ? change.goal() : change.staged(answer);
@@ -70,12 +72,17 @@ final class Freshness {
     Item item = change.item();
     return switch (item.pool()) {
       case PLAIN, DOOMED, MODERATED -> List.of(change.lane());
+      case STITCHED ->
+          change.group() == Group.STORY
+              ? List.of(
+                  change.lane(), new Lane(item, Group.TOKENS), new Lane(item, Group.EMBEDDING))
+              : List.of(change.lane());
       case CREATOR ->
           Item.Pool.FOLLOWING.items(item.run()).stream()
               .filter(follower -> item.equals(follower.creator(0)))
               .map(follower -> new Lane(follower, Group.CREATOR, item))
               .toList();
-      case FOLLOWING, MOVING, BACKGROUND, ONCE -> List.of();
+      default -> List.of();
     };
   }
 }

@@ -1,6 +1,9 @@
 package io.freshet.testbed.faults;
 
+import com.google.common.base.Splitter;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -18,7 +21,20 @@ enum Group {
   COUNTER,
   /** Takes {@code expect} and as-of rows. Each write has a value of its own. */
   REGISTER,
-  CREATOR;
+  CREATOR,
+  /** The input of the two derived groups. */
+  STORY,
+  TOKENS,
+  EMBEDDING,
+  /** A row in PostgreSQL. Its rank stands for its version, which the connector makes up. */
+  TABLE,
+  /** Events in Kafka. */
+  TOPIC;
+
+  /** The last version of a {@link #TABLE} group whose row was deleted. */
+  static final long EMPTIED = 1_000_000;
+
+  private static final int DIMENSIONS = 8;
 
   /** So many versions in a row have the same word in the title. */
   static final int VERSIONS_OF_A_WORD = 4;
@@ -54,6 +70,18 @@ enum Group {
         link: catalog.creator
         fields: {rank: long, state: keyword, name: text}
         hide_when: {state: [hidden]}
+      story:
+        fields: {rank: long, plot: text}
+      tokens:
+        derive: {from: [story.plot], builtin: tokens}
+        fields: {words: keyword}
+      embedding:
+        derive: {from: [story.plot], url: "URL/embed"}
+        fields: {vector: {type: vector, dimensions: 8}}
+      table:
+        fields: {rank: long, body: {type: text, index: false}}
+      topic:
+        fields: {rank: long}
     """
         .replace("URL", lookupUrl);
   }
@@ -67,8 +95,35 @@ enum Group {
     return "word" + version / VERSIONS_OF_A_WORD;
   }
 
+  static Group named(String key) {
+    return valueOf(key.toUpperCase(Locale.ROOT));
+  }
+
+  static String plot(Item item, long version) {
+    return word(version) + " v" + version + " n" + item.number();
+  }
+
+  /** Its numbers are exact as floats and in print. */
+  static double[] embed(String plot) {
+    SplittableRandom random = new SplittableRandom(plot.hashCode());
+    return random.ints(DIMENSIONS, -16, 16).mapToDouble(step -> (2 * step + 1) / 32.0).toArray();
+  }
+
+  /** A few are so long that PostgreSQL stores them apart from their rows. */
+  static String body(Item item) {
+    return (item + " ").repeat(item.pool() == Item.Pool.STITCHED && item.number() < 2 ? 120 : 1);
+  }
+
   String key() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  boolean isDerived() {
+    return this == TOKENS || this == EMBEDDING;
+  }
+
+  boolean canHide() {
+    return this == MODERATION || this == CREATOR;
   }
 
   boolean isLookedUp() {
@@ -81,20 +136,33 @@ enum Group {
    * @param item for a linked group, the creator
    */
   ObjectNode fields(Item item, long version, boolean bulk) {
-    ObjectNode fields = JsonNodeFactory.instance.objectNode().put("rank", Math.toIntExact(version));
-    if (this == MODERATION || this == CREATOR) {
+    ObjectNode fields = JsonNodeFactory.instance.objectNode();
+    if (this == TABLE && version == EMPTIED) {
+      return fields;
+    }
+    if (!isDerived()) {
+      fields.put("rank", Math.toIntExact(version));
+    }
+    if (canHide()) {
       fields.put("state", hides(version) ? "hidden" : "ok");
     }
-    if (this == CREATOR) {
-      fields.put("name", "name " + version + " of " + item);
-    }
-    if (this == CATALOG) {
-      fields.put("title", word(version) + " in a title that is long enough to be stored apart");
-      fields.put("pool", item.poolName()).put("origin", bulk ? "bulk" : "stream");
-      Item creator = item.creator(version);
-      if (creator != null) {
-        fields.put("creator", creator.toString());
+    switch (this) {
+      case CREATOR -> fields.put("name", "name " + version + " of " + item);
+      case CATALOG -> {
+        fields.put("title", word(version) + " in a title that is long enough to be stored apart");
+        fields.put("pool", item.poolName()).put("origin", bulk ? "bulk" : "stream");
+        Item creator = item.creator(version);
+        if (creator != null) {
+          fields.put("creator", creator.toString());
+        }
       }
+      case STORY -> fields.put("plot", plot(item, version));
+      case TOKENS ->
+          Splitter.on(' ').split(plot(item, version)).forEach(fields.putArray("words")::add);
+      case EMBEDDING ->
+          Arrays.stream(embed(plot(item, version))).forEach(fields.putArray("vector")::add);
+      case TABLE -> fields.put("body", body(item));
+      case MODERATION, LABEL, COUNTER, REGISTER, TOPIC -> {}
     }
     return fields;
   }

@@ -31,7 +31,17 @@ record Item(String run, Pool pool, int number) {
     BACKGROUND(8000),
     /** Written once, so that no later write covers up its loss. There is no end of these. */
     ONCE(0),
-    CREATOR(40);
+    CREATOR(40),
+    /** Never hidden. Connectors, derivations and the Java client write its groups. */
+    STITCHED(24),
+    /** Like {@link #ONCE}, with a story to derive from. */
+    TOLD_ONCE(0),
+    /** Like {@link #ONCE}, with a row and an event for the connectors. */
+    SENT_ONCE(0),
+    /** Never changes, and is paged through. */
+    STILL(300),
+    /** Comes only from files. */
+    FILED(1000);
 
     final int size;
 
@@ -44,7 +54,7 @@ record Item(String run, Pool pool, int number) {
     }
   }
 
-  /** The pools that are read all the time. */
+  /** The pools that the main load reads all the time. */
   static final List<Pool> WATCHED =
       List.of(Pool.PLAIN, Pool.DOOMED, Pool.MODERATED, Pool.FOLLOWING, Pool.MOVING);
 
@@ -54,6 +64,15 @@ record Item(String run, Pool pool, int number) {
   static Item parse(String id) {
     List<String> parts = Splitter.on('-').splitToList(id);
     return new Item(parts.get(0), Pool.valueOf(parts.get(1)), Integer.parseInt(parts.get(2)));
+  }
+
+  boolean isWatched() {
+    return pool == Pool.STITCHED || WATCHED.contains(pool);
+  }
+
+  /** Whether all its adds come from one writer of the Java client, which keeps their order. */
+  boolean isCountedInOrder() {
+    return pool == Pool.STITCHED && number % 2 == 0;
   }
 
   String poolName() {
@@ -67,7 +86,7 @@ record Item(String run, Pool pool, int number) {
       case MOVING ->
           new Item(run, Pool.CREATOR, (int) ((number + catalogVersion) % ACTIVE_CREATORS));
       case BACKGROUND -> new Item(run, Pool.CREATOR, number % Pool.CREATOR.size);
-      case PLAIN, DOOMED, MODERATED, ONCE, CREATOR -> null;
+      default -> null;
     };
   }
 

@@ -30,6 +30,9 @@ record Lane(Item item, Group group, @Nullable Item creator) {
 
   /** The lane that clients write in order to move this one. */
   Lane source() {
+    if (group.isDerived()) {
+      return new Lane(item, Group.STORY);
+    }
     return creator == null ? this : new Lane(creator, group);
   }
 
@@ -37,7 +40,8 @@ record Lane(Item item, Group group, @Nullable Item creator) {
     if (position == DELETED || position == 0) {
       return position == 0 ? "nothing" : "the delete";
     }
-    String kind = position % 2 == 1 ? "" : group.isLookedUp() ? " (pending)" : " (bulk)";
+    String kind =
+        position % 2 == 1 ? "" : group.isLookedUp() || group.isDerived() ? " (pending)" : " (bulk)";
     return "version " + version(position) + kind;
   }
 

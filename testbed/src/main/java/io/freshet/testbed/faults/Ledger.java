@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What was sent by when, and what was acknowledged in the end. */
 final class Ledger {
@@ -57,6 +58,29 @@ final class Ledger {
 
   long acknowledged(Lane lane) {
     return acknowledged.getOrDefault(lane.source(), 0L);
+  }
+
+  /** A row that was inserted and deleted while nobody read the log leaves no trace. */
+  boolean isFinal(Lane lane, long position) {
+    boolean emptied =
+        lane.group() == Group.TABLE && acknowledged(lane) == Lane.settled(Group.EMPTIED);
+    return position == acknowledged(lane) || (emptied && position == 0);
+  }
+
+  /** Whether queries must show the item in the end. */
+  boolean isVisible(Item item) {
+    long catalog = acknowledged(new Lane(item, Group.CATALOG));
+    if (catalog == 0 || catalog == Lane.DELETED) {
+      return false;
+    }
+    Lane creator = new Lane(item, Group.CREATOR, item.creator(Lane.version(catalog)));
+    return Stream.of(creator, new Lane(item, Group.MODERATION))
+        .map(this::acknowledged)
+        .noneMatch(position -> position > 0 && Group.hides(Lane.version(position)));
+  }
+
+  Set<Lane> lanes() {
+    return acknowledged.keySet();
   }
 
   List<Item> items() {

@@ -13,17 +13,23 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
-/** Strikes the nodes of a trial. Each fault ends with all of them back, and the cluster healthy. */
+/**
+ * Strikes the nodes of a operator. Each fault ends with all of them back, and the cluster healthy.
+ */
 final class Nemesis {
   private static final int SURGE = 5;
   private static final int RANDOM_ACTS = 12;
   private static final Duration CALM = Duration.ofSeconds(3);
 
   private final Nodes nodes;
-  private final Trial trial;
+  private final Outside outside;
+  private final Operator operator;
   private final BiConsumer<String, List<Integer>> note;
   private final Random random;
   private final Duration hold;
@@ -32,9 +38,15 @@ final class Nemesis {
    * @param hold how long a fault lasts
    */
   Nemesis(
-      Nodes nodes, Trial trial, BiConsumer<String, List<Integer>> note, long seed, Duration hold) {
+      Nodes nodes,
+      Outside outside,
+      Operator operator,
+      BiConsumer<String, List<Integer>> note,
+      long seed,
+      Duration hold) {
     this.nodes = nodes;
-    this.trial = trial;
+    this.outside = outside;
+    this.operator = operator;
     this.note = note;
     // Neighbouring seeds would give Random the same first draw.
     this.random = new Random(new SplittableRandom(seed).nextLong());
@@ -42,20 +54,20 @@ final class Nemesis {
   }
 
   void awaitHealth() {
-    trial.await(
+    operator.await(
         "the cluster to be healthy",
         () -> {
           nodes.requireRunning();
-          JsonNode status = trial.status();
+          JsonNode status = operator.status();
           return status.path("healthy").asBoolean(false)
               && status.path("control").path("moving").asInt(0) == 0;
         });
   }
 
-  void strike(Fault fault, Clients clients) {
+  void strike(Fault fault, Traffic traffic) {
     Tasks.sleep(CALM);
     try {
-      cause(fault, clients);
+      cause(fault, traffic);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -65,7 +77,7 @@ final class Nemesis {
     nodes.requireRunning();
   }
 
-  private void cause(Fault fault, Clients clients) throws IOException {
+  private void cause(Fault fault, Traffic traffic) throws IOException {
     switch (fault) {
       case NONE -> Tasks.sleep(hold);
       case KILL_SHARD_LEADER -> crash(List.of(shardLeader()));
@@ -74,12 +86,24 @@ final class Nemesis {
       case FREEZE_CONTROL_LEADER -> freeze(controlLeader());
       case KILL_ASSEMBLER -> crash(List.of(any(nodes.withRole("assembler"))));
       case FREEZE_ASSEMBLER -> freeze(any(nodes.withRole("assembler")));
+      case KILL_CONNECTOR -> strikeConnectors(node -> crash(List.of(node)));
+      case FREEZE_CONNECTOR -> strikeConnectors(this::freeze);
       case KILL_SEARCH -> crash(List.of(any(nodes.withRole("search"))));
       case FREEZE_SEARCH -> freeze(any(nodes.withRole("search")));
       case KILL_MAJORITY -> crash(majority());
       case KILL_ALL -> crash(nodes.all());
       case ROLLING_RESTART -> nodes.all().forEach(this::restartGently);
-      case OVERLOAD -> overload(clients);
+      case UPGRADE -> nodes.all().forEach(this::upgrade);
+      case KILL_POSTGRES -> {
+        interrupt("PostgreSQL", outside.servers().postgres::kill);
+        outside.servers().postgres.restart();
+      }
+      case KILL_KAFKA -> {
+        interrupt("Kafka", outside.servers().kafka::kill);
+        outside.servers().kafka.restart();
+      }
+      case LOSE_SLOT -> loseSlot();
+      case OVERLOAD -> overload(traffic);
       case CRASH_IN_REBUILD -> crashInRebuild();
       case WIPED_DISK -> wipe(shardLeader());
       case OLD_FILES, OLD_SNAPSHOT -> restoreOldDisk(fault == Fault.OLD_SNAPSHOT);
@@ -120,12 +144,42 @@ final class Nemesis {
     awaitHealth();
   }
 
-  private void overload(Clients clients) {
+  private void upgrade(int node) {
+    nodes.upgrade(node);
+    restartGently(node);
+    Tasks.sleep(hold.dividedBy(2));
+  }
+
+  private void strikeConnectors(IntConsumer strike) {
+    strike.accept(connector(SourceServers.DATABASE_SOURCE));
+    awaitHealth();
+    Tasks.sleep(CALM);
+    strike.accept(connector(SourceServers.BROKER_SOURCE));
+  }
+
+  private void interrupt(String server, Runnable kill) {
+    note.accept("kill " + server, List.of());
+    kill.run();
+    Tasks.sleep(hold);
+    note.accept("start " + server, List.of());
+  }
+
+  /** The changes made until the connector has moved are in no log that it can read. */
+  private void loseSlot() {
+    List<Integer> victim = List.of(connector(SourceServers.DATABASE_SOURCE));
+    kill(victim);
+    operator.await("the slot to fall idle", outside.servers()::dropIdleSlots);
+    note.accept("drop the slot", List.of());
+    Tasks.sleep(hold);
+    start(victim);
+  }
+
+  private void overload(Traffic traffic) {
     note.accept("raise the load " + SURGE + " times", List.of());
-    clients.surge(SURGE);
+    traffic.surge(SURGE);
     Tasks.sleep(hold);
     note.accept("lower the load", List.of());
-    clients.surge(1);
+    traffic.surge(1);
   }
 
   /** Builds a second index while a search node dies, and a third while the control leader does. */
@@ -138,10 +192,10 @@ final class Nemesis {
   }
 
   private void rebuild(String configuration, int victim) {
-    long index = trial.beginRebuild(configuration);
+    long index = operator.configure(configuration);
     note.accept("build index " + index, List.of());
     crash(List.of(victim));
-    trial.awaitIndex(index);
+    operator.awaitIndex(index);
   }
 
   /** Once the wiped node is back, another one goes, so that its new copies must serve. */
@@ -332,11 +386,29 @@ final class Nemesis {
   }
 
   private int leader(String pointer) {
+    return find("a leader", () -> operator.status().at(pointer));
+  }
+
+  private int connector(String source) {
+    return find(
+        "a node to run " + source,
+        () ->
+            operator
+                .get("/v1/sources")
+                .path("sources")
+                .valueStream()
+                .filter(entry -> entry.path("name").asString().equals(source))
+                .findFirst()
+                .orElse(MissingNode.getInstance())
+                .path("node"));
+  }
+
+  private int find(String what, Supplier<JsonNode> address) {
     List<Integer> found = new ArrayList<>();
-    trial.await(
-        "a leader",
+    operator.await(
+        what,
         () -> {
-          nodes.named(trial.status().at(pointer).asString("")).ifPresent(found::add);
+          nodes.named(address.get().asString("")).ifPresent(found::add);
           return !found.isEmpty();
         });
     return found.getFirst();

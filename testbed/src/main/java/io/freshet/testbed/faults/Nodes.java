@@ -6,24 +6,25 @@ import com.google.common.io.Resources;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.Main;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.NodeProcess;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.credentials.CredentialsCommand;
 import io.freshet.runtime.Defence;
 import io.freshet.testbed.bench.UndefendedNode;
-import io.freshet.testbed.load.Http;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -40,13 +41,15 @@ final class Nodes implements AutoCloseable {
    * @param roles of each node, as {@code --roles} takes them. Those with a gateway come first.
    * @param port the first one, or 0 for free ones
    * @param smallDisk where the first staging node keeps its data, if not with the others
+   * @param earlier the {@code lib} folder of a release that each node runs until it is upgraded
    */
   record Layout(
       List<String> roles,
       int port,
       boolean tls,
       @Nullable Defence without,
-      @Nullable Path smallDisk) {
+      @Nullable Path smallDisk,
+      @Nullable Path earlier) {
     static final List<String> COMBINED =
         Collections.nCopies(3, "control,staging,assembler,search,gateway,source");
     static final List<String> SEPARATE =
@@ -59,7 +62,8 @@ final class Nodes implements AutoCloseable {
             .toList();
   }
 
-  private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
+  private final Set<Integer> upgraded = new HashSet<>();
   private final Thread killAtExit = new Thread(() -> kill(all()));
   private final Path dir;
   private final Layout layout;
@@ -92,15 +96,13 @@ final class Nodes implements AutoCloseable {
     all().forEach(this::start);
   }
 
-  Http connect() throws IOException {
+  Access access() {
     String scheme = layout.tls() ? "https://" : "http://";
     List<String> urls =
         withRole("gateway").stream().map(node -> scheme + ports.http(node)).toList();
-    if (!layout.tls()) {
-      return new Http(urls, Trial.CLIENT_TIMEOUT);
-    }
-    String key = Files.readString(dir.resolve("secrets/admin.key")).strip();
-    return new Http(urls, dir.resolve("secrets/ca.pem"), key, Trial.CLIENT_TIMEOUT);
+    return layout.tls()
+        ? new Access(urls, dir.resolve("secrets/ca.pem"), dir.resolve("secrets/admin.key"))
+        : new Access(urls, null, null);
   }
 
   List<Integer> all() {
@@ -129,26 +131,32 @@ final class Nodes implements AutoCloseable {
   }
 
   Path log(int node) {
-    return dir.resolve(host(node) + ".log");
+    return NodeProcess.log(dir.resolve(host(node)));
   }
 
   /** Fails if a node that nobody stopped has ended. */
   void requireRunning() {
     processes.forEach((node, process) -> {
-      if (!process.isAlive()) {
+      if (!process.isRunning()) {
         throw new CommandException("node " + node + " has stopped itself; see " + log(node));
       }
     });
   }
 
+  /** From its next start, the node runs this program's own version. */
+  void upgrade(int node) {
+    upgraded.add(node);
+  }
+
   void start(int node) {
+    Path earlier = upgraded.contains(node) ? null : layout.earlier();
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("@" + dir.resolve("node.options"));
+    command.add("@" + Objects.requireNonNullElse(earlier, dir).resolve("node.options"));
     command.add("-Xmx" + Math.min(1024, LocalCluster.heapMib(all().size())) + "m");
     command.add("-XX:ActiveProcessorCount=2");
     command.add("-Djdk.net.hosts.file=" + dir.resolve("hosts" + node));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(
+        List.of("-cp", earlier == null ? System.getProperty("java.class.path") : earlier + "/*"));
     command.addAll(
         layout.without() == null
             ? List.of(Main.class.getName(), "node")
@@ -163,20 +171,30 @@ final class Nodes implements AutoCloseable {
     if (layout.tls()) {
       command.add("--credentials=" + dir.resolve("secrets/node"));
     }
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    processes.put(node, launch(builder.redirectOutput(Redirect.appendTo(log(node).toFile()))));
+    try {
+      // The name places the log, which must not be on a disk that a fault fills.
+      processes.put(node, NodeProcess.start(List.of(), dir.resolve(host(node)), command));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Ends the nodes at the same moment, as {@code kill -9} does. */
   void kill(List<Integer> nodes) {
-    List<Process> doomed = nodes.stream().map(processes::remove).filter(Objects::nonNull).toList();
-    doomed.forEach(Process::destroyForcibly);
+    List<ProcessHandle> doomed =
+        nodes.stream()
+            .map(processes::remove)
+            .filter(Objects::nonNull)
+            .flatMap(process -> process.handle().stream())
+            .toList();
+    doomed.forEach(ProcessHandle::destroyForcibly);
     doomed.forEach(process -> process.onExit().join());
   }
 
   /** Asks a node to stop, and says whether it has within a minute. */
   boolean stop(int node) {
-    Process process = requireNonNull(processes.get(node));
+    requireRunning();
+    ProcessHandle process = requireNonNull(processes.get(node)).handle().orElseThrow();
     process.destroy();
     boolean stopped =
         !process.onExit().completeOnTimeout(process, 1, TimeUnit.MINUTES).join().isAlive();
@@ -185,16 +203,7 @@ final class Nodes implements AutoCloseable {
   }
 
   void signal(int node, String name) {
-    long pid = requireNonNull(processes.get(node)).pid();
-    launch(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid)).onExit().join();
-  }
-
-  private static Process launch(ProcessBuilder builder) {
-    try {
-      return builder.start();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    requireNonNull(processes.get(node)).signal(name);
   }
 
   private static String host(int node) {

@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults;
 
+import com.google.common.collect.Comparators;
 import io.freshet.testbed.faults.Findings.Promise;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -80,6 +81,16 @@ final class NumberingCheck {
           "%s: version %d was made by #%d (seen at %s), %s"
               .formatted(lane, version, serial, Event.seconds(time), flaw));
     }
+  }
+
+  /** The Java client's serials rise with its calls. */
+  void checkOrder() {
+    makers.forEach((lane, versions) -> {
+      List<Long> serials = versions.values().stream().map(it -> it.change().serial()).toList();
+      if (lane.item().isCountedInOrder() && !Comparators.isInOrder(serials, Long::compare)) {
+        findings.add(Promise.CLIENT_ORDER, lane + " took its adds in the order " + serials);
+      }
+    });
   }
 
   /** No as-of row may follow a live write that was first sent after the row's fence was taken. */

@@ -44,7 +44,9 @@ final class QueryCheck {
     for (Shown hit : hits) {
       missing.remove(hit.item());
       for (Group group : Group.values()) {
-        checkShown(read, hit.lane(group), hit.position(group));
+        if (!hit.hidesPosition(group)) {
+          checkShown(read, hit.lane(group), hit.position(group));
+        }
       }
       checkLinkVersion(read, hit);
     }
@@ -94,8 +96,16 @@ final class QueryCheck {
               new Lane(item, Group.CREATOR, item.creator(0)),
               at -> Group.hides(Lane.version(at)));
       case DOOMED -> explainByDelete(read, new Lane(item, Group.CATALOG));
-      // These have several reasons to be hidden, so only the final state tells.
-      case MOVING, BACKGROUND, ONCE, CREATOR -> {}
+      case STITCHED -> {
+        // A vector search may miss a neighbour.
+        if (read.question().kind() != Question.Kind.NEAR) {
+          Question question = read.question();
+          Group group = question.kind() == Question.Kind.TOKEN ? Group.TOKENS : Group.CATALOG;
+          explain(read, new Lane(item, group), at -> at == 0 || !question.matchesTokens(at));
+        }
+      }
+      // The others have several reasons to be hidden or are seldom read, so the final state tells.
+      default -> {}
     }
   }
 
@@ -109,7 +119,7 @@ final class QueryCheck {
       return;
     }
     served.raise(lane, first.getAsLong(), read);
-    if (lane.group() != Group.CATALOG) {
+    if (lane.group().canHide()) {
       long last =
           LongStream.iterate(ceiling, at -> at - 1).filter(isMissingAt).findFirst().orElse(0);
       freshness.reflected(lane, last, read.end());

@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -27,7 +28,13 @@ record Question(Kind kind, List<Item> items, long rank, @Nullable Awaited awaite
     /** The few with the highest versions. */
     TOP,
     /** How many are at the rank or above, with no hits. */
-    COUNT
+    COUNT,
+    /** Those whose derived tokens hold the word of the story at the rank. */
+    TOKEN,
+    /** All that have an embedding, the nearest to {@link #vector} first. */
+    NEAR,
+    /** Follows an import at the rank, and must show all of it. */
+    IMPORTED
   }
 
   record Awaited(Lane lane, long position, String token) {}
@@ -49,8 +56,19 @@ record Question(Kind kind, List<Item> items, long rank, @Nullable Awaited awaite
       case AT_LEAST, COUNT -> version >= rank;
       case BELOW -> version < rank;
       case WORD -> Group.word(version).equals(Group.word(rank));
-      case STAGED, GET, BY_IDS, POOL, TOP -> true;
+      case STAGED, GET, BY_IDS, POOL, TOP, TOKEN, NEAR, IMPORTED -> true;
     };
+  }
+
+  /** Whether an item whose tokens are at this position meets the condition. */
+  boolean matchesTokens(long position) {
+    long version = Lane.version(position);
+    return kind != Kind.TOKEN
+        || (position == Lane.settled(version) && Group.word(version).equals(Group.word(rank)));
+  }
+
+  double[] vector() {
+    return Group.embed(Group.plot(items.getFirst(), rank));
   }
 
   boolean isSearch() {
@@ -72,6 +90,11 @@ record Question(Kind kind, List<Item> items, long rank, @Nullable Awaited awaite
     ObjectNode filter = search.put("count", true).putObject("filter");
     if (kind == Kind.BY_IDS) {
       items.stream().map(Item::toString).forEach(filter.putArray("id")::add);
+    } else if (kind == Kind.NEAR) {
+      filter.put("catalog.pool", items.getFirst().poolName());
+      Arrays.stream(vector())
+          .forEach(
+              search.putObject("vector").put("field", "embedding.vector").putArray("values")::add);
     } else {
       filter.put("catalog.pool", items.getFirst().poolName());
       search.putArray("sort").add("catalog.rank:desc");
@@ -81,7 +104,9 @@ record Question(Kind kind, List<Item> items, long rank, @Nullable Awaited awaite
       case AT_LEAST, COUNT -> filter.putObject("catalog.rank").put("gte", rank);
       case BELOW -> filter.putObject("catalog.rank").put("lt", rank);
       case WORD -> search.put("q", Group.word(rank)).put("typos", false).put("prefix", false);
-      case STAGED, GET, BY_IDS, POOL, TOP -> {}
+      case TOKEN -> filter.put("tokens.words", Group.word(rank));
+      case IMPORTED -> search.putArray("fields").add("catalog");
+      case STAGED, GET, BY_IDS, POOL, TOP, NEAR -> {}
     }
     if (kind == Kind.TOP || kind == Kind.COUNT) {
       search.put("limit", kind == Kind.TOP ? TOP_HITS : 0);

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,15 +34,25 @@ final class Recorder {
   private static final Duration RESEND_PAUSE = Duration.ofMillis(100);
 
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
-  private final long began = System.nanoTime();
+  private final long began;
   private final AtomicInteger turn = new AtomicInteger();
   private final Http http;
-  private final LaggingSource source;
+  private final Services services;
   private volatile boolean givenUp;
 
-  Recorder(Http http, LaggingSource source) {
+  Recorder(Http http, Services services) {
+    this(http, services, System.nanoTime());
+  }
+
+  private Recorder(Http http, Services services, long began) {
     this.http = http;
-    this.source = source;
+    this.services = services;
+    this.began = began;
+  }
+
+  /** A history of its own for another cluster, on the same clock. */
+  Recorder forAnother(Http cluster) {
+    return new Recorder(cluster, services, began);
   }
 
   /** Whether a failure is one that a fault may cause. An internal error is not. */
@@ -82,7 +94,7 @@ final class Recorder {
     String body =
         changes.stream().map(change -> change.toJson() + "\n").collect(Collectors.joining());
     long start = now();
-    changes.stream().filter(it -> it.kind() == Change.Kind.ANNOUNCE).forEach(source::commit);
+    changes.stream().filter(it -> it.kind() == Change.Kind.ANNOUNCE).forEach(services::commit);
     Http.Reply reply = http.call(node, "POST", "/v1/changes" + query, body.getBytes(UTF_8));
     long end = now();
     List<JsonNode> lines =
@@ -132,6 +144,27 @@ final class Recorder {
     Event.Act act = new Event.Act(now(), now(), what, nodes);
     events.add(act);
     return act;
+  }
+
+  void add(Event event) {
+    events.add(event);
+  }
+
+  /** Notes changes that went another way than plain HTTP, and have just got one answer. */
+  void wrote(long start, List<Change> changes, Event.Answer answer) {
+    List<Event.Answer> answers = Collections.nCopies(changes.size(), answer);
+    add(new Event.Write(Event.Write.ANY_NODE, start, now(), changes, answers, ""));
+  }
+
+  void failed(String what) {
+    add(new Event.Failure(now(), now(), what));
+  }
+
+  /** In the order of their starts. */
+  List<Event.Write> writes() {
+    return Checker.only(Event.Write.class, history()).stream()
+        .sorted(Comparator.comparingLong(Event::start))
+        .toList();
   }
 
   List<Event> history() {

@@ -16,14 +16,25 @@ record Shown(Item item, JsonNode json) {
     return cell(group).path("fields");
   }
 
-  /** The version whose value it holds, or 0. Of a linked group on an item, the creator's part. */
+  /**
+   * The version whose value it holds, or 0. Of a linked group on an item that is the creator's, and
+   * of a derived group its input's.
+   */
   long version(Group group) {
     JsonNode version = cell(group).path("version");
-    return (version.isArray() ? version.path(1) : version).asLong(0);
+    if (group == Group.TABLE && !version.isMissingNode()) {
+      return fields(group).path("rank").asLong(Group.EMPTIED);
+    }
+    return (version.isArray() ? version.path(group.isDerived() ? 0 : 1) : version).asLong(0);
+  }
+
+  /** A row of the database may be pending for a moment, at a version that tells nothing. */
+  boolean hidesPosition(Group group) {
+    return group == Group.TABLE && cell(group).has("pending");
   }
 
   boolean isDeleted() {
-    return json.has("deleted");
+    return json.has("deleted") || json.path("visibility").asString("").equals("deleted");
   }
 
   boolean isBulk(Group group) {
@@ -41,10 +52,16 @@ record Shown(Item item, JsonNode json) {
     }
     JsonNode cell = cell(group);
     JsonNode awaited = cell.has("pending") ? cell.path("pending") : cell.path("owed");
+    awaited = group.isDerived() ? awaited.path(0) : awaited;
     if (awaited.isNumber()) {
       return Lane.provisional(awaited.asLong());
     }
     long version = version(group);
     return version == 0 ? 0 : isBulk(group) ? Lane.provisional(version) : Lane.settled(version);
+  }
+
+  @Override
+  public String toString() {
+    return json.toString();
   }
 }

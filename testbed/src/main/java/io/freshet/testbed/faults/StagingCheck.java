@@ -16,7 +16,7 @@ final class StagingCheck {
 
   void check(Event.Write write) {
     write.forEach((change, answer) -> {
-      if (answer.needsResend()) {
+      if (answer.needsResend() || answer.equals(Event.Answer.COMMITTED)) {
         return;
       }
       Floors.Floor floor = staged.get(change.lane());

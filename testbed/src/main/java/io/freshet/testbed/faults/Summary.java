@@ -43,7 +43,10 @@ final class Summary {
     Map<Integer, List<Long>> written = new TreeMap<>();
     List<Event.Write> batches =
         writes.stream()
-            .filter(write -> write.start() > began && write.changes().size() >= BATCH_LINES)
+            .filter(write ->
+                write.start() > began
+                    && write.node() != Event.Write.ANY_NODE
+                    && write.changes().size() >= BATCH_LINES)
             .toList();
     batches.stream()
         .filter(write -> write.answers().stream().noneMatch(Event.Answer::needsResend))
@@ -52,6 +55,7 @@ final class Summary {
     return """
       lines      %s
       reads      %d answered, %d not
+      features   %s
       freshness  %s
       longest gap between answered queries, by node (* was struck): %s
       longest gap between whole batches acknowledged, by node: %s
@@ -60,9 +64,22 @@ final class Summary {
             outcomes,
             answered,
             reads.size() - answered,
+            features(history),
             describe(delays),
             gaps(queried, lastStart(reads), struck),
             gaps(written, lastStart(batches), struck));
+  }
+
+  private static String features(List<Event> history) {
+    List<Event.Backup> backups = Checker.only(Event.Backup.class, history);
+    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys"
+        .formatted(
+            Checker.only(Event.Walk.class, history).size(),
+            Checker.only(Event.Fed.class, history).size(),
+            backups.stream().filter(Event.Backup::whole).count(),
+            backups.size(),
+            Checker.only(Event.Restored.class, history).size(),
+            Checker.only(Event.KeyUse.class, history).size());
   }
 
   private static String describe(List<Freshness.Delay> delays) {

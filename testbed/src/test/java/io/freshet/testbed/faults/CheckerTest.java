@@ -28,21 +28,21 @@ class CheckerTest {
   @Test
   void findsALostWrite() {
     twoVersions().shows(staged(A), record(A, 2));
-    breaks(Promise.DURABLE, () -> history.shows(staged(A), record(A, 1)));
+    history.breaks(Promise.DURABLE, () -> history.shows(staged(A), record(A, 1)));
   }
 
   @Test
   void allowsAnUnansweredWriteToLandOrNotUntilItIsSeen() {
     history.applied(Change.put(A, 1)).answered(Change.put(A, 2), Event.Answer.NONE);
     history.shows(staged(A), record(A, 1)).shows(get(A), record(A, 2));
-    breaks(Promise.DURABLE, () -> history.shows(staged(A), record(A, 1)));
+    history.breaks(Promise.DURABLE, () -> history.shows(staged(A), record(A, 1)));
   }
 
   @Test
   void findsABulkRowThatWinsATieWithTheStream() {
     Change row = Change.versioned(Change.Kind.BULK, A, Group.CATALOG, 2);
     twoVersions().answered(row, "superseded", 2);
-    breaks(Promise.BULK_LOSES, () -> history.applied(row));
+    history.breaks(Promise.BULK_LOSES, () -> history.applied(row));
   }
 
   @Test
@@ -51,34 +51,34 @@ class CheckerTest {
     history.answered(Change.asOf(A, 2, history.now()), "applied", 2);
     Change late = Change.asOf(A, 3, history.now() - 1);
     history.answered(Change.expect(A, 2, 4), "applied", 3);
-    breaks(Promise.BULK_LOSES, () -> history.answered(late, "applied", 4));
+    history.breaks(Promise.BULK_LOSES, () -> history.answered(late, "applied", 4));
   }
 
   @Test
   void findsAnOlderVersionOnlyAfterTheNewerReadHasEnded() {
     twoVersions().shows(get(A), record(A, 2));
     history.pass(Duration.ofMillis(-50)).shows(get(A), record(A, 1));
-    breaks(Promise.MONOTONIC, () -> history.shows(get(A), record(A, 1)));
+    history.breaks(Promise.MONOTONIC, () -> history.shows(get(A), record(A, 1)));
   }
 
   @Test
   void findsAFilterThatMissesWhatWasShown() {
     Question atLeastTwo = new Question(Kind.AT_LEAST, List.of(A), 2);
     twoVersions().finds(atLeastTwo, 0).shows(get(A), record(A, 2));
-    breaks(Promise.MONOTONIC, () -> history.finds(atLeastTwo, 0));
+    history.breaks(Promise.MONOTONIC, () -> history.finds(atLeastTwo, 0));
   }
 
   @Test
   void findsAVersionThatAnEarlierFilterHadRuledOut() {
     twoVersions().shows(get(A), record(A, 1)).finds(new Question(Kind.BELOW, List.of(A), 2), 0);
-    breaks(Promise.MONOTONIC, () -> history.shows(get(A), record(A, 1)));
+    history.breaks(Promise.MONOTONIC, () -> history.shows(get(A), record(A, 1)));
   }
 
   @Test
   void findsACountThatFalls() {
     Question count = new Question(Kind.COUNT, List.of(A), 2);
     twoVersions().finds(count, 0).finds(count, 1);
-    breaks(Promise.MONOTONIC, () -> history.finds(count, 0));
+    history.breaks(Promise.MONOTONIC, () -> history.finds(count, 0));
   }
 
   @Test
@@ -86,20 +86,21 @@ class CheckerTest {
     Question search = new Question(Kind.BY_IDS, List.of(A), 0);
     String answer = "{\"hits\":[%s],\"total\":1,\"cut\":\"0.7\"}";
     twoVersions().read(search, 200, answer.formatted(record(A, 1)));
-    breaks(Promise.EXACT_CUT, () -> history.read(search, 200, answer.formatted(record(A, 2))));
+    history.breaks(
+        Promise.EXACT_CUT, () -> history.read(search, 200, answer.formatted(record(A, 2))));
   }
 
   @Test
   void findsHitsOutOfOrder() {
     Question both = new Question(Kind.POOL, List.of(A, B), 0);
     twoVersions().applied(Change.put(B, 1)).finds(both, 2, record(A, 2), record(B, 1));
-    breaks(Promise.TRUE_ANSWERS, () -> history.finds(both, 2, record(B, 1), record(A, 2)));
+    history.breaks(Promise.TRUE_ANSWERS, () -> history.finds(both, 2, record(B, 1), record(A, 2)));
   }
 
   @Test
   void findsAVersionThatNobodyWrote() {
     twoVersions();
-    breaks(Promise.TRUE_ANSWERS, () -> history.shows(get(A), record(A, 3)));
+    history.breaks(Promise.TRUE_ANSWERS, () -> history.shows(get(A), record(A, 3)));
   }
 
   @Test
@@ -107,7 +108,7 @@ class CheckerTest {
     history.applied(Change.put(A, 1)).applied(announce(A, Group.LABEL, 7));
     history.shows(get(A), with(record(A, 1), Group.LABEL, 7, Group.LABEL.fields(A, 7, false)));
     ObjectNode stale = with(record(A, 1), Group.LABEL, 7, Group.LABEL.fields(A, 6, false));
-    breaks(Promise.NOT_OLDER_THAN_ANNOUNCED, () -> history.shows(get(A), stale));
+    history.breaks(Promise.NOT_OLDER_THAN_ANNOUNCED, () -> history.shows(get(A), stale));
   }
 
   @Test
@@ -121,26 +122,26 @@ class CheckerTest {
     history.applied(Change.put(MODERATED, 1)).applied(announce(MODERATED, Group.MODERATION, 3));
     history.applied(announce(MODERATED, Group.MODERATION, 4));
     history.shows(get(MODERATED), allowed).misses(get(MODERATED));
-    breaks(Promise.MONOTONIC, () -> history.shows(get(MODERATED), allowed));
+    history.breaks(Promise.MONOTONIC, () -> history.shows(get(MODERATED), allowed));
   }
 
   @Test
   void findsADeletedItemThatIsServedAgain() {
     deleted().shows(get(DOOMED), record(DOOMED, 1)).misses(get(DOOMED));
-    breaks(Promise.STAYS_DELETED, () -> history.shows(get(DOOMED), record(DOOMED, 1)));
+    history.breaks(Promise.STAYS_DELETED, () -> history.shows(get(DOOMED), record(DOOMED, 1)));
   }
 
   @Test
   void findsAWriteThatRevivesADeletedItem() {
     deleted().answered(Change.put(DOOMED, 10), "deleted", 9);
-    breaks(Promise.STAYS_DELETED, () -> history.applied(Change.put(DOOMED, 11)));
+    history.breaks(Promise.STAYS_DELETED, () -> history.applied(Change.put(DOOMED, 11)));
   }
 
   @Test
   void findsAnItemOfABannedCreator() {
     history.applied(Change.put(FOLLOWER, 1)).applied(Change.put(CREATOR, 3));
     history.applied(Change.put(CREATOR, 4)).shows(get(FOLLOWER), follower(3));
-    breaks(Promise.LINKS, () -> history.shows(get(FOLLOWER), follower(4)));
+    history.breaks(Promise.LINKS, () -> history.shows(get(FOLLOWER), follower(4)));
   }
 
   @Test
@@ -149,13 +150,15 @@ class CheckerTest {
     history.applied(Change.put(CREATOR, 2)).shows(get(FOLLOWER), follower(1));
     Question.Awaited rename =
         new Question.Awaited(new Lane(CREATOR, Group.CREATOR), Lane.settled(2), "t");
-    breaks(Promise.WAIT_FOR, () -> history.shows(get(FOLLOWER).waitingFor(rename), follower(1)));
+    history.breaks(
+        Promise.WAIT_FOR, () -> history.shows(get(FOLLOWER).waitingFor(rename), follower(1)));
   }
 
   @Test
   void findsTwoWinnersOfOneExpect() {
     history.answered(Change.expect(A, 0, 1), "applied", 1).pass(Duration.ofMillis(-50));
-    breaks(Promise.LINEARIZABLE, () -> history.answered(Change.expect(A, 0, 2), "applied", 1));
+    history.breaks(
+        Promise.LINEARIZABLE, () -> history.answered(Change.expect(A, 0, 2), "applied", 1));
   }
 
   @Test
@@ -165,7 +168,7 @@ class CheckerTest {
         .answered(Change.expect(A, 1, 2), "applied", 2);
     history.answered(Change.expect(A, 0, 3), new Event.Answer("conflict", 2, 2));
     Event.Answer outdated = new Event.Answer("conflict", 1, 1);
-    breaks(Promise.LINEARIZABLE, () -> history.answered(Change.expect(A, 0, 4), outdated));
+    history.breaks(Promise.LINEARIZABLE, () -> history.answered(Change.expect(A, 0, 4), outdated));
   }
 
   @Test
@@ -173,7 +176,7 @@ class CheckerTest {
     history.applied(Change.put(A, 1)).answered(Change.expect(A, 0, 1), "applied", 1);
     history.answered(Change.expect(A, 0, 2), new Event.Answer("conflict", 1, 1));
     JsonNode loser = JsonMapper.shared().createObjectNode().put("value", 2);
-    breaks(
+    history.breaks(
         Promise.LINEARIZABLE,
         () -> history.shows(get(A), with(record(A, 1), Group.REGISTER, 1, loser)));
   }
@@ -183,19 +186,20 @@ class CheckerTest {
     history.applied(Change.put(A, 1)).answered(Change.add(A, 1), Event.Answer.NONE);
     history.answered(Change.add(A, 1), "applied", 1);
     ObjectNode two = with(record(A, 1), Group.COUNTER, 2, Group.COUNTER.fields(A, 2, false));
-    breaks(Promise.EXACT_COUNTERS, () -> history.shows(get(A), two));
+    history.breaks(Promise.EXACT_COUNTERS, () -> history.shows(get(A), two));
   }
 
   @Test
   void findsAChangeThatTakesTooLongAlsoIfQueriesOnlyFail() {
     history.applied(Change.put(A, 1)).shows(get(A), record(A, 1)).applied(Change.put(A, 2));
     history.pass(Duration.ofSeconds(4)).read(get(A), 503, "");
-    breaks(Promise.FRESH, () -> history.pass(Duration.ofSeconds(1)).shows(get(A), record(A, 2)));
+    history.breaks(
+        Promise.FRESH, () -> history.pass(Duration.ofSeconds(1)).shows(get(A), record(A, 2)));
   }
 
   @Test
   void findsAnInternalError() {
-    breaks(Promise.RECOVERS, () -> history.read(get(A), 500, ""));
+    history.breaks(Promise.RECOVERS, () -> history.read(get(A), 500, ""));
   }
 
   @Test
@@ -209,12 +213,6 @@ class CheckerTest {
   void findsAFinalRecordThatStayedStale() {
     twoVersions().shows(last(Kind.STAGED), record(A, 2)).finds(last(Kind.BY_IDS), 1, record(A, 1));
     assertThat(history.all()).contains(Promise.CONVERGES);
-  }
-
-  private void breaks(Promise promise, Runnable lastStep) {
-    assertThat(history.broken()).isEmpty();
-    lastStep.run();
-    assertThat(history.broken()).containsExactly(promise);
   }
 
   private MadeUp twoVersions() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -38,8 +39,9 @@ class FaultsTest {
 
   private static Trial.Result run(Path dir, @Nullable Defence without, Fault... faults)
       throws IOException {
-    Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.COMBINED, 0, false, without, null);
-    return new LocalTrial(List.of(faults), layout, 1, 200, Duration.ofSeconds(3), false)
+    Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.COMBINED, 0, false, without, null, null);
+    return new LocalTrial(
+            List.of(faults), layout, new Trial.Load(1, 200, Set.of()), Duration.ofSeconds(3), false)
         .run(dir, System.out::println);
   }
 

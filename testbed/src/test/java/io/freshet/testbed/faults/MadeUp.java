@@ -1,10 +1,13 @@
 package io.freshet.testbed.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.testbed.faults.Findings.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -83,6 +86,18 @@ final class MadeUp {
 
   Set<Promise> all() {
     return Checker.check(events, true).findings().broken();
+  }
+
+  /** The history is good so far, and the step breaks this one promise. */
+  void breaks(Promise promise, Runnable lastStep) {
+    assertThat(broken()).isEmpty();
+    lastStep.run();
+    assertThat(broken()).containsExactly(promise);
+  }
+
+  /** Adds the event that the function makes of a start and an end. */
+  MadeUp add(BiFunction<Long, Long, Event> event) {
+    return add(event.apply(now, now + STEP - 1));
   }
 
   private MadeUp add(Event event) {

@@ -15,57 +15,47 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
-/**
- * The writers and readers of a run. Each starts requests at its own pace, without waiting for
- * earlier answers, so a node that hangs does not silence the traffic to the others.
- */
-final class Clients implements AutoCloseable {
-  private static final int OPEN_REQUESTS = 64;
+/** The main load: writers and readers that use plain HTTP, and every kind of line. */
+final class Traffic implements Client {
+  static final long DELETE_VERSION = 1_000_000;
   private static final int CHASE_READS = 100;
   private static final int CHASE_SIGHTINGS = 3;
-  private static final long DELETE_VERSION = 1_000_000;
   private static final Duration LOAD_TICK = Duration.ofMillis(25);
 
-  private final Map<Lane, AtomicLong> versions = new ConcurrentHashMap<>();
+  private final Versions versions = new Versions();
   private final List<Item> deleted = new CopyOnWriteArrayList<>();
   private final Map<Pool, List<Item>> pools = new EnumMap<>(Pool.class);
   private final AtomicLong serials = new AtomicLong();
   private final AtomicInteger created = new AtomicInteger();
-  private final AtomicInteger openWrites = new AtomicInteger();
-  private final Tasks tasks = new Tasks();
   private final Recorder recorder;
   private final Http http;
   private final String run;
-  private final Random seeds;
   private final int rate;
+  private final Duration expected;
   private volatile int surge = 1;
-  private volatile boolean writing = true;
-  private volatile boolean reading = true;
 
   /**
    * @param rate live changes a second, beside those to the watched items. Bulk rows come to as
    *     many.
+   * @param expected about how long the run will be, so that the deletes last through it
    */
-  Clients(Recorder recorder, Http http, String run, long seed, int rate) {
+  Traffic(Recorder recorder, Http http, String run, int rate, Duration expected) {
     this.recorder = recorder;
     this.http = http;
     this.run = run;
-    this.seeds = new Random(seed);
     this.rate = rate;
+    this.expected = expected;
     Arrays.stream(Pool.values()).forEach(pool -> pools.put(pool, pool.items(run)));
   }
 
   /** Writes the first version of each creator and each watched item. */
-  void create() {
+  @Override
+  public void create() {
     recorder.deliver("", items(Pool.CREATOR).stream().map(this::edit).toList());
     Item.WATCHED.forEach(
         pool -> recorder.deliver("", items(pool).stream().map(this::edit).toList()));
@@ -73,82 +63,30 @@ final class Clients implements AutoCloseable {
         "", items(Pool.MODERATED).stream().map(item -> announce(item, Group.MODERATION)).toList());
   }
 
-  /**
-   * @param expected about how long the run will be, so that the deletes last through it
-   */
-  void start(Duration expected) {
+  @Override
+  public void start(Pacer pacer) {
     for (int node = 0; node < http.nodes(); node++) {
       int through = node;
-      every(
+      pacer.read(
           Duration.ofMillis(20),
-          () -> reading,
           random -> {
             Question question = question(random);
             return () -> recorder.ask(through, question);
           });
     }
-    write(Duration.ofMillis(30), this::editWatched);
-    write(Duration.ofMillis(30), this::editNumbered);
-    write(Duration.ofMillis(200), this::editCreator);
-    write(Duration.ofMillis(200), this::chase);
-    write(Duration.ofMillis(100), this::importAsOf);
-    write(expected.dividedBy(Pool.DOOMED.size), this::delete);
-    write(LOAD_TICK, this::load);
-    write(LOAD_TICK.multipliedBy(4), this::importVersions);
+    pacer.write(Duration.ofMillis(30), this::editWatched);
+    pacer.write(Duration.ofMillis(30), this::editNumbered);
+    pacer.write(Duration.ofMillis(200), this::editCreator);
+    pacer.write(Duration.ofMillis(200), random -> chase(random, pacer));
+    pacer.write(Duration.ofMillis(100), this::importAsOf);
+    pacer.write(expected.dividedBy(Pool.DOOMED.size), this::delete);
+    pacer.write(LOAD_TICK, this::load);
+    pacer.write(LOAD_TICK.multipliedBy(4), this::importVersions);
   }
 
   /** Multiplies the live load. */
   void surge(int times) {
     surge = times;
-  }
-
-  void stopWriting() {
-    writing = false;
-  }
-
-  boolean hasOpenWrites() {
-    return openWrites.get() > 0;
-  }
-
-  @Override
-  public void close() {
-    writing = false;
-    reading = false;
-    recorder.giveUp();
-    tasks.close();
-  }
-
-  private void write(Duration pace, Function<Random, Runnable> next) {
-    every(
-        pace,
-        () -> writing,
-        random -> {
-          openWrites.incrementAndGet();
-          Runnable request = next.apply(random);
-          return () -> {
-            request.run();
-            openWrites.decrementAndGet();
-          };
-        });
-  }
-
-  private void every(Duration pace, BooleanSupplier goesOn, Function<Random, Runnable> next) {
-    Random random = new Random(seeds.nextLong());
-    Semaphore room = new Semaphore(OPEN_REQUESTS);
-    tasks.start(() -> {
-      try (Tasks requests = new Tasks()) {
-        for (long due = System.nanoTime(); goesOn.getAsBoolean(); due += pace.toNanos()) {
-          if (room.tryAcquire()) {
-            Runnable request = next.apply(random);
-            requests.start(() -> {
-              request.run();
-              room.release();
-            });
-          }
-          Tasks.sleepUntil(due);
-        }
-      }
-    });
   }
 
   private Question question(Random random) {
@@ -162,7 +100,7 @@ final class Clients implements AutoCloseable {
     }
     List<Question.Kind> narrowing =
         List.copyOf(EnumSet.range(Question.Kind.AT_LEAST, Question.Kind.COUNT));
-    long rank = version(any(Pool.PLAIN, random), Group.CATALOG).get();
+    long rank = versions.of(any(Pool.PLAIN, random), Group.CATALOG).get();
     return new Question(narrowing.get(random.nextInt(narrowing.size())), items(Pool.PLAIN), rank);
   }
 
@@ -186,14 +124,14 @@ final class Clients implements AutoCloseable {
    * Reads an edit through one node after another, with no pause, until just after it appears.
    * Copies differ only for a few milliseconds, which readers at a steady pace would seldom meet.
    */
-  private Runnable chase(Random random) {
+  private Runnable chase(Random random, Pacer pacer) {
     Change change = edit(any(Pool.PLAIN, random));
     Question search = new Question(Question.Kind.BY_IDS, List.of(change.item()), 0);
     int first = random.nextInt(http.nodes());
     return () -> {
       recorder.deliver("", List.of(change));
       for (int i = 0, sightings = 0;
-          reading && i < CHASE_READS && sightings < CHASE_SIGHTINGS;
+          pacer.isReading() && i < CHASE_READS && sightings < CHASE_SIGHTINGS;
           i++) {
         Event.Read read = recorder.ask((first + i) % http.nodes(), search);
         if (read.isAnswered()
@@ -210,7 +148,7 @@ final class Clients implements AutoCloseable {
     Item item = any(Pool.PLAIN, random);
     List<Change> changes =
         List.of(
-            Change.expect(item, version(item, Group.REGISTER).get(), serials.incrementAndGet()),
+            Change.expect(item, versions.of(item, Group.REGISTER).get(), serials.incrementAndGet()),
             Change.add(any(Pool.PLAIN, random), serials.incrementAndGet()),
             Change.add(any(Pool.PLAIN, random), serials.incrementAndGet()));
     int times = random.nextInt(4) == 0 ? 2 : 1;
@@ -223,7 +161,8 @@ final class Clients implements AutoCloseable {
 
   private void learnRegister(Recorder.Receipt receipt) {
     if (receipt.change().group() == Group.REGISTER) {
-      version(receipt.change().item(), Group.REGISTER)
+      versions
+          .of(receipt.change().item(), Group.REGISTER)
           .accumulateAndGet(receipt.answer().version(), Math::max);
     }
   }
@@ -273,7 +212,7 @@ final class Clients implements AutoCloseable {
     List<Change> rows = new ArrayList<>();
     for (int i = 0; i < Math.max(10, rate / 10); i++) {
       Item item = any(i < 4 ? Pool.PLAIN : i < 5 ? Pool.DOOMED : Pool.BACKGROUND, random);
-      AtomicLong latest = version(item, Group.CATALOG);
+      AtomicLong latest = versions.of(item, Group.CATALOG);
       long version =
           random.nextBoolean() ? latest.incrementAndGet() : latest.get() - random.nextInt(3);
       rows.add(Change.versioned(Kind.BULK, item, Group.CATALOG, Math.max(1, version)));
@@ -297,15 +236,11 @@ final class Clients implements AutoCloseable {
   }
 
   private Change edit(Item item) {
-    return Change.put(item, version(item, Group.CATALOG).incrementAndGet());
+    return Change.put(item, versions.of(item, Group.CATALOG).incrementAndGet());
   }
 
   private Change announce(Item item, Group group) {
-    return Change.versioned(Kind.ANNOUNCE, item, group, version(item, group).incrementAndGet());
-  }
-
-  private AtomicLong version(Item item, Group group) {
-    return versions.computeIfAbsent(new Lane(item, group), _ -> new AtomicLong());
+    return Change.versioned(Kind.ANNOUNCE, item, group, versions.of(item, group).incrementAndGet());
   }
 
   private List<Item> items(Pool pool) {
