@@ -53,13 +53,15 @@ final class LeaderRouter {
   private final IntFunction<@Nullable NodeId> knownLocally;
   private final Map<Integer, NodeId> guesses = new HashMap<>();
   private final Set<Delivery<?, ?>> underWay = new LinkedHashSet<>();
+  private final Detours detours;
 
   LeaderRouter(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLocally) {
     this.env = env;
     this.cluster = cluster;
     this.knownLocally = knownLocally;
-    env.loop()
-        .repeat(WATCH_PERIOD, () -> List.copyOf(underWay).forEach(Delivery::giveUpOnLostLeader));
+    this.detours =
+        new Detours(env, silent -> List.copyOf(underWay).forEach(call -> call.giveUpOn(silent)));
+    env.loop().repeat(WATCH_PERIOD, () -> List.copyOf(underWay).forEach(Delivery::watch));
   }
 
   /** Any thread may call. Fails with {@link UnavailableException}. */
@@ -76,6 +78,8 @@ final class LeaderRouter {
     private final long deadline = env.loop().nanoTime() + PATIENCE.toNanos();
     private CompletableFuture<R> reply = new CompletableFuture<>();
     private NodeId target = env.self();
+    private NodeId meant = env.self();
+    private boolean relayFailed;
     private @Nullable NodeId unreachable;
     private @Nullable NodeId leaderWhenSent;
     private boolean aliveWhenSent;
@@ -100,12 +104,16 @@ final class LeaderRouter {
               ? leaderWhenSent
               : guesses.getOrDefault(call.shard(), replicas.getFirst());
       // Only the link to the leader may be down, so every other try goes by way of another replica.
-      boolean relay = target.equals(unreachable);
+      meant = target;
+      if (detours.isSilent(meant)) {
+        detours.probe(meant);
+      }
+      boolean relay = meant.equals(unreachable) || (detours.isSilent(meant) && !relayFailed);
       if (relay) {
         target = another(replicas);
         unreachable = null;
       }
-      aliveWhenSent = map.isAlive(target);
+      aliveWhenSent = map.isAlive(meant);
       sentAtNanos = env.loop().nanoTime();
       reply = new CompletableFuture<>();
       Futures.forward(
@@ -126,23 +134,35 @@ final class LeaderRouter {
               return result.complete(answer);
             }
             unreachable = failure != null && !relay ? target : unreachable;
+            relayFailed = relay;
             guessAgain(redirect, replicas);
             return retry(failure);
           }));
     }
 
+    void watch() {
+      if (env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos()) {
+        detours.probe(target);
+        giveUpOnLostLeader();
+      }
+    }
+
+    void giveUpOn(NodeId silent) {
+      if (call.repeatable() && target.equals(silent)) {
+        reply.completeExceptionally(new UnavailableException(target + " does not answer"));
+      }
+    }
+
     /**
      * A frozen leader never answers, and the news of its successor comes sooner than the timeout.
      */
-    void giveUpOnLostLeader() {
+    private void giveUpOnLostLeader() {
       NodeId leader = knownLocally.apply(call.shard());
-      boolean deposed = leader != null && !leader.equals(leaderWhenSent) && !leader.equals(target);
+      boolean deposed = leader != null && !leader.equals(leaderWhenSent) && !leader.equals(meant);
       boolean died =
-          aliveWhenSent && leader == null && !requireNonNull(cluster.map()).isAlive(target);
-      if (call.repeatable()
-          && (deposed || died)
-          && env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos()) {
-        reply.completeExceptionally(new UnavailableException(target + " no longer leads it"));
+          aliveWhenSent && leader == null && !requireNonNull(cluster.map()).isAlive(meant);
+      if (call.repeatable() && (deposed || died)) {
+        reply.completeExceptionally(new UnavailableException(meant + " no longer leads it"));
       }
     }
 

@@ -48,6 +48,17 @@ class RoutingTest {
   }
 
   @Test
+  void onlyTheFirstCallWaitsAtACutLink() {
+    cluster.world.network().partition(List.of(cluster.node(0).id()), List.of(cluster.node(1).id()));
+    Duration cutAt = cluster.world.now();
+    for (long version = 1; version <= 20; version++) {
+      assertThat(writeToAllShards(Origin.bulk("job"), version))
+          .noneMatch(result -> result.outcome().isFailure());
+    }
+    assertThat(cluster.world.now().minus(cutAt)).isLessThan(Admission.BULK_WAIT);
+  }
+
+  @Test
   void bulkRowsDoNotWaitOutTheirTimeoutAtAFrozenLeader() {
     cluster.node(1).pause();
     Duration frozenAt = cluster.world.now();
