@@ -3,9 +3,13 @@ package io.freshet.sources;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
+import io.freshet.sources.audit.Check;
+import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.resolve.Deriver;
 import io.freshet.sources.resolve.Lookup;
+import io.freshet.sources.resolve.LookupCheck;
 import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
@@ -33,6 +37,7 @@ final class Deployment implements Running {
 
   final Context context;
   final Blocks blocks;
+  final SourceAudits audits;
   final Map<Integer, Lookup> lookups = new TreeMap<>();
 
   private final MeterRegistry meters;
@@ -49,6 +54,21 @@ final class Deployment implements Running {
             group, new Lookup(environment, context.configuration(), settings, this::share)));
     blocks.derivations.forEach(
         (group, settings) -> derivers.put(group, new Deriver(settings, meters)));
+    audits = new SourceAudits(context, checks(), meters);
+  }
+
+  private Map<Integer, Check> checks() {
+    Map<Integer, Check> checks = new TreeMap<>();
+    blocks.lookups.forEach(
+        (group, settings) -> checks.put(group, new LookupCheck(context, settings)));
+    blocks.sources.forEach((name, source) -> {
+      for (GroupSpec group : source.groups()) {
+        source
+            .audit(context, group, new Activity(name, source.kind(), meters))
+            .ifPresent(check -> checks.put(group.id(), check));
+      }
+    });
+    return checks;
   }
 
   /** Starts and stops work, so that exactly this runs. */
@@ -120,7 +140,7 @@ final class Deployment implements Running {
   }
 
   private List<Running> startResolvers(int shard) {
-    List<Running> work = new ArrayList<>();
+    List<Running> work = new ArrayList<>(audits.startFor(shard));
     lookups.forEach((group, lookup) ->
         work.add(
             new Resolver(
@@ -141,6 +161,7 @@ final class Deployment implements Running {
   @Override
   public void close() {
     assign(new Assignment(Set.of(), Set.of()));
+    audits.close();
     lookups.values().forEach(Lookup::close);
     derivers.values().forEach(Deriver::close);
   }

@@ -10,6 +10,8 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.audit.AuditStatus;
+import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Source;
@@ -108,12 +110,15 @@ public final class Sources implements AutoCloseable {
         : inBackground(() -> reports.gather(map, current));
   }
 
-  /** Asks each lookup about these items, and announces the versions that were never sent. */
-  public CompletableFuture<MissedEvents.Result> repairMissed(List<Staging.Item> items) {
-    return inBackground(() -> {
-      Deployment current = deployed();
-      return MissedEvents.repair(current.context.configuration(), current.lookups, intake, items);
-    });
+  /** Compares one page of staging with its source, and repairs it. The first has no cursor. */
+  public CompletableFuture<SourceAudits.Answer> audit(@Nullable String cursor) {
+    return inBackground(() -> deployed().audits.page(cursor));
+  }
+
+  /** How far each group's background audit has come. */
+  public CompletableFuture<List<AuditStatus>> audits() {
+    Deployment current = deployment;
+    return current == null ? completedFuture(List.of()) : inBackground(current.audits::status);
   }
 
   /** Lets a paused source go on, as its status describes. */

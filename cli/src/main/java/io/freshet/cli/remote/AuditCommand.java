@@ -3,7 +3,9 @@ package io.freshet.cli.remote;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -24,7 +26,7 @@ public final class AuditCommand extends RemoteCommand {
   @Option(
       names = "--sources",
       description =
-          "Compares staging with the lookups instead, and announces the versions that were never sent. It asks them about every item.")
+          "Compares staging with the lookups and PostgreSQL tables instead, and writes the changes that were never sent. It asks them about every item.")
   private boolean sources;
 
   @Override
@@ -37,6 +39,7 @@ public final class AuditCommand extends RemoteCommand {
     long unchecked = 0;
     long missed = 0;
     ArrayNode examples = JsonNodeFactory.instance.arrayNode();
+    Set<String> problems = new LinkedHashSet<>();
     String cursor = null;
     do {
       JsonNode page =
@@ -44,6 +47,9 @@ public final class AuditCommand extends RemoteCommand {
               Request.of("POST", "/v1/audit/sources").with("cursor", cursor).safeToRepeat());
       compared += page.path("compared").asLong();
       unchecked += page.path("unchecked").asLong();
+      if (page.has("problem") && problems.size() < EXAMPLES) {
+        problems.add(page.get("problem").asString());
+      }
       missed += page.path("missed").size();
       page.path("missed")
           .valueStream()
@@ -54,7 +60,7 @@ public final class AuditCommand extends RemoteCommand {
 
     boolean equal = missed == 0 && unchecked == 0;
     String summary =
-        "Compared %,d values: %,d had a newer version, which is now announced. %,d could not be checked."
+        "Compared %,d values: %,d had a change that was never sent, and are now repaired. %,d could not be checked."
             .formatted(compared, missed, unchecked);
     print(
         object()
@@ -62,10 +68,12 @@ public final class AuditCommand extends RemoteCommand {
             .put("compared", compared)
             .put("unchecked", unchecked)
             .put("missed", missed)
-            .set("examples", examples),
+            .set("examples", examples)
+            .putPOJO("problems", problems),
         _ -> {
           say(summary);
           examples.forEach(example -> say("  " + TextTable.text(example)));
+          problems.forEach(problem -> say("  ! " + problem));
         });
     return equal ? 0 : 1;
   }

@@ -51,6 +51,13 @@ public final class StatusCommand extends RemoteCommand {
             .column("oldest owed", group -> group.path("owed_ms").asLong() + " ms"));
     section(status.path("sources"), SourcesCommand.table());
     section(
+        status.path("source_audits"),
+        new TextTable()
+            .column("audit of", audit -> audit.path("group").asString())
+            .properties("passes", "compared", "unchecked", "repaired")
+            .column("last repaired", audit -> audit.path("last_repaired").asString(""))
+            .column("problem", audit -> audit.path("problem").asString("")));
+    section(
         status.path("nodes"),
         new TextTable()
             .column("node", node -> node.path("id").asString())

@@ -1,15 +1,12 @@
 package io.freshet.server.routes;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.assembly.audit.wire.AuditCursor;
 import io.freshet.assembly.audit.wire.Verdict;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.ItemId;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
-import io.freshet.sources.MissedEvents;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -26,11 +23,6 @@ final class AuditRoutes {
 
   private record Item(String id, String kind) {}
 
-  private record SourcePage(
-      int compared, int unchecked, List<MissedEvents.Missed> missed, @Nullable String cursor) {}
-
-  private static final int ROWS_ASKED_OF_SOURCES = 100;
-
   private final Backend backend;
 
   AuditRoutes(Backend backend) {
@@ -44,35 +36,7 @@ final class AuditRoutes {
   }
 
   private CompletableFuture<Reply> sourcePage(Call call) {
-    if (backend.configuration().groups().stream()
-        .noneMatch(group -> group.lookup() != null && group.link() == null)) {
-      throw new InvalidInputException(
-          "no group of items has a lookup, so no source can be read back");
-    }
-    int shards = backend.map().shards().size();
-    AuditCursor cursor = parse(call, shards);
-    ItemId from =
-        cursor.getFrom().isEmpty() ? null : ItemId.fromUtf8(cursor.getFrom().toByteArray());
-    return backend
-        .staging()
-        .scan(cursor.getShard(), 0, from, ROWS_ASKED_OF_SOURCES)
-        .thenCompose(page -> {
-          ItemId next = page.next();
-          AuditCursor following =
-              next == null
-                  ? startOf(cursor.getShard() + 1)
-                  : cursor.toBuilder().setFrom(ByteString.copyFrom(next.utf8())).build();
-          return backend
-              .sources()
-              .repairMissed(page.items())
-              .thenApply(result ->
-                  Reply.value(
-                      new SourcePage(
-                          result.compared(),
-                          result.unchecked(),
-                          result.missed(),
-                          encode(following, shards))));
-        });
+    return backend.sources().audit(call.parameter("cursor")).thenApply(Reply::value);
   }
 
   private CompletableFuture<Reply> page(Call call) {

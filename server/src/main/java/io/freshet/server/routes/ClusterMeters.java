@@ -2,6 +2,7 @@ package io.freshet.server.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
@@ -9,6 +10,7 @@ import io.freshet.control.Placement;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.sources.SourceStatus;
+import io.freshet.sources.audit.AuditStatus;
 import io.freshet.staging.Staging;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -57,14 +59,19 @@ final class ClusterMeters {
         self.equals(control.leader())
             ? backend.attempt(backend.sources().status())
             : completedFuture(Optional.empty());
-    return shards.thenAcceptBothAsync(
-        sources,
-        (statuses, sourceStatuses) -> {
-          recordNodes(map, control);
-          recordShards(map == null ? null : map.configuration(), statuses);
-          recordSources(sourceStatuses.orElse(List.of()));
-        },
-        executor);
+    CompletableFuture<Optional<List<AuditStatus>>> audits =
+        self.equals(control.leader())
+            ? backend.attempt(backend.sources().audits())
+            : completedFuture(Optional.empty());
+    return CompletableFuture.allOf(shards, sources, audits)
+        .thenRunAsync(
+            () -> {
+              recordNodes(map, control);
+              recordShards(map == null ? null : map.configuration(), shards.join());
+              recordSources(sources.join().orElse(List.of()));
+              recordAudits(Maps.uniqueIndex(audits.join().orElse(List.of()), AuditStatus::group));
+            },
+            executor);
   }
 
   private void recordNodes(@Nullable ClusterMap map, ControlStatus control) {
@@ -146,6 +153,27 @@ final class ClusterMeters {
         "source",
         sources,
         parts -> (double) parts.stream().mapToLong(SourceStatus::deadLetters).sum());
+  }
+
+  private void recordAudits(Map<String, AuditStatus> audits) {
+    set(
+        "source.audit.compared",
+        "Values that the audit has compared with their source",
+        "group",
+        audits,
+        audit -> (double) audit.compared());
+    set(
+        "source.audit.repaired",
+        "Changes that were never sent, and that the audit has written",
+        "group",
+        audits,
+        audit -> (double) audit.repaired());
+    set(
+        "source.audit.pass.age.seconds",
+        "Since the audit last ended a whole pass",
+        "group",
+        audits,
+        audit -> audit.sincePassMs() / 1e3);
   }
 
   private void set(String name, String description, double value) {

@@ -7,6 +7,7 @@ import io.freshet.control.Placement;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.sources.SourceStatus;
+import io.freshet.sources.audit.AuditStatus;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,8 @@ record ClusterStatus(
     List<Node> nodes,
     List<Shard> shards,
     Map<String, Freshness> groups,
-    List<SourceStatus> sources) {
+    List<SourceStatus> sources,
+    List<AuditStatus> sourceAudits) {
 
   /** The delay within which a healthy cluster promises to serve a change. */
   private static final Duration PROMISED = Duration.ofSeconds(5);
@@ -76,7 +78,19 @@ record ClusterStatus(
     String why =
         control.problem() == null ? "this node has not joined its cluster yet" : control.problem();
     return new ClusterStatus(
-        false, true, List.of(why), "", 0, 0, self, null, List.of(), List.of(), Map.of(), List.of());
+        false,
+        true,
+        List.of(why),
+        "",
+        0,
+        0,
+        self,
+        null,
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        List.of());
   }
 
   static ClusterStatus of(
@@ -85,7 +99,8 @@ record ClusterStatus(
       ControlStatus control,
       List<String> missingCopies,
       List<Optional<Staging.ShardStatus>> statuses,
-      @Nullable List<SourceStatus> sources) {
+      @Nullable List<SourceStatus> sources,
+      List<AuditStatus> sourceAudits) {
     List<Staging.ShardStatus> answered = statuses.stream().flatMap(Optional::stream).toList();
     Configuration configuration = map.configuration();
     Map<String, Freshness> groups = new LinkedHashMap<>();
@@ -124,7 +139,8 @@ record ClusterStatus(
         map.nodes().values().stream().map(ClusterStatus::node).toList(),
         shards,
         groups,
-        sources == null ? List.of() : sources);
+        sources == null ? List.of() : sources,
+        sourceAudits);
   }
 
   static boolean isWorking(SourceStatus source) {

@@ -33,6 +33,7 @@ final class StatusRoutes {
     }
     var shards = backend.shardStatuses();
     var sources = backend.attempt(backend.sources().status());
+    var audits = backend.attempt(backend.sources().audits());
     var copies =
         backend
             .admin()
@@ -41,7 +42,7 @@ final class StatusRoutes {
             .thenCombine(
                 backend.audits().problems(),
                 (missing, damaged) -> Stream.concat(missing.stream(), damaged.stream()).toList());
-    return CompletableFuture.allOf(copies, shards, sources)
+    return CompletableFuture.allOf(copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->
                 Reply.value(
@@ -51,7 +52,8 @@ final class StatusRoutes {
                         control,
                         copies.join(),
                         shards.join(),
-                        sources.join().orElse(null))),
+                        sources.join().orElse(null),
+                        audits.join().orElse(List.of()))),
             call.eventLoop());
   }
 }

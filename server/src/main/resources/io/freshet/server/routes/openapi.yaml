@@ -181,7 +181,7 @@ paths:
   /v1/audit/sources:
     post:
       operationId: auditSourcesPage
-      summary: Asks the lookups about one page of items, and announces the versions that were never sent.
+      summary: Compares one page of a group with its lookup or table, and writes the changes that were never sent.
       x-roles: [admin]
       parameters:
         - {name: cursor, in: query, schema: {type: string}, description: From the last page; none for the first.}
@@ -196,6 +196,7 @@ paths:
                 properties:
                   compared: {type: integer}
                   unchecked: {type: integer}
+                  problem: {type: string, description: Why some values are unchecked.}
                   cursor: {type: string}
                   missed:
                     type: array
@@ -967,6 +968,21 @@ components:
               owed: {type: integer}
               owed_ms: {type: integer}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        source_audits:
+          type: array
+          description: Each group's background audit against its source. The counts are of all its passes.
+          items:
+            type: object
+            required: [group, passes, since_pass_ms, compared, unchecked, repaired]
+            properties:
+              group: {type: string}
+              passes: {type: integer}
+              since_pass_ms: {type: integer, description: "Since the last whole pass ended, or the first began."}
+              compared: {type: integer}
+              unchecked: {type: integer}
+              repaired: {type: integer}
+              last_repaired: {type: string}
+              problem: {type: string, description: What went wrong with the last page.}
     Error:
       type: object
       required: [error]

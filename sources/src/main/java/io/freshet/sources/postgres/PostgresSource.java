@@ -5,6 +5,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
+import io.freshet.sources.audit.Check;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
@@ -17,12 +18,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: postgres}. */
 public final class PostgresSource implements Source {
   final Database database;
   final String publication;
+  final int auditPerSecond;
 
   private final String name;
   private final List<TableMapping> mappings;
@@ -33,8 +36,9 @@ public final class PostgresSource implements Source {
    */
   public PostgresSource(String name, Setting block, Configuration configuration) {
     this.name = name;
-    block.allowOnly("type", "url", "user", "password", "publication", "tables");
+    block.allowOnly("type", "url", "user", "password", "publication", "tables", "audit_per_second");
     database = new Database(block.get("url"), block);
+    auditPerSecond = Settings.auditRate(block);
     managesPublication = !block.get("publication").isGiven();
     publication = Settings.text(block.get("publication"), Slots.sqlName(name));
     if (!publication.matches("[a-z_][a-z0-9_]{0,62}")) {
@@ -74,6 +78,11 @@ public final class PostgresSource implements Source {
               "cannot use the database: " + Activity.describe(e),
               "check url, user and password, and the server's pg_hba.conf"));
     }
+  }
+
+  @Override
+  public Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
+    return Optional.of(new TableCheck(this, context, group, activity));
   }
 
   /** A row that could not be used is owed, so the connector is already reading it again. */

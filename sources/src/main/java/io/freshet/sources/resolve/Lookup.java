@@ -11,7 +11,6 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
@@ -100,13 +99,6 @@ public final class Lookup implements Payer, Running {
     CompletableFuture<Change> answer = askReplica(id, version, claim.priority());
     return (claim.tries() == 0 ? judged(answer) : answer)
         .exceptionallyCompose(_ -> askPrimary.get());
-  }
-
-  /** The version that the source's replica holds, if it names one. Debts go first. */
-  public CompletableFuture<Optional<Version>> versionAtSource(ItemId id) {
-    return replica
-        .ask(id, Endpoint.Priority.RETRY, PATIENCE)
-        .thenApply(found -> Optional.ofNullable(found.version()));
   }
 
   private CompletableFuture<Change> askReplica(

@@ -25,6 +25,7 @@ public final class LookupSettings {
   final Copy replica;
   final @Nullable Copy primary;
   final int primaryPerSecond;
+  final int auditPerSecond;
 
   /**
    * @throws InvalidInputException naming the cause and the place
@@ -37,6 +38,7 @@ public final class LookupSettings {
         "url",
         "primary_url",
         "primary_per_second",
+        "audit_per_second",
         "batch_size",
         "concurrency",
         "timeout_ms",
@@ -53,6 +55,7 @@ public final class LookupSettings {
     replica = reader.apply(block.get("url"));
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     primaryPerSecond = Settings.integer(budget, 1, 1_000_000, 100);
+    auditPerSecond = Settings.auditRate(block);
   }
 
   private static Copy sqlCopy(Setting block, Setting url, GroupSpec group) {

@@ -3,11 +3,13 @@ package io.freshet.sources.stream;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.audit.Check;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
@@ -29,6 +31,11 @@ public interface Source {
    * @throws InvalidInputException if it still cannot be used
    */
   List<Change> reread(JsonNode event);
+
+  /** The way to compare one of its groups with the source, if the source can be read back. */
+  default Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
+    return Optional.empty();
+  }
 
   /** Lets a paused connector go on. */
   default void resume(Context context) throws InterruptedException {

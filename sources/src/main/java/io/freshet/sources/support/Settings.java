@@ -18,6 +18,11 @@ public final class Settings {
     return setting.isGiven() ? (int) setting.integer(min, max) : absent;
   }
 
+  /** How many values a second a source's background audit asks for. */
+  public static int auditRate(Setting block) {
+    return integer(block.get("audit_per_second"), 0, 100_000, 20);
+  }
+
   public static String text(Setting setting, String absent) {
     return setting.isGiven() ? setting.text() : absent;
   }

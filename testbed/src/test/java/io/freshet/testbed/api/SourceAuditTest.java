@@ -39,7 +39,7 @@ class SourceAuditTest {
     String yaml =
         Caller.YAML.replace(
             "    hide_when:",
-            "    lookup: {url: 'http://127.0.0.1:%d/{id}'}\n    hide_when:"
+            "    lookup: {url: 'http://127.0.0.1:%d/{id}', audit_per_second: 0}\n    hide_when:"
                 .formatted(source.getAddress().getPort()));
     try (LocalCluster cluster =
         LocalCluster.builder(folder).nodes(1).yaml(yaml).jvmOptions("-Xmx512m").start()) {

@@ -1,0 +1,121 @@
+package io.freshet.sources.resolve;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.audit.Check;
+import io.freshet.sources.audit.Place;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Origin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the values that a lookup holds in a newer version than staging has heard of, and announces
+ * those versions. A copy that lags can hide a missed event, but cannot make one up.
+ *
+ * <p>It never asks the primary. It has requests and a circuit breaker of its own, so that neither
+ * its load nor its failures hold up a lookup that is owed.
+ */
+public final class LookupCheck implements Check {
+  private static final int MOST_OPEN_REQUESTS = 4;
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** An event that is on its way gets this long to arrive, before it counts as missed. */
+  private static final Duration GRACE = Duration.ofSeconds(5);
+
+  private final Context context;
+  private final GroupSpec group;
+  private final int perSecond;
+  private final Secrets secrets = new Secrets();
+  private final Endpoint<ItemId, Found> replica;
+
+  public LookupCheck(Context context, LookupSettings settings) {
+    this.context = context;
+    group = settings.group;
+    perSecond = settings.auditPerSecond;
+    Endpoint.Limits limits = settings.replica.limits();
+    replica =
+        new Endpoint<>(
+            "url",
+            settings.replica.transport().apply(secrets),
+            new Endpoint.Limits(
+                limits.batchSize(), Math.clamp(limits.concurrency() / 4, 1, MOST_OPEN_REQUESTS)),
+            Budget.UNLIMITED);
+  }
+
+  @Override
+  public int perSecond() {
+    return perSecond;
+  }
+
+  @Override
+  public Page page(Place place, int rows, Mode mode) throws InterruptedException {
+    Place.Cells cells = place.scan(context, group, rows);
+    Map<ItemId, CompletableFuture<Found>> answers = new LinkedHashMap<>();
+    cells
+        .byId()
+        .keySet()
+        .forEach(id -> answers.put(id, replica.ask(id, Endpoint.Priority.RETRY, PATIENCE)));
+    List<Change.Announce> newer = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (Map.Entry<ItemId, Cell> held : cells.byId().entrySet()) {
+      try {
+        Version version = Task.await(requireNonNull(answers.get(held.getKey()))).version();
+        if (version != null && version.isAfter(held.getValue().latest())) {
+          newer.add(new Change.Announce(held.getKey(), group.id(), version));
+        }
+      } catch (RuntimeException e) {
+        problems.add(describe(e));
+      }
+    }
+    List<Missed> missed = newer.isEmpty() ? List.of() : announce(newer, problems);
+    return new Page(
+        answers.size() - problems.size(),
+        problems.size(),
+        problems.isEmpty() ? "" : problems.getFirst(),
+        missed,
+        cells.next());
+  }
+
+  /** Staging's answer tells a version that was missed from one that has arrived meanwhile. */
+  private List<Missed> announce(List<Change.Announce> newer, List<String> problems)
+      throws InterruptedException {
+    Thread.sleep(GRACE);
+    List<WriteResult> results =
+        Task.await(context.writer().write(context.configuration(), Origin.live("audit"), newer));
+    List<Missed> missed = new ArrayList<>();
+    for (int i = 0; i < newer.size(); i++) {
+      Change.Announce one = newer.get(i);
+      switch (results.get(i).outcome()) {
+        case APPLIED ->
+            missed.add(new Missed(one.id().toString(), group.name(), one.version().toString()));
+        case DUPLICATE, SUPERSEDED, DELETED -> {}
+        default -> problems.add("staging answers " + results.get(i).outcome().label());
+      }
+    }
+    return missed;
+  }
+
+  @Override
+  public String describe(Throwable failure) {
+    return secrets.redact(Activity.describe(failure));
+  }
+
+  @Override
+  public void close() {
+    replica.close();
+  }
+}
