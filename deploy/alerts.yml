@@ -75,6 +75,13 @@ groups:
           summary: "Source {{ $labels.source }} has events that could not be used."
           runbook: docs/monitoring.md#freshetdeadletters
 
+      - alert: FreshetMissedEvents
+        expr: delta(max by (job, group) (freshet_source_audit_repaired)[1h:1m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The source of {{ $labels.group }} made changes that it never sent."
+          runbook: docs/monitoring.md#freshetmissedevents
+
       - alert: FreshetDiskFilling
         expr: freshet_disk_free_bytes < 1e9 or predict_linear(freshet_disk_free_bytes[2h], 12 * 3600) < 0
         for: 15m

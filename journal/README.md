@@ -44,6 +44,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The JVM on two cores](jvm-on-two-cores.md) | Which compiler and collector flags pay? Less inlining, G1, and huge pages. |
 | [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
+| [Analyzers](analyzers.md) | How do fields of different languages share one query? The same words everywhere, and a marked stem beside each. |
 | [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |
 | [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load in any order and into any number of shards. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |

@@ -47,5 +47,32 @@ three. `AuditTest` audits three processes under puts, takedowns, announcements a
 
 **Against the sources.** A source that is ahead of staging may only have an event on its way. So the
 audit waits 5 s and then announces the version: staging's own answer, `applied` or `superseded`, says
-whether it was missed, and the repair is an ordinary write. It does not run in the background, since
-asking a user's database about every item is a load that they must choose.
+whether it was missed, and the repair is an ordinary write.
+
+## Against the sources, all the time
+
+An audit that runs only on request finds nothing that nobody suspects, and a stale value is by its nature
+unsuspected. So it now runs by default, at 20 values a second for each group, and covers PostgreSQL tables.
+
+**A table has no version to compare.** A lookup's reply names one, and staging's own answer to the announcement
+settles every race. A row has only its values, and a difference may be a change on its way in either direction:
+the log may be behind the table, and the table may be behind the log, since a commit that waits for a synchronous
+standby is delivered before any query sees it.
+
+| Option | Why not |
+|---|---|
+| Announce a higher version, and let the connector's row fetcher pay it | It withholds the value meanwhile, also on a false alarm, and parents have no fetcher |
+| Believe a difference that is seen twice | A stalled connector, or a commit that waits for a standby, differs for as long as one likes |
+| Compare inside the connector, by its watermark in memory | Only that node could audit, so a request would need routing |
+| **Two marks in the log, awaited at the slot's confirmed position** | Chosen. Any node can do it, and a clean page writes nothing to the database. The driver reports every 2 s, so a repair takes up to 4 s |
+
+Only the last was built. `PostgresAuditTest` plants damage on a real server, by turning the publication off and on
+inside one transaction. It also audits under a held stream with constant updates, holds a repair back until a newer
+write has landed, and audits a commit that waits for an absent standby.
+
+**Deletes are final, so they are guarded.** A page of staging is in hash order, and so a random sample. If most of it
+is gone, the audit starts a new epoch, whose sweep already knows how to ask for approval. A detached partition is the
+likeliest way for rows to vanish with no event, and it may be attached again, so those rows are deleted only on request.
+
+**Lookups** get requests and a circuit breaker of their own. On the shared ones, a source that fails for items it
+does not know would have opened the breaker for owed values too.

@@ -81,7 +81,6 @@ the switch waits for the returned node, which must first catch up on the index t
 
 ## Not built
 
-- An analyzer option. A query's words are analyzed once for all fields, so it would have changed matching too.
 - A change of `versions`, `link` or `owner`, and a type change in a linked group, whose parents no scan visits.
 - A scan's place is in the assembler's memory. After an election that shard's scan starts again, though
   the replica skips the records that it holds.
