@@ -125,7 +125,7 @@ final class Controller {
   private void tell(List<String> nodes, List<Delta> deltas) {
     Bulletin bulletin =
         Bulletin.newBuilder().setCluster(machine.layout().cluster()).addAllDeltas(deltas).build();
-    nodes.forEach(node -> env.rpc().send(new NodeId(node), Protocol.BULLETIN, bulletin));
+    Broadcast.tell(env.rpc(), nodes, bulletin);
   }
 
   private void tick() {

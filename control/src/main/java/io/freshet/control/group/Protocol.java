@@ -1,6 +1,7 @@
 package io.freshet.control.group;
 
 import io.freshet.control.wire.Bulletin;
+import io.freshet.control.wire.Chain;
 import io.freshet.control.wire.Hello;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
@@ -13,6 +14,7 @@ public final class Protocol {
       new Rpc.Method<>("control.request", Request.parser(), Reply.parser());
   public static final Rpc.Signal<Bulletin> BULLETIN =
       new Rpc.Signal<>("control.bulletin", Bulletin.parser());
+  public static final Rpc.Signal<Chain> CHAIN = new Rpc.Signal<>("control.chain", Chain.parser());
   public static final Rpc.Signal<Hello> HELLO = new Rpc.Signal<>("control.hello", Hello.parser());
 
   private static final int MIN_HEARTBEAT_MILLIS = 250;

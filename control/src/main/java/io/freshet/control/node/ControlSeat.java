@@ -5,11 +5,13 @@ import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
+import io.freshet.control.group.Broadcast;
 import io.freshet.control.group.ControlMachine;
 import io.freshet.control.group.ControlServer;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Bulletin;
+import io.freshet.control.wire.Chain;
 import io.freshet.control.wire.Hello;
 import io.freshet.control.wire.Reply;
 import io.freshet.model.InvalidInputException;
@@ -75,6 +77,7 @@ public final class ControlSeat implements ControlServer.Seat {
             store -> new ControlMachine(env.loop(), local.worker(), store),
             this::replicaChanged);
     env.rpc().listen(Protocol.BULLETIN, this::read);
+    env.rpc().listen(Protocol.CHAIN, (_, chain) -> readAndPassOn(chain));
     env.rpc().listen(Protocol.HELLO, (from, _) -> greeted(from));
     local.onSave(this::followLayout);
     env.loop().execute(this::start);
@@ -168,6 +171,13 @@ public final class ControlSeat implements ControlServer.Seat {
       if (layout.exists()) {
         local.apply(bulletin.getDeltasList());
       }
+    }
+  }
+
+  private void readAndPassOn(Chain chain) {
+    Broadcast.passOn(env.rpc(), chain);
+    if (chain.getBulletin().getCluster().equals(local.latest().cluster())) {
+      local.apply(chain.getBulletin().getDeltasList());
     }
   }
 
