@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -166,12 +167,15 @@ public final class BenchCommand implements Subcommand {
     Scratch scratch = local.scratch();
     running.register(scratch::close);
     ModerationSource moderation = null;
+    HostAndPort listener = remote.lookupListener();
     if (scenario != null) {
       running.register(scenario::close);
+      if (listener != null) {
+        scenario.listenOn(listener.getHost());
+      }
       scenario.setUp(scale, Files.createDirectory(scratch.path().resolve("scenario")));
       moderation = scenario.moderation(plan.catalogue());
     }
-    HostAndPort listener = remote.lookupListener();
     if (moderation == null && !noLookups && listener != null) {
       ModerationService service = new ModerationService(plan.catalogue(), listener);
       running.register(service::close);
@@ -216,7 +220,7 @@ public final class BenchCommand implements Subcommand {
       Measurement.put(about, "loaded_items_per_second", rate);
       progress("loaded %,.0f items a second".formatted(rate));
     } else {
-      driver.resume(remote.resume, load.mix);
+      driver.resume(Collections.min(remote.resume), Collections.max(remote.resume), load.mix);
     }
     List<Measurement> measured = new ArrayList<>();
     if (!phases.isEmpty()) {

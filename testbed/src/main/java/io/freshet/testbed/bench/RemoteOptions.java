@@ -40,7 +40,7 @@ final class RemoteOptions {
   @Option(
       names = "--lookup-address",
       description =
-          "This machine's host:port, at which the nodes can look moderation up. It needs --configure.")
+          "This machine's host, or host:port, at which the nodes can look moderation up. It needs --configure.")
   @Nullable String lookupAddress;
 
   @Option(names = "--load-only", description = "Loads the items, and stops.")
@@ -49,10 +49,11 @@ final class RemoteOptions {
   @Option(
       names = "--resume",
       paramLabel = "CHANGE",
+      split = ",",
       description =
           "Skips the load, and goes on from the next change that an earlier run with the same seed,"
-              + " items, part and mix printed: 0 after --load-only.")
-  @Nullable Long resume;
+              + " items, part and mix printed: 0 after --load-only. To change --parts, list what every part printed.")
+  @Nullable List<Long> resume;
 
   @Option(
       names = "--start-at",

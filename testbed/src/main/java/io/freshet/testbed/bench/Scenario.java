@@ -33,6 +33,9 @@ public interface Scenario extends AutoCloseable {
     return null;
   }
 
+  /** Names this machine as the nodes reach it, if they can. It is called before {@link #setUp}. */
+  default void listenOn(String host) {}
+
   /**
    * Starts what the scenario needs, before the cluster starts.
    *

@@ -106,12 +106,23 @@ public final class Driver {
         .toList();
   }
 
-  /** Takes up a cluster that earlier runs with this plan and mix have brought to a change. */
-  public void resume(long nextChange, Mix mix) {
+  /**
+   * Takes up a cluster that earlier runs with this seed, items and mix have brought to a change.
+   *
+   * @param surelySent the changes from here on may be missing, and are sent first
+   */
+  public void resume(long surelySent, long nextChange, Mix mix) {
     ChangeStream stream = new ChangeStream(plan.seed(), plan.items(), mix);
-    LongStream.range(0, nextChange)
+    LongStream.range(0, surelySent)
         .parallel()
         .forEach(number -> ledger.acknowledged(stream.at(number)));
+    Iterator<Write> doubtful =
+        LongStream.range(surelySent, nextChange)
+            .mapToObj(stream::at)
+            .filter(write -> plan.owns(write.item()))
+            .iterator();
+    Iterators.partition(doubtful, Plan.BATCH)
+        .forEachRemaining(batch -> sender.send(batch, Lane.LIVE));
     position.set(nextChange);
     resumedAt = nextChange;
   }

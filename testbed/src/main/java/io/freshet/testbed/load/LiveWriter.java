@@ -66,7 +66,7 @@ final class LiveWriter {
         }
         last = until < now && (!full || isFlatOut() || now - until > OVERTIME.toNanos());
         if (!full) {
-          Tasks.sleepUntil(now + Plan.BATCH_GAP.toNanos());
+          Tasks.sleepUntil(now + Plan.BATCH_GAP.toNanos() * plan.parts());
         }
       }
     }

@@ -16,7 +16,7 @@ public record Plan(long seed, int items, int part, int parts, int connections) {
   /** The most changes in one request. */
   public static final int BATCH = 2000;
 
-  /** The least time between two requests that are not full. */
+  /** The least time between two requests that are not full, on average over all load machines. */
   public static final Duration BATCH_GAP = Duration.ofMillis(5);
 
   public Plan {

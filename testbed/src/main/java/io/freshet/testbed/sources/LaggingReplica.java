@@ -42,6 +42,7 @@ public final class LaggingReplica implements Scenario {
 
   private @Nullable Servers servers;
   private long backfill;
+  private String host = PostgresServer.LOOPBACK;
 
   @Override
   public String name() {
@@ -54,9 +55,15 @@ public final class LaggingReplica implements Scenario {
   }
 
   @Override
+  public void listenOn(String address) {
+    host = address;
+  }
+
+  @Override
   public void setUp(double scale, Path folder) throws IOException {
     backfill = Math.round(FULL_BACKFILL * scale);
-    PostgresServer primary = PostgresServer.start("log_parameter_max_length=0", "max_wal_size=4GB");
+    PostgresServer primary =
+        PostgresServer.startOn(host, "log_parameter_max_length=0", "max_wal_size=4GB");
     primary.execute(
         PostgresServer.DATABASE,
         RealSources.resource("tables.sql")

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 /** A PostgreSQL server of the machine's own installation, set up for logical replication. */
 public final class PostgresServer implements AutoCloseable {
   public static final String DATABASE = "postgres";
+  static final String LOOPBACK = "127.0.0.1";
   private static final String USER = "quillmarket";
 
   /** The server refuses to run as root. */
@@ -33,10 +35,12 @@ public final class PostgresServer implements AutoCloseable {
   private final ServerProcess process = new ServerProcess("postgres");
   private final Path programs = findPrograms();
   private final int port = ServerProcess.freePort();
+  private final String host;
   private final String password;
   private final List<String> settings;
 
-  private PostgresServer(String password, List<String> settings) throws IOException {
+  private PostgresServer(String host, String password, List<String> settings) throws IOException {
+    this.host = host;
     this.password = password;
     this.settings = settings;
     if (IS_ROOT) {
@@ -54,7 +58,13 @@ public final class PostgresServer implements AutoCloseable {
    * @param settings each as {@code name=value}
    */
   public static PostgresServer start(String... settings) throws IOException {
-    PostgresServer server = new PostgresServer(UUID.randomUUID().toString(), List.of(settings));
+    return startOn(LOOPBACK, settings);
+  }
+
+  /** A server that also listens at this host, which its URLs then name. */
+  static PostgresServer startOn(String host, String... settings) throws IOException {
+    PostgresServer server =
+        new PostgresServer(host, UUID.randomUUID().toString(), List.of(settings));
     Files.writeString(server.process.folder.resolve("password"), server.password);
     server.process.run(
         server.command(
@@ -68,6 +78,10 @@ public final class PostgresServer implements AutoCloseable {
             "--encoding=UTF8",
             "--no-locale",
             "--no-sync"));
+    Files.writeString(
+        server.process.folder.resolve("data/pg_hba.conf"),
+        "host all all all scram-sha-256\nhost replication all all scram-sha-256\n",
+        StandardOpenOption.APPEND);
     server.restart();
     return server;
   }
@@ -75,7 +89,7 @@ public final class PostgresServer implements AutoCloseable {
   /** Starts a streaming replica that applies each commit so long after the primary made it. */
   public PostgresServer startReplica(Duration delay) throws IOException {
     PostgresServer replica =
-        new PostgresServer(password, List.of("recovery_min_apply_delay=" + delay.toMillis()));
+        new PostgresServer(host, password, List.of("recovery_min_apply_delay=" + delay.toMillis()));
     replica.process.run(
         replica.command(
             "pg_basebackup",
@@ -97,7 +111,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** For another role that has the same password. */
   public String url(String role, String database) {
-    return "postgresql://%s:%s@127.0.0.1:%d/%s".formatted(role, password, port, database);
+    return "postgresql://%s:%s@%s:%d/%s".formatted(role, password, host, port, database);
   }
 
   public String password() {
@@ -135,7 +149,7 @@ public final class PostgresServer implements AutoCloseable {
     ProcessBuilder command = command("postgres", "-D", "data", "-p", Integer.toString(port));
     Stream.concat(
             Stream.of(
-                "listen_addresses=127.0.0.1",
+                "listen_addresses=" + (host.equals(LOOPBACK) ? host : LOOPBACK + "," + host),
                 "unix_socket_directories=",
                 "dynamic_shared_memory_type=mmap",
                 "wal_level=logical",

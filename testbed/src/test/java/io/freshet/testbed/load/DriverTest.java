@@ -141,7 +141,7 @@ class DriverTest {
     first.run(PHASE, window -> first.bulkLoad(window, ITEMS, 2));
 
     Driver second = driver(0, 1);
-    second.resume(first.position(), Mix.QUILLMARKET);
+    second.resume(first.position() - 100, first.position(), Mix.QUILLMARKET);
     second.setPatience(Duration.ZERO);
     second.verify(Integer.MAX_VALUE);
 
