@@ -60,6 +60,7 @@ public final class QueryCoordinator {
     this.cluster = cluster;
     this.cuts = new CutReader(loop, cuts);
     this.replicas = new ReplicaChooser(environment);
+    QueryRelay.serve(environment, cluster, replicas);
   }
 
   /** Runs the search that {@code docs/search.md} describes. It parses on the calling thread. */

@@ -41,7 +41,8 @@ public final class QueryServer {
   private static final int MAX_OPEN_CALLS = 1024;
 
   private final Environment environment;
-  private final Views views;
+  private final HeldViews views;
+  private final CallQueue queue;
   private final SegmentCache cache;
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
@@ -49,11 +50,29 @@ public final class QueryServer {
   /** Starts to serve. */
   public QueryServer(Environment environment, Views views) {
     this.environment = environment;
-    this.views = views;
+    this.views = new HeldViews(environment.loop(), views);
+    this.queue = new CallQueue(environment.loop()::nanoTime);
     this.cache = new SegmentCache(environment.heapBytes());
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
-    environment.rpc().serve(Scatter.QUERY, (_, request) -> admit(request));
+    environment
+        .rpc()
+        .serve(
+            Scatter.QUERY,
+            (_, request) ->
+                request.getHoldMillis() > 0 ? completedFuture(hold(request)) : admit(request));
+  }
+
+  private QueryReply hold(QueryRequest request) {
+    Duration time =
+        Duration.ofMillis(Math.min(request.getHoldMillis(), request.getTimeoutMillis()));
+    QueryReply.Builder reply = QueryReply.newBuilder();
+    for (ShardCut cut : request.getShardsList()) {
+      if (!views.hold(cut.getShard(), request.getIndex(), cut.getSequence(), time)) {
+        reply.addMissingShards(cut.getShard());
+      }
+    }
+    return reply.build();
   }
 
   private CompletableFuture<QueryReply> admit(QueryRequest request) {
@@ -77,10 +96,8 @@ public final class QueryServer {
         new Deadline(environment.loop()::nanoTime, Duration.ofMillis(request.getTimeoutMillis()));
     CompletableFuture<QueryReply> answer = new CompletableFuture<>();
     open.incrementAndGet();
-    environment
-        .workers()
-        .queries()
-        .execute(() -> {
+    Runnable work =
+        () -> {
           try {
             answer.complete(run(request, held, deadline, reply));
           } catch (RefusedException e) {
@@ -94,7 +111,13 @@ public final class QueryServer {
             held.values().forEach(IndexView::release);
             open.decrementAndGet();
           }
-        });
+        };
+    if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
+      queue.addSearch(deadline, request.getLot(), work);
+    } else {
+      queue.addRead(work);
+    }
+    environment.workers().queries().execute(() -> queue.take().run());
     return answer;
   }
 

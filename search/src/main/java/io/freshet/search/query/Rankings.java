@@ -36,6 +36,20 @@ final class Rankings {
     return all.subList(Math.min(request.offset(), end), end);
   }
 
+  /** The same replies, with the best hits of all of them in the first, and no others. */
+  static List<QueryReply> withOnlyTheBest(List<QueryReply> replies, int depth) {
+    List<QueryReply> trimmed = new ArrayList<>();
+    for (QueryReply reply : replies) {
+      QueryReply.Builder rest = reply.toBuilder().clearHits().clearNeighbours();
+      if (trimmed.isEmpty()) {
+        rest.addAllHits(merge(replies, QueryReply::getHitsList, depth));
+        rest.addAllNeighbours(merge(replies, QueryReply::getNeighboursList, depth));
+      }
+      trimmed.add(rest.build());
+    }
+    return trimmed;
+  }
+
   private static List<RankedItem> merge(
       List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
     List<RankedItem> merged = new ArrayList<>();

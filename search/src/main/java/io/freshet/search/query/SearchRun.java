@@ -2,6 +2,7 @@ package io.freshet.search.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
@@ -37,30 +38,40 @@ final class SearchRun {
   private final SearchRequest request;
   private final ReplicaChooser replicas;
   private final Attempt attempt;
+  private final BitSet shards;
   private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
+  private boolean fetchesLater;
 
   SearchRun(SearchRequest request, ReplicaChooser replicas, Attempt attempt) {
     this.request = request;
     this.replicas = replicas;
     this.attempt = attempt;
+    this.shards = ShardsInPlay.of(request.search(), attempt.map());
   }
 
   CompletableFuture<SearchResult> run() {
-    BitSet shards = new BitSet();
-    shards.set(0, attempt.map().shards().size());
-    return new Scatter(replicas, attempt, this::searchOf, request.partial())
-        .ask(shards)
-        .thenCompose(this::fetchPage);
+    CompletableFuture<Gathered> ranked =
+        new Scatter(replicas, attempt, this::searchOf, request.partial()).askThroughRelays(shards);
+    if (fetchesLater) {
+      ViewLease lease = new ViewLease(replicas, attempt, shards);
+      ranked.whenComplete((_, _) -> lease.end());
+    }
+    return ranked.thenCompose(this::fetchPage);
   }
 
-  private QueryRequest.Builder searchOf(BitSet shards) {
-    QueryRequest.Builder call = QueryRequest.newBuilder().setSearch(request.search());
+  private QueryRequest.Builder searchOf(BitSet some) {
+    QueryRequest.Builder call = QueryRequest.newBuilder().setSearch(request.search()).setLot(lot());
     Fetch fetch = request.fetch();
-    boolean decidesAlone =
-        shards.cardinality() == attempt.map().shards().size() && !request.isHybrid();
+    boolean decidesAlone = some.equals(shards) && !request.isHybrid();
+    fetchesLater |= fetch != null && !decidesAlone;
     return fetch != null && decidesAlone
         ? call.setFetch(fetch).setFirstHit(request.offset())
         : call;
+  }
+
+  /** As good as random, and the same for every attempt. */
+  private int lot() {
+    return Hashing.murmur3_32_fixed().hashLong(attempt.deadlineNanos()).asInt();
   }
 
   private CompletableFuture<SearchResult> fetchPage(Gathered answers) {

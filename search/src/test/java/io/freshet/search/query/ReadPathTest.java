@@ -114,6 +114,53 @@ class ReadPathTest {
   }
 
   @Test
+  void aSearchThatRanksForLongerThanViewsLastStillFetchesItsHits() {
+    start(1);
+    List<Node> replicas = cluster.nodes.subList(0, 3);
+    replicas.getFirst().queryTime = Duration.ofSeconds(2);
+    IndexView first = replicas.getLast().views.get(2).lastEntry().getValue();
+    for (int round = 1; round < 12; round++) {
+      cluster.world.schedule(
+          Duration.ofMillis(400L * round),
+          () -> {
+            Fence cut = cluster.commit(allTitled("new"));
+            replicas.forEach(node ->
+                node.views
+                    .keySet()
+                    .forEach(shard -> node.dropViews(shard, at -> at < cut.sequence(shard))));
+          });
+    }
+
+    assertThat(cluster.search(EVERYTHING).findValuesAsString("title"))
+        .hasSize(ITEMS)
+        .containsOnly("old");
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(first.tryRetain()).as("the lease ends with the search's time").isFalse();
+  }
+
+  @Test
+  void aSearchThatIsCostlyEverywhereIsNotHedged() {
+    start(2);
+    searchEvery(Duration.ofMillis(5), 20);
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(100));
+    cluster.search("{'fields':[]}");
+    assertThat(hedges()).isZero();
+  }
+
+  @Test
+  void aStragglerIsHedged() {
+    start(2);
+    searchEvery(Duration.ofMillis(5), 20);
+    cluster.nodes.getFirst().queryTime = Duration.ofSeconds(1);
+    assertThat(searchEvery(Duration.ofMillis(500), 6)).allMatch(time -> time.toMillis() < 100);
+    assertThat(hedges()).isPositive();
+  }
+
+  private double hedges() {
+    return cluster.gateway().process.environment().meters().counter("freshet.query.hedges").count();
+  }
+
+  @Test
   void waitForHoldsASearchUntilItsWriteIsInTheCut() {
     start(3);
     Fence token = cluster.publish(allTitled("new"));

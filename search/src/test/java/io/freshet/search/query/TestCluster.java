@@ -18,8 +18,10 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.Workers;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -40,6 +42,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -90,10 +93,11 @@ final class TestCluster implements AutoCloseable, ClusterView {
   private long sequence;
 
   /** A node with its own indexes. It holds every view that it opened until the test drops it. */
-  final class Node implements Views, Cuts {
+  final class Node implements Views, Cuts, Workers {
     final SimulatedNode process;
     final QueryCoordinator queries;
     final Map<Integer, NavigableMap<Long, IndexView>> views = new TreeMap<>();
+    Duration queryTime = Duration.ZERO;
     private final ShardIndexes factory;
     private final Map<Integer, ShardIndex> indexes = new TreeMap<>();
 
@@ -106,7 +110,30 @@ final class TestCluster implements AutoCloseable, ClusterView {
               TestCluster.this,
               this,
               (token, _) -> CompletableFuture.completedFuture(token));
-      new QueryServer(process.environment(), this);
+      Environment real = process.environment();
+      new QueryServer(
+          new Environment(
+              real.loop(),
+              this,
+              real.rpc(),
+              real.disk(),
+              real.heapBytes(),
+              real.meters(),
+              real.defences()),
+          this);
+    }
+
+    @Override
+    public Executor serial(String name) {
+      return process.environment().workers().serial(name);
+    }
+
+    @Override
+    public Executor queries() {
+      Environment real = process.environment();
+      return queryTime.isZero()
+          ? real.workers().queries()
+          : task -> real.loop().schedule(queryTime, task);
     }
 
     @Override

@@ -14,11 +14,15 @@ public final class Deadline {
     this.endNanos = nanoClock.getAsLong() + timeout.toNanos();
   }
 
+  public boolean hasPassed() {
+    return clock.getAsLong() - endNanos > 0;
+  }
+
   /**
    * @throws RefusedException if the time is up
    */
   public void check() {
-    if (clock.getAsLong() - endNanos > 0) {
+    if (hasPassed()) {
       throw new RefusedException(Refusal.TOO_SLOW);
     }
   }

@@ -28,7 +28,7 @@ public final class ReplicaChooser {
   private static final double HEDGES_PER_CALL = 0.05;
 
   private static final double MOST_SAVED_HEDGES = 20;
-  private static final int SLOW_FACTOR = 4;
+
   private static final Duration REVIVAL_PERIOD = Duration.ofMillis(100);
 
   private final Environment environment;
@@ -50,7 +50,12 @@ public final class ReplicaChooser {
     return lagging;
   }
 
-  Loop loop() {
+  /** A number that differs from gateway to gateway, and never changes. */
+  int seat() {
+    return environment.self().address().hashCode();
+  }
+
+  public Loop loop() {
     return environment.loop();
   }
 
@@ -84,10 +89,9 @@ public final class ReplicaChooser {
     return chosen;
   }
 
-  boolean shouldHedge(SearchNode node, Duration waited) {
+  boolean shouldHedge(SearchNode node, boolean straggles) {
     if (!node.isDown()) {
-      boolean unusual = waited.compareTo(node.usualCallTime().multipliedBy(SLOW_FACTOR)) > 0;
-      if (!unusual || savedHedges < 1) {
+      if (!straggles || savedHedges < 1) {
         return false;
       }
       savedHedges--;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -14,8 +16,10 @@ import io.freshet.search.query.route.Gathered.Obstacle;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
 import io.freshet.search.query.wire.ShardItem;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 public final class Scatter {
   public static final Rpc.Method<QueryRequest, QueryReply> QUERY =
       new Rpc.Method<>("query.v1", QueryRequest.parser(), QueryReply.parser());
+
+  public static final Rpc.Method<QueryRequest, RelayedReplies> RELAY =
+      new Rpc.Method<>("query.relay.v1", QueryRequest.parser(), RelayedReplies.parser());
+
+  /** Up to here, sending every call costs a gateway less time than a second hop takes. */
+  private static final int MOST_DIRECT_CALLS = 48;
 
   private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
 
@@ -80,20 +90,48 @@ public final class Scatter {
     return ask(shards, List.of(), Obstacle.NO_REPLICA);
   }
 
+  /**
+   * As {@link #ask}, for a search. If that takes n calls and n is large, about √n relays make √n
+   * each. What a relay fails to get is asked for directly, and so is all of a later attempt.
+   */
+  public CompletableFuture<Gathered> askThroughRelays(BitSet shards) {
+    List<Call> calls = plan(shards, List.of());
+    if (calls.size() > MOST_DIRECT_CALLS && !partial && attempt.earlierFailures() == 0) {
+      int width = IntMath.sqrt(calls.size(), RoundingMode.CEILING);
+      calls = Lists.partition(calls, width).stream().map(this::relayOf).toList();
+    }
+    return gather(shards, calls, Obstacle.NO_REPLICA);
+  }
+
+  /** Each gateway has its own place in a group, which spreads the relays' work. */
+  private Call relayOf(List<Call> group) {
+    BitSet shards = new BitSet();
+    group.forEach(call -> shards.or(call.shards));
+    SearchNode relay = group.get(Math.floorMod(replicas.seat(), group.size())).node;
+    return new Call(relay, shards, List.of(), Kind.RELAYED);
+  }
+
   private CompletableFuture<Gathered> ask(BitSet shards, List<NodeId> tried, Obstacle obstacle) {
-    BitSet unplaced = (BitSet) shards.clone();
+    return gather(shards, plan(shards, tried), obstacle);
+  }
+
+  private List<Call> plan(BitSet shards, List<NodeId> tried) {
     List<Call> calls = new ArrayList<>();
     if (remaining().isPositive()) {
       replicas
           .choose(attempt.map(), shards, tried)
-          .forEach((node, some) -> {
-            unplaced.andNot(some);
-            calls.add(new Call(node, some, tried));
-          });
+          .forEach((node, some) -> calls.add(new Call(node, some, tried, Kind.DIRECT)));
     }
+    return calls;
+  }
+
+  private CompletableFuture<Gathered> gather(BitSet shards, List<Call> calls, Obstacle obstacle) {
+    BitSet unplaced = (BitSet) shards.clone();
+    calls.forEach(call -> unplaced.andNot(call.shards));
     CompletableFuture<Gathered> all = completedFuture(new Gathered(List.of(), unplaced, obstacle));
+    Siblings siblings = new Siblings(calls.size());
     for (Call call : calls) {
-      all = all.thenCombine(call.start(), Gathered::plus);
+      all = all.thenCombine(call.start(siblings), Gathered::plus);
     }
     return all;
   }
@@ -102,23 +140,35 @@ public final class Scatter {
     return Duration.ofNanos(attempt.deadlineNanos() - loop.nanoTime());
   }
 
+  private enum Kind {
+    DIRECT,
+    RELAYED
+  }
+
   /** One call, and the hedge that may stand in for it. */
   private final class Call {
     private final SearchNode node;
     private final BitSet shards;
     private final List<NodeId> tried;
+    private final Kind kind;
     private final long sentNanos = loop.nanoTime();
     private final CompletableFuture<Gathered> outcome = new CompletableFuture<>();
     private @Nullable CompletableFuture<Gathered> hedge;
     private Loop.@Nullable Timer watch;
 
-    Call(SearchNode node, BitSet shards, List<NodeId> triedBefore) {
+    Call(SearchNode node, BitSet shards, List<NodeId> triedBefore, Kind kind) {
+      this.kind = kind;
       this.node = node;
       this.shards = shards;
-      this.tried = Stream.concat(triedBefore.stream(), Stream.of(node.id())).toList();
+      // A relay's failure says nothing of its own replicas, which may be the only ones.
+      this.tried =
+          kind == Kind.RELAYED
+              ? triedBefore
+              : Stream.concat(triedBefore.stream(), Stream.of(node.id())).toList();
     }
 
-    CompletableFuture<Gathered> start() {
+    CompletableFuture<Gathered> start(Siblings siblings) {
+      outcome.thenRun(() -> siblings.finished(waited()));
       Duration timeout = partial ? remaining().dividedBy(4) : remaining();
       QueryRequest.Builder request =
           question
@@ -131,16 +181,24 @@ public final class Scatter {
                   ShardCut.newBuilder()
                       .setShard(shard)
                       .setSequence(attempt.cut().sequence(shard))));
-      watch = loop.schedule(HEDGE_CHECK, this::hedgeIfSlow);
-      node.call(request.build(), timeout)
-          .handle(this::answered)
-          .thenCompose(Function.identity())
-          .whenComplete(this::settle);
+      watch = loop.schedule(HEDGE_CHECK, () -> hedgeIfSlow(siblings));
+      CompletableFuture<CompletableFuture<Gathered>> answer =
+          switch (kind) {
+            case DIRECT ->
+                node.call(request.build(), timeout)
+                    .handle((reply, failure) -> answered(reply, failure, this::take));
+            case RELAYED ->
+                node.relay(request.build(), timeout)
+                    .handle((replies, failure) -> answered(replies, failure, this::takeRelayed));
+          };
+      answer.thenCompose(Function.identity()).whenComplete(this::settle);
       return outcome;
     }
 
-    private CompletableFuture<Gathered> answered(
-        @Nullable QueryReply reply, @Nullable Throwable failure) {
+    private <R> CompletableFuture<Gathered> answered(
+        @Nullable R reply,
+        @Nullable Throwable failure,
+        Function<R, CompletableFuture<Gathered>> use) {
       requireNonNull(watch).cancel();
       if (outcome.isDone()) {
         return outcome;
@@ -149,6 +207,17 @@ public final class Scatter {
         String why = Futures.cause(requireNonNull(failure)).getMessage();
         return askOthers(new Obstacle(node.id() + ": " + why, false));
       }
+      return use.apply(reply);
+    }
+
+    private CompletableFuture<Gathered> takeRelayed(RelayedReplies relayed) {
+      BitSet missing = new BitSet();
+      relayed.getMissingShardsList().forEach(missing::set);
+      Gathered gathered = new Gathered(relayed.getRepliesList(), new BitSet(), Obstacle.NO_REPLICA);
+      return ask(missing).thenApply(gathered::plus);
+    }
+
+    private CompletableFuture<Gathered> take(QueryReply reply) {
       return switch (reply.getRefusal()) {
         case NONE -> askForMissing(reply);
         case BUSY -> askOthers(new Obstacle(node.id() + " has too many queries waiting", true));
@@ -179,11 +248,14 @@ public final class Scatter {
       return hedge != null ? hedge : ask(shards, tried, obstacle);
     }
 
-    private void hedgeIfSlow() {
+    private void hedgeIfSlow(Siblings siblings) {
 
-      if (!replicas.shouldHedge(node, waited())) {
+      // A relay hedges its own calls, so it is given up only if it seems to be gone.
+      boolean straggles =
+          kind == Kind.DIRECT && siblings.isStraggler(waited(), node.usualCallTime());
+      if (!replicas.shouldHedge(node, straggles)) {
         node.probeIfQuietFor(HEDGE_CHECK);
-        watch = loop.schedule(HEDGE_CHECK, this::hedgeIfSlow);
+        watch = loop.schedule(HEDGE_CHECK, () -> hedgeIfSlow(siblings));
         return;
       }
       hedge = ask(shards, tried, new Obstacle(node.id() + " is slow", false));

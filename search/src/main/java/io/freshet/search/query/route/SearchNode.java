@@ -6,6 +6,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
 import java.time.Duration;
 import java.util.BitSet;
@@ -109,6 +110,16 @@ final class SearchNode {
         });
   }
 
+  /** Has the node put a search to others. Its time says nothing of the node's own speed. */
+  CompletableFuture<RelayedReplies> relay(QueryRequest request, Duration timeout) {
+    return rpc.call(id, Scatter.RELAY, request, timeout)
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            heard();
+          }
+        });
+  }
+
   /**
    * Asks whether the node is alive. Its loop answers at once, however long its queries take, which
    * tells a frozen node from one that works hard.
@@ -152,7 +163,7 @@ final class SearchNode {
         lacks.remove(cut.getShard());
       }
     }
-    if (reply.getMissingShardsCount() < request.getShardsCount()) {
+    if (request.getHoldMillis() == 0 && reply.getMissingShardsCount() < request.getShardsCount()) {
       double kept = (1 - RECENCY) * fade(heardNanos);
       callNanos = kept * callNanos + (1 - kept) * tookNanos;
       nanosPerOpenCall = kept * nanosPerOpenCall + (1 - kept) * tookNanos / (1 + ahead);

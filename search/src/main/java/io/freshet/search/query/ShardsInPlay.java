@@ -1,0 +1,45 @@
+package io.freshet.search.query;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
+import io.freshet.model.ItemId;
+import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.Search;
+import java.util.BitSet;
+import java.util.List;
+
+/** Finds the shards that a search must ask. */
+final class ShardsInPlay {
+  private ShardsInPlay() {}
+
+  /** The set is never empty. */
+  static BitSet of(Search search, ClusterMap map) {
+    BitSet shards = new BitSet();
+    for (ByteString id : namedItems(search)) {
+      shards.set(map.shardOf(ItemId.fromUtf8(id.toByteArray())));
+    }
+    if (shards.isEmpty()) {
+      shards.set(0, map.shards().size());
+    }
+    return shards;
+  }
+
+  /**
+   * The only items that a search must look at; none if it must look at all. That includes one that
+   * scores words, since their statistics come from every item.
+   */
+  static List<ByteString> namedItems(Search search) {
+    return search.getWords().getWantedCount() == 0 ? requiredIds(search.getFilter()) : List.of();
+  }
+
+  /** Some ids that include every match; none if the filter gives no such bound. */
+  private static List<ByteString> requiredIds(Filter filter) {
+    return filter.hasIds()
+        ? filter.getIds().getIdsList()
+        : filter.getAll().getFiltersList().stream()
+            .map(ShardsInPlay::requiredIds)
+            .filter(ids -> !ids.isEmpty())
+            .findFirst()
+            .orElse(List.of());
+  }
+}
