@@ -1,6 +1,7 @@
 package io.freshet.search.index;
 
 import io.freshet.model.ByteReader;
+import io.freshet.search.index.column.ColumnFormat;
 import io.freshet.search.index.column.Columns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,9 +27,10 @@ record CheckpointFile(ByteReader description, Columns columns) {
   private static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+  private static final int LAST_VERSION_BY_COLUMN = 3;
 
-  /** It differs only in that no field has a language. */
+  /** That of 0.1.0, in which no field has a language. */
   private static final int OLDEST_VERSION = 2;
 
   /** Null if the folder has no checkpoint. */
@@ -38,12 +40,14 @@ record CheckpointFile(ByteReader description, Columns columns) {
     }
     try (Directory directory = new MMapDirectory(folder);
         IndexInput in = directory.openInput(NAME, IOContext.READONCE)) {
-      CodecUtil.checkHeader(in, FORMAT, OLDEST_VERSION, VERSION);
+      int version = CodecUtil.checkHeader(in, FORMAT, OLDEST_VERSION, VERSION);
       CodecUtil.checksumEntireFile(in);
       in.seek(CodecUtil.headerLength(FORMAT));
       byte[] description = new byte[in.readVInt()];
       in.readBytes(description, 0, description.length);
-      return new CheckpointFile(new ByteReader(description), Columns.read(in));
+      return new CheckpointFile(
+          new ByteReader(description),
+          version > LAST_VERSION_BY_COLUMN ? ColumnFormat.read(in) : ColumnFormat.readByColumn(in));
     }
   }
 

@@ -10,6 +10,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.index.column.ColumnFormat;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.RecordStore;
@@ -38,6 +39,9 @@ final class ColumnarIndex implements ShardIndex {
 
   private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
+
+  /** Each leaves undo entries that the checkpoint holds on to. Past this the writer waits. */
+  private static final int MAX_CHANGES_DURING_A_CHECKPOINT = 500_000;
 
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
@@ -70,7 +74,7 @@ final class ColumnarIndex implements ShardIndex {
     }
     columns = saved == null ? new Columns() : saved.columns();
     retired = new Retired(columns, node.lanes.files());
-    Workspace space = new Workspace(folder, columns, node.lanes, retired, node.logFileBytes());
+    Workspace space = new Workspace(folder, columns, node.lanes, retired, node.logBuffers);
     records = new RecordStore(space);
     vectors =
         node.vectors.open(
@@ -149,9 +153,10 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   private void upkeep() throws IOException {
-    records.upkeep();
-    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(columns.bytes()));
-    if (checkpoint != null && checkpoint.isDone()) {
+    records.upkeep(node.nanoTime.getAsLong());
+    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(columns.bytes() + records.bytes()));
+    if (checkpoint != null
+        && (checkpoint.isDone() || changesSinceCheckpoint > MAX_CHANGES_DURING_A_CHECKPOINT)) {
       finishCheckpoint(checkpoint);
     }
     retired.removeBefore(Math.min(columns.forgetReleased(), durableSnapshot));
@@ -173,7 +178,7 @@ final class ColumnarIndex implements ShardIndex {
     ByteWriter parts = new ByteWriter(1024).varint(progress.oldest()).varint(progress.newest());
     IORunnable saveRecords = records.checkpoint(parts);
     fields.checkpoint(parts);
-    IOConsumer<DataOutput> saveColumns = columns.saver(snapshot);
+    IOConsumer<DataOutput> saveColumns = ColumnFormat.saver(columns, snapshot);
     VectorIndex.Checkpoint vectorCheckpoint = vectors.checkpoint();
     return Job.start(
         node.lanes.checkpoints(),

@@ -12,6 +12,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
+import io.freshet.model.config.FieldType;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermField;
@@ -24,9 +25,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
@@ -72,11 +75,15 @@ final class FieldIndexes implements Closeable {
     Column[] columns = {};
 
     int slots;
+    boolean hasOnlyNumbers = true;
 
     void writes(Column column) {
       columns = ObjectArrays.concat(columns, column);
     }
   }
+
+  private static final Set<FieldType> NOT_NUMBERS =
+      EnumSet.of(FieldType.TEXT, FieldType.KEYWORD, FieldType.VECTOR);
 
   private final Workspace space;
   private final VectorIndex vectors;
@@ -150,6 +157,7 @@ final class FieldIndexes implements Closeable {
     }
     Group group = groups.get(ref.group());
     group.slots = Math.max(group.slots, ref.field() + 1);
+    group.hasOnlyNumbers &= !NOT_NUMBERS.contains(field.type());
     switch (field.type()) {
       case TEXT -> {
         if (group.texts.isEmpty()) {
@@ -199,6 +207,22 @@ final class FieldIndexes implements Closeable {
       }
     }
     return sum;
+  }
+
+  /** Whether the group indexes no text, keyword or vector. */
+  boolean hasOnlyNumbers(int group) {
+    return group >= groups.size() || groups.get(group).hasOnlyNumbers;
+  }
+
+  /** Indexes the value of a group that {@link #hasOnlyNumbers}, whatever it was before. */
+  void setNumbers(int ordinal, int groupId, @Nullable Fields value) throws IOException {
+    if (groupId < groups.size()) {
+      Group group = groups.get(groupId);
+      Fields.Slices now = slices(value, group);
+      for (Other field : group.others) {
+        field.setter().set(ordinal, now.get(field.id()));
+      }
+    }
   }
 
   /** Indexes a group's change, except in its text. Returns whether the text changed. */

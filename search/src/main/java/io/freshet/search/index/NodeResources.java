@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.Lanes;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -22,6 +23,7 @@ final class NodeResources {
   private static final int MAX_LOG_FILE_BYTES = 4 << 20;
 
   final Lanes lanes;
+  final Buffers logBuffers;
   final LongSupplier nanoTime;
   final VectorIndex.Factory vectors;
   final AtomicInteger openIndexes = new AtomicInteger();
@@ -31,6 +33,7 @@ final class NodeResources {
     this.lanes = lanes;
     this.nanoTime = nanoTime;
     this.heapBytes = heapBytes;
+    logBuffers = new Buffers(Math.clamp(heapBytes / 512, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES));
     this.vectors = vectors;
   }
 
@@ -39,9 +42,5 @@ final class NodeResources {
     double heap = (double) heapBytes / Math.max(1, openIndexes.get());
     double left = (INDEX_SHARE * heap - columnBytes) / OVERLAY_OVERHEAD;
     return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
-  }
-
-  int logFileBytes() {
-    return Math.clamp(heapBytes / 512, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES);
   }
 }

@@ -6,15 +6,13 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
-import io.freshet.model.Row;
 import io.freshet.search.index.records.RecordStore;
-import io.freshet.search.index.records.RecordStore.Head;
+import io.freshet.search.index.records.RecordStore.Held;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.IntsRefBuilder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a record changes, and writes only that.
@@ -25,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class RecordWriter {
   static final int BATCH = 32;
 
-  /** A record that is newer than the one held, if any, and the cells in which they differ. */
-  private record Replacement(ItemRecord record, @Nullable Head held, List<Cell> changed) {}
+  /** A record that is newer than the one held, and the cells in which they differ. */
+  private record Replacement(ItemRecord record, Held held, List<Cell> changed) {}
 
   private final RecordStore records;
   private final FieldIndexes fields;
-  private final IntsRefBuilder wantedValues = new IntsRefBuilder();
+
+  /** Pairs of an ordinal and a group that changes in it. */
+  private final IntsRefBuilder changes = new IntsRefBuilder();
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -46,12 +46,13 @@ final class RecordWriter {
     if (batch.size() > 1 && mayRepeatAnItem(batch)) {
       return write(batch.subList(0, 1)) + write(batch.subList(1, batch.size()));
     }
-    @Nullable Head[] held = records.findAll(batch);
+    Held[] held = records.findAll(batch);
     List<Replacement> replacements = new ArrayList<>(batch.size());
+    changes.clear();
     for (int i = 0; i < held.length; i++) {
       compare(batch.get(i), held[i], replacements);
     }
-    prefetch(replacements);
+    prefetch(changes.ints(), changes.length());
     int bytes = 0;
     for (Replacement replacement : replacements) {
       replace(replacement);
@@ -73,73 +74,80 @@ final class RecordWriter {
     return false;
   }
 
-  private static void compare(ItemRecord record, @Nullable Head held, List<Replacement> into) {
-    Row before = rowOf(held);
-    long heldSequence = before.sequence();
-    if (held == null || record.row().sequence() > heldSequence) {
+  private void compare(ItemRecord record, Held held, List<Replacement> into) {
+    if (held.isNew() || record.row().sequence() > held.sequence()) {
       List<Cell> changed =
           record.visibility() == Visibility.DELETED
-              ? before.cells().stream().map(cell -> Cell.absent(cell.group())).toList()
-              : record.row().cellsChangedAfter(heldSequence);
+              ? held.row().cells().stream().map(cell -> Cell.absent(cell.group())).toList()
+              : record.row().cellsChangedAfter(held.sequence());
       into.add(new Replacement(record, held, changed));
-    }
-  }
-
-  private static Row rowOf(@Nullable Head held) {
-    return held == null ? Row.EMPTY : held.record().row();
-  }
-
-  private void prefetch(List<Replacement> replacements) {
-    long sum = 0;
-    wantedValues.clear();
-    for (Replacement replacement : replacements) {
-      Head held = replacement.held();
-      for (int i = 0; held != null && i < replacement.changed().size(); i++) {
-        int group = replacement.changed().get(i).group();
-        sum += fields.touch(held.ordinal(), group);
-        for (int read : fields.groupsReadBy(group)) {
-          wantedValues.append(held.ordinal());
-          wantedValues.append(read);
-        }
+      for (int i = 0; !held.isNew() && i < changed.size(); i++) {
+        changes.append(held.ordinal());
+        changes.append(changed.get(i).group());
       }
     }
-    records.prefetchValues(wantedValues.ints(), wantedValues.length());
+  }
+
+  private void prefetch(int[] pairs, int length) {
+    long sum = 0;
+    for (int at = 0; at < length; at += 2) {
+      sum += fields.touch(pairs[at], pairs[at + 1]);
+    }
+    for (int at = 0; at < length; at += 2) {
+      for (int group : fields.groupsReadBy(pairs[at + 1])) {
+        sum += records.touch(pairs[at], group);
+      }
+    }
     touched = sum;
+    for (int at = 0; at < length; at += 2) {
+      int changed = pairs[at + 1];
+      for (int group : fields.groupsReadBy(changed)) {
+        records.willRead(pairs[at], group, group == changed && !fields.hasOnlyNumbers(group));
+      }
+    }
+    records.prefetch();
   }
 
   private void replace(Replacement replacement) throws IOException {
     ItemRecord record = replacement.record();
-    Head held = replacement.held();
-    int ordinal = held == null ? records.add(record.id()) : held.ordinal();
+    Held held = replacement.held();
+    int ordinal = held.isNew() ? records.add(record.id()) : held.ordinal();
     // Without a document an item is as good as deleted, and a new document starts out visible.
-    Visibility was = held == null ? Visibility.DELETED : held.record().visibility();
-    boolean needsText = was == Visibility.DELETED;
+    boolean needsText = held.visibility() == Visibility.DELETED;
     for (Cell cell : replacement.changed()) {
-      needsText |= change(ordinal, rowOf(held).cell(cell.group()), cell);
+      needsText |= change(ordinal, held, cell);
     }
-    records.putHead(ordinal, record);
+    records.putHead(ordinal, held, record);
     if (needsText && record.visibility() != Visibility.DELETED) {
       fields.indexText(ordinal, (item, group) -> records.value(item, record.row().cell(group)));
     }
-    if (record.visibility() != was) {
+    if (record.visibility() != held.visibility()) {
       fields.setVisibility(ordinal, record.visibility());
     }
   }
 
   /** Returns whether the item's text changed. */
-  private boolean change(int ordinal, Cell before, Cell after) throws IOException {
+  private boolean change(int ordinal, Held held, Cell after) throws IOException {
+    int group = after.group();
     if (after.isLeftOut()) {
       verify(
-          Objects.equals(before.version(), after.version()),
+          Objects.equals(held.row().cell(group).version(), after.version()),
           "a record leaves out a value of group %s that the index does not hold",
-          after.group());
+          group);
       return false;
     }
-    Fields old = records.value(ordinal, before);
+    Fields large = records.largeValue(ordinal, group);
+    if (large == null && fields.hasOnlyNumbers(group)) {
+      // Writing a number costs less than reading the head to see whether it differs.
+      records.putValue(ordinal, after);
+      fields.setNumbers(ordinal, group, after.fields());
+      return false;
+    }
+    Fields old = large != null ? large : held.row().cell(group).fields();
     if (Objects.equals(old, after.fields())) {
       return false;
     }
     records.putValue(ordinal, after);
-    return fields.change(ordinal, after.group(), old, after.fields());
+    return fields.change(ordinal, group, old, after.fields());
   }
 }

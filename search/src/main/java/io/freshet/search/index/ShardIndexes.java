@@ -36,7 +36,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(Thread.ofPlatform().name("index-files").daemon().factory()),
             lane(BackgroundThreads.named("index-drains")),
             lane(BackgroundThreads.named("index-merges")),
-            lane(BackgroundThreads.named("index-checkpoints")));
+            lane(Thread.ofPlatform().name("index-checkpoints").daemon().factory()));
     resources = new NodeResources(lanes, System::nanoTime, heapBytes, vectors);
   }
 

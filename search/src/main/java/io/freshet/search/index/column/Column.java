@@ -58,8 +58,13 @@ public final class Column {
     pages = grown;
   }
 
+  /** The latest values, for any thread. */
+  void copyPage(int page, long[] into) {
+    System.arraycopy(pages[page], 0, into, 0, PAGE_SIZE);
+  }
+
   @SuppressWarnings("ReferenceEquality") // every blank page is the same array
-  boolean isBlank(int page) {
+  private boolean isBlank(int page) {
     return pages[page] == ZEROS;
   }
 

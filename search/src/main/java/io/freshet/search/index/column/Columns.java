@@ -5,17 +5,11 @@ import static io.freshet.search.index.column.Column.PAGE_BITS;
 import static io.freshet.search.index.column.Column.PAGE_MASK;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
-import io.freshet.model.ByteReader;
-import io.freshet.model.ByteWriter;
-import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.apache.lucene.store.DataInput;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.IOConsumer;
 
 /** A shard's columns, by name. Only the writer calls it. */
 public final class Columns {
@@ -114,57 +108,8 @@ public final class Columns {
     }
   }
 
-  /** Gives a task, for any thread, that writes the columns as they are at the snapshot. */
-  public IOConsumer<DataOutput> saver(Snapshot snapshot) {
-    Map<String, Column> saved = new LinkedHashMap<>(byName);
-    return out -> {
-      out.writeVInt(snapshot.items());
-      out.writeVInt(saved.size());
-      for (Map.Entry<String, Column> column : saved.entrySet()) {
-        out.writeString(column.getKey());
-        for (int from = 0; from < snapshot.items(); from += PAGE_SIZE) {
-          byte[] page = encodePage(column.getValue(), snapshot, from);
-          out.writeVInt(page.length);
-          out.writeBytes(page, page.length);
-        }
-      }
-    };
-  }
-
-  private static byte[] encodePage(Column column, Snapshot snapshot, int from) {
-    if (column.isBlank(from >>> PAGE_BITS)) {
-      return new byte[0];
-    }
-    Column.Reader values = column.at(snapshot);
-    ByteWriter page = new ByteWriter(6 * PAGE_SIZE);
-    long previous = 0;
-    for (int ordinal = from; ordinal < Math.min(from + PAGE_SIZE, snapshot.items()); ordinal++) {
-      long value = values.get(ordinal);
-      page.varint(value ^ previous);
-      previous = value;
-    }
-    return page.toByteArray();
-  }
-
-  /** Reads what a {@link #saver} wrote. */
-  public static Columns read(DataInput in) throws IOException {
-    Columns columns = new Columns();
-    for (int left = in.readVInt(); left > 0; left--) {
-      columns.addItem();
-    }
-    for (int left = in.readVInt(); left > 0; left--) {
-      Column column = columns.column(in.readString());
-      for (int from = 0; from < columns.items; from += PAGE_SIZE) {
-        byte[] encoded = new byte[in.readVInt()];
-        in.readBytes(encoded, 0, encoded.length);
-        ByteReader page = new ByteReader(encoded);
-        long value = 0;
-        for (int ordinal = from; page.hasMore(); ordinal++) {
-          value ^= page.varint();
-          column.set(ordinal, value);
-        }
-      }
-    }
-    return columns;
+  /** In the order of their ids. */
+  Map<String, Column> byName() {
+    return new LinkedHashMap<>(byName);
   }
 }

@@ -56,6 +56,20 @@ final class UndoLog {
     return rewound;
   }
 
+  /** As {@link #rewind} for the first columns, whose values are at one index of their arrays. */
+  void rewindAll(long[][] byColumn, int index, long newest, long position) {
+    Chunks known = chunks;
+    for (long at = newest; at > position; ) {
+      long[] chunk = known.at(at);
+      long link = chunk[slot(at) + 1];
+      int column = (int) link & (MAX_COLUMNS - 1);
+      if (column < byColumn.length) {
+        byColumn[column][index] = chunk[slot(at)];
+      }
+      at = link >>> COLUMN_BITS;
+    }
+  }
+
   /** Frees entries that no snapshot at or after this position needs. */
   void dropThrough(long position) {
     Chunks before = chunks;

@@ -2,27 +2,39 @@ package io.freshet.search.index.records;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
+import io.freshet.search.index.upkeep.Buffers;
+import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MemorySegmentAccessInput;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One file of a log. It is filled on the heap, and read through a mapping once it is on the disk.
+ * One file of a log. It is filled in a buffer, and read through a mapping once it is on the disk.
  * An entry is four ints (checksum of the rest, length of the whole, slot, ordinal) and a payload.
+ *
+ * <p>The buffer then goes to another file, so a reader checks afterwards that it was still this
+ * one's. The writer need not: only it gives buffers back.
  */
 final class LogFile implements Retired.Stored {
   static final int HEADER_BYTES = 16;
-  private static final int LINE_BYTES = 64;
-  private static final int TOUCHED_LINES = 4;
+
   private static final int LENGTH = 4;
   private static final int SLOT = 8;
   private static final int ORDINAL = 12;
@@ -37,8 +49,9 @@ final class LogFile implements Retired.Stored {
   int liveBytes;
 
   private final Path path;
-  private final Arena arena = Arena.ofShared();
   private volatile MemorySegment content;
+  private @Nullable IndexInput mapping;
+  private boolean closed;
   private int durable;
 
   private LogFile(Path folder, long id, MemorySegment content) {
@@ -47,8 +60,9 @@ final class LogFile implements Retired.Stored {
     this.content = content;
   }
 
-  static LogFile create(Path folder, long id, int capacity) {
-    return new LogFile(folder, id, MemorySegment.ofArray(new byte[capacity]));
+  /** The buffer is one of {@link Buffers}. */
+  static LogFile create(Path folder, long id, MemorySegment buffer) {
+    return new LogFile(folder, id, buffer);
   }
 
   static LogFile open(Path folder, long id, int size, int liveBytes) throws IOException {
@@ -61,10 +75,11 @@ final class LogFile implements Retired.Stored {
   }
 
   /** Makes an entry of a payload that has {@link #HEADER_BYTES} of room before it. */
-  static void writeHeader(byte[] entry, int slot, int ordinal) {
-    ByteBuffer header = ByteBuffer.wrap(entry).order(ByteOrder.LITTLE_ENDIAN);
-    header.putInt(LENGTH, entry.length).putInt(SLOT, slot).putInt(ORDINAL, ordinal);
-    header.putInt(0, checksum(entry));
+  static void writeHeader(byte[] entry, int length, int slot, int ordinal) {
+    BitUtil.VH_LE_INT.set(entry, LENGTH, length);
+    BitUtil.VH_LE_INT.set(entry, SLOT, slot);
+    BitUtil.VH_LE_INT.set(entry, ORDINAL, ordinal);
+    BitUtil.VH_LE_INT.set(entry, 0, checksum(entry, length));
   }
 
   boolean hasRoomFor(int bytes) {
@@ -72,40 +87,55 @@ final class LogFile implements Retired.Stored {
   }
 
   /** Returns the entry's offset. */
-  int append(byte[] entry) {
-    MemorySegment.copy(entry, 0, content, ValueLayout.JAVA_BYTE, size, entry.length);
-    size += entry.length;
-    liveBytes += entry.length;
-    return size - entry.length;
+  int append(byte[] entry, int length) {
+    MemorySegment.copy(entry, 0, content, ValueLayout.JAVA_BYTE, size, length);
+    return grow(length);
   }
 
-  /** The whole entry at an offset, checked against its checksum. */
+  /** Appends another file's entry as it is. Damage in it shows when it is read. */
+  int appendFrom(LogFile from, int offset, int length) {
+    MemorySegment.copy(from.content, offset, content, size, length);
+    return grow(length);
+  }
+
+  private int grow(int length) {
+    size += length;
+    liveBytes += length;
+    return size - length;
+  }
+
+  /** The whole entry at an offset, checked against its checksum. Any thread may call. */
   byte[] read(int offset) {
-    byte[] entry = new byte[length(offset)];
-    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, entry, 0, entry.length);
-    if (checksum(entry) != content.get(INT, offset)) {
+    MemorySegment bytes = content;
+    int length = bytes.get(INT, (long) offset + LENGTH);
+    byte[] entry = new byte[fits(bytes, offset, length) ? length : 0];
+    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, entry, 0, entry.length);
+    VarHandle.loadLoadFence();
+    if (!bytes.equals(content)) {
+      return read(offset);
+    }
+    if (entry.length == 0 || checksum(entry, length) != (int) BitUtil.VH_LE_INT.get(entry, 0)) {
       throw damaged(offset);
     }
     return entry;
   }
 
   int length(int offset) {
-    int length = content.get(INT, (long) offset + LENGTH);
-    if (length < HEADER_BYTES || length > content.byteSize() - offset) {
+    MemorySegment bytes = content;
+    int length = bytes.get(INT, (long) offset + LENGTH);
+    if (!fits(bytes, offset, length)) {
       throw damaged(offset);
     }
     return length;
   }
 
-  /** Reads a byte from each cache line of a typical head, and returns their sum. */
-  int touch(int offset) {
-    MemorySegment bytes = content;
-    long last = bytes.byteSize() - 1;
-    int sum = 0;
-    for (int line = 0; line < TOUCHED_LINES; line++) {
-      sum += bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, offset + (long) line * LINE_BYTES));
-    }
-    return sum;
+  private static boolean fits(MemorySegment bytes, int offset, int length) {
+    return length >= HEADER_BYTES && length <= bytes.byteSize() - offset;
+  }
+
+  /** For reads that only fill the cache. */
+  MemorySegment content() {
+    return content;
   }
 
   int slot(int offset) {
@@ -122,7 +152,7 @@ final class LogFile implements Retired.Stored {
 
   /** Makes the first bytes durable. Any thread may call. */
   synchronized void save(int bytes) throws IOException {
-    if (bytes > durable) {
+    if (bytes > durable && !closed) {
       try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
         ByteBuffer rest = content.asSlice(durable, bytes - durable).asByteBuffer();
         file.position(durable);
@@ -135,27 +165,40 @@ final class LogFile implements Retired.Stored {
     }
   }
 
-  /** Moves a full file from the heap to the disk. Any thread may call. */
-  synchronized LogFile seal(int bytes) throws IOException {
-    if (arena.scope().isAlive()) {
+  /** Moves a full file to the disk, and returns its buffer. Any thread may call. */
+  synchronized MemorySegment seal(int bytes) throws IOException {
+    MemorySegment buffer = content;
+    if (closed) {
+      content = MemorySegment.NULL;
+    } else {
       save(bytes);
       map();
+    }
+    return buffer;
+  }
+
+  /** Brings the whole file into memory, for one who will read all of it. Any thread may call. */
+  synchronized LogFile load() throws IOException {
+    if (!closed && content.isMapped() && !content.isLoaded()) {
+      MappedFiles.load(path);
     }
     return this;
   }
 
   private synchronized void map() throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
-      if (file.size() < durable) {
-        throw new IOException(path + " is shorter than " + durable + " bytes");
-      }
-      content = file.map(FileChannel.MapMode.READ_ONLY, 0, durable, arena);
+    try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
+      mapping = folder.openInput(Long.toString(id), IOContext.DEFAULT);
     }
+    if (mapping.length() < durable) {
+      close();
+      throw new IOException(path + " is shorter than " + durable + " bytes");
+    }
+    content = ((MemorySegmentAccessInput) mapping).segmentSliceOrNull(0, durable);
   }
 
-  private static int checksum(byte[] entry) {
+  private static int checksum(byte[] entry, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(entry, LENGTH, entry.length - LENGTH);
+    checksum.update(entry, LENGTH, length - LENGTH);
     return (int) checksum.getValue();
   }
 
@@ -165,7 +208,8 @@ final class LogFile implements Retired.Stored {
   }
 
   @Override
-  public synchronized void close() {
-    arena.close();
+  public synchronized void close() throws IOException {
+    closed = true;
+    IOUtils.close(mapping);
   }
 }

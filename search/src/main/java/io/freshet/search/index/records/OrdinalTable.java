@@ -44,6 +44,10 @@ final class OrdinalTable {
     return (int) table[at] - 1;
   }
 
+  long bytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+
   void add(int hash, int ordinal) {
     if (++size > slots.length / 4 * 3) {
       long[] grown = new long[2 * slots.length];

@@ -12,6 +12,7 @@ import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,58 +21,55 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Byte strings by slot and ordinal. A file that has become mostly garbage is emptied by copying its
- * live entries to the end, a little for each byte appended.
- */
+/** Byte strings by slot and ordinal, in files that a {@link LogCleaner} keeps dense. */
 final class RecordLog implements Closeable {
   /** An address is a file's id, which starts from 1, followed by an offset of this many bits. */
   private static final int OFFSET_BITS = 24;
 
   private static final int MAX_UNSAVED_FILES = 3;
-  private static final int BYTES_SCANNED_PER_BYTE_PUT = 4;
+  private static final int RECENT_FILES = 1024;
 
   private final Workspace space;
   private final String name;
   private final Path folder;
-  private final double leastLiveShare;
+  private final LogCleaner cleaner;
 
   /** Retired files stay here until they are removed, since older views still read them. */
   private final Map<Long, LogFile> readable = new ConcurrentHashMap<>();
 
+  /** By the low bits of their ids, the files that the writer last asked for. */
+  private final @Nullable LogFile[] recent = new LogFile[RECENT_FILES];
+
   private final List<LogFile> files = new ArrayList<>();
-  private final ArrayDeque<Job<LogFile>> sealing = new ArrayDeque<>();
+  private final ArrayDeque<Job<MemorySegment>> sealing = new ArrayDeque<>();
   private volatile Column[] addresses = new Column[0];
   private long nextId = 1;
   private @Nullable LogFile last;
-  private @Nullable LogFile emptying;
-  private int emptiedUpTo;
-  private long scanCredit;
+  private byte[] entry = {};
 
-  /**
-   * @param leastLiveShare a file is emptied once less of it than this is live
-   */
-  RecordLog(Workspace space, String name, double leastLiveShare) {
-    verify(space.logFileBytes() <= 1 << OFFSET_BITS);
+  RecordLog(Workspace space, String name, LogCleaner.Shares shares) {
+    verify(space.logBuffers().bytes() <= 1 << OFFSET_BITS);
     this.space = space;
     this.name = name;
     this.folder = space.folder().resolve(name);
-    this.leastLiveShare = leastLiveShare;
+    cleaner = new LogCleaner(this, shares, space.lanes().files());
   }
 
   /** The latest entry, for the writer. Its payload follows {@link LogFile#HEADER_BYTES}. */
   byte[] get(int slot, int ordinal) {
-    return entry(addresses[slot].get(ordinal));
+    long address = addresses[slot].get(ordinal);
+    return recentFile(address).read(offset(address));
   }
 
   /** The entry at a snapshot, for any thread; null if there was none. */
   byte @Nullable [] get(int slot, int ordinal, Snapshot snapshot) {
     long address = slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
-    return address == 0 ? null : entry(address);
+    return address == 0 ? null : file(address).read(offset(address));
   }
 
   /** The item's latest address, or 0. It changes whenever the item's entry does. */
@@ -79,84 +77,85 @@ final class RecordLog implements Closeable {
     return slot < addresses.length ? addresses[slot].get(ordinal) : 0;
   }
 
-  /** Brings the start of an entry into the cache, and returns a sum of what it read. */
-  int touch(long address) {
-    return address == 0 ? 0 : file(address).touch(offset(address));
+  /** Has the start of the item's latest entry brought into the cache. False if it has none. */
+  boolean willRead(int slot, int ordinal, Prefetcher prefetcher) {
+    long address = addressOf(slot, ordinal);
+    if (address != 0) {
+      prefetcher.add(recentFile(address), offset(address));
+    }
+    return address != 0;
   }
 
-  /** Stores a payload that is given in parts. */
-  void put(int slot, int ordinal, byte[] start, byte[] rest) throws IOException {
+  /**
+   * Stores a payload that is given in parts, and returns the length of its entry.
+   *
+   * @param oldLength of the entry that it replaces, or 0 to have that looked up
+   */
+  int put(int slot, int ordinal, int oldLength, byte[] start, byte[] rest) throws IOException {
     addSlots(slot + 1);
-    byte[] entry = new byte[LogFile.HEADER_BYTES + start.length + rest.length];
+    int length = LogFile.HEADER_BYTES + start.length + rest.length;
+    entry = ArrayUtil.growNoCopy(entry, length);
     System.arraycopy(start, 0, entry, LogFile.HEADER_BYTES, start.length);
-    System.arraycopy(rest, 0, entry, entry.length - rest.length, rest.length);
-    LogFile.writeHeader(entry, slot, ordinal);
-    scanCredit += (long) BYTES_SCANNED_PER_BYTE_PUT * entry.length;
-    point(slot, ordinal, append(entry));
+    System.arraycopy(rest, 0, entry, length - rest.length, rest.length);
+    LogFile.writeHeader(entry, length, slot, ordinal);
+    cleaner.creditPut(length);
+    LogFile to = fileWithRoomFor(length);
+    point(slot, ordinal, oldLength, address(to, to.append(entry, length)));
+    return length;
+  }
+
+  /** Copies the item's latest entry to the end of the log. */
+  void move(int slot, int ordinal, int length) throws IOException {
+    long old = addresses[slot].get(ordinal);
+    LogFile to = fileWithRoomFor(length);
+    point(slot, ordinal, length, address(to, to.appendFrom(recentFile(old), offset(old), length)));
   }
 
   void remove(int slot, int ordinal) {
-    if (slot < addresses.length) {
-      point(slot, ordinal, 0);
+    if (addressOf(slot, ordinal) != 0) {
+      point(slot, ordinal, 0, 0);
     }
   }
 
-  private byte[] entry(long address) {
-    return file(address).read(offset(address));
-  }
-
-  private void point(int slot, int ordinal, long address) {
+  private void point(int slot, int ordinal, int oldLength, long address) {
     long old = addresses[slot].get(ordinal);
     if (old != 0) {
-      LogFile file = file(old);
-      file.liveBytes -= file.length(offset(old));
+      LogFile file = recentFile(old);
+      file.liveBytes -= oldLength != 0 ? oldLength : file.length(offset(old));
     }
     addresses[slot].set(ordinal, address);
   }
 
-  private long append(byte[] entry) throws IOException {
-    if (last == null || !last.hasRoomFor(entry.length)) {
+  private LogFile fileWithRoomFor(int length) throws IOException {
+    if (last == null || !last.hasRoomFor(length)) {
       if (last != null) {
         LogFile full = last;
         int size = full.size;
         sealing.add(Job.start(space.lanes().files(), () -> full.seal(size)));
         collectSealed();
       }
-      last = LogFile.create(folder, nextId++, Math.max(space.logFileBytes(), entry.length));
+      last = LogFile.create(folder, nextId++, space.logBuffers().take(length));
       add(last);
     }
-    return address(last, last.append(entry));
+    return last;
   }
 
   private void collectSealed() throws IOException {
     while (sealing.size() > MAX_UNSAVED_FILES
         || (!sealing.isEmpty() && sealing.getFirst().isDone())) {
-      sealing.remove().await();
+      space.logBuffers().giveBack(sealing.remove().await());
     }
   }
 
-  /** Does the cleaning that the puts since the last call have paid for. */
-  void upkeep() throws IOException {
+  void upkeep(long nowNanos) throws IOException {
     collectSealed();
-    while (scanCredit > 0) {
-      if (emptying == null) {
-        emptying = sparsestFile();
-        emptiedUpTo = 0;
-      }
-      if (emptying == null) {
-        scanCredit = 0;
-      } else if (emptying.liveBytes == 0) {
-        retire(emptying);
-        emptying = null;
-      } else {
-        moveNextEntry(emptying);
-      }
-    }
+    cleaner.run(nowNanos);
   }
 
-  private @Nullable LogFile sparsestFile() {
+  /** Of the full files of which less than this share is live; null if there is none. */
+  @Nullable LogFile sparsestFile(double liveShare) {
     LogFile sparsest = null;
-    double least = leastLiveShare;
+    double least = liveShare;
     for (LogFile file : files) {
       if (file.liveBytes < least * file.size && !file.equals(last)) {
         sparsest = file;
@@ -166,22 +165,7 @@ final class RecordLog implements Closeable {
     return sparsest;
   }
 
-  private void moveNextEntry(LogFile from) throws IOException {
-    int offset = emptiedUpTo;
-    if (offset >= from.size) {
-      throw from.damaged(offset);
-    }
-    int length = from.length(offset);
-    int slot = from.slot(offset);
-    int ordinal = from.ordinal(offset);
-    if (addresses[slot].get(ordinal) == address(from, offset)) {
-      point(slot, ordinal, append(from.read(offset)));
-    }
-    emptiedUpTo += length;
-    scanCredit -= length;
-  }
-
-  private void retire(LogFile file) {
+  void retire(LogFile file) {
     files.remove(file);
     space
         .retired()
@@ -193,7 +177,7 @@ final class RecordLog implements Closeable {
               }
 
               @Override
-              public void close() {
+              public void close() throws IOException {
                 readable.remove(file.id);
                 file.close();
               }
@@ -245,7 +229,17 @@ final class RecordLog implements Closeable {
     return requireNonNull(readable.get(address >>> OFFSET_BITS), "an address without a file");
   }
 
-  private static long address(LogFile file, int offset) {
+  private LogFile recentFile(long address) {
+    long id = address >>> OFFSET_BITS;
+    LogFile file = recent[(int) id & (RECENT_FILES - 1)];
+    if (file == null || file.id != id) {
+      file = file(address);
+      recent[(int) id & (RECENT_FILES - 1)] = file;
+    }
+    return file;
+  }
+
+  static long address(LogFile file, int offset) {
     return (file.id << OFFSET_BITS) | offset;
   }
 

@@ -30,6 +30,47 @@ public final class RecordStore implements Closeable {
   /** A record without its large values. */
   public record Head(int ordinal, ItemRecord record) {}
 
+  /** What the store holds of an item, for the writer, until the item's head is replaced. */
+  public final class Held {
+    private final long fingerprint;
+    private final int ordinal;
+    private final long sequence;
+    private final Visibility visibility;
+    private @Nullable Row row;
+
+    private Held(long fingerprint, int ordinal) {
+      this.fingerprint = fingerprint;
+      this.ordinal = ordinal;
+      sequence = isNew() ? 0 : notes.sequence(ordinal);
+      visibility = isNew() ? Visibility.DELETED : VISIBILITIES.get(notes.visibility(ordinal));
+    }
+
+    public boolean isNew() {
+      return ordinal < 0;
+    }
+
+    public int ordinal() {
+      return ordinal;
+    }
+
+    public long sequence() {
+      return sequence;
+    }
+
+    /** A new item counts as deleted. */
+    public Visibility visibility() {
+      return visibility;
+    }
+
+    /** Without its large values. Only this reads the log. */
+    public Row row() {
+      if (row == null) {
+        row = isNew() ? Row.EMPTY : head(ordinal).record().row();
+      }
+      return row;
+    }
+  }
+
   /** The order is part of the disk format. */
   private static final List<Visibility> VISIBILITIES =
       List.of(Visibility.VISIBLE, Visibility.HIDDEN, Visibility.DELETED);
@@ -40,6 +81,9 @@ public final class RecordStore implements Closeable {
   private final Workspace space;
   private final Column hashes;
   private final OrdinalTable ordinals = new OrdinalTable();
+
+  private final HeadNotes notes = new HeadNotes();
+  private final Prefetcher prefetcher = new Prefetcher();
 
   // Heads are small and every change rewrites one, so they get more room and less copying.
   private final RecordLog heads;
@@ -52,8 +96,8 @@ public final class RecordStore implements Closeable {
   public RecordStore(Workspace space) {
     this.space = space;
     hashes = space.columns().column("id hash");
-    heads = new RecordLog(space, "heads", 0.25);
-    values = new RecordLog(space, "values", 0.55);
+    heads = new RecordLog(space, "heads", new LogCleaner.Shares(0.5, 0.25));
+    values = new RecordLog(space, "values", new LogCleaner.Shares(0.8, 0.4));
   }
 
   /** Opens what {@link #checkpoint} described, or an empty store. */
@@ -62,6 +106,7 @@ public final class RecordStore implements Closeable {
     values.open(saved);
     for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
       ordinals.add((int) hashes.get(ordinal), ordinal);
+      notes.makeRoomFor(ordinal);
     }
   }
 
@@ -75,52 +120,86 @@ public final class RecordStore implements Closeable {
     int ordinal = space.columns().addItem();
     hashes.set(ordinal, Integer.toUnsignedLong(id.hash()));
     ordinals.add(id.hash(), ordinal);
+    notes.makeRoomFor(ordinal);
     return ordinal;
   }
 
+  /** The heap that the store takes beside its columns. */
+  public long bytes() {
+    return notes.bytes() + ordinals.bytes();
+  }
+
   /**
-   * Finds the heads that some records will replace, null for a new item. Each step is taken for all
-   * of them in one loop, so that their cache misses overlap.
+   * Finds what some records will replace. Each step is taken for all of them in one loop, so that
+   * their cache misses overlap.
    */
-  public @Nullable Head[] findAll(List<ItemRecord> records) {
-    long sum = 0;
-    for (ItemRecord record : records) {
-      sum += ordinals.touch(record.id().hash());
+  public Held[] findAll(List<ItemRecord> records) {
+    int[] guesses = new int[records.size()];
+    for (int i = 0; i < guesses.length; i++) {
+      guesses[i] = records.get(i).id().hash();
     }
-    long[] addresses = new long[records.size()];
-    for (int i = 0; i < addresses.length; i++) {
-      int ordinal = ordinals.guess(records.get(i).id().hash());
+    long sum = 0;
+    for (int hash : guesses) {
+      sum += ordinals.touch(hash);
+    }
+    for (int i = 0; i < guesses.length; i++) {
+      guesses[i] = ordinals.guess(guesses[i]);
+    }
+    for (int ordinal : guesses) {
       if (ordinal >= 0) {
-        addresses[i] = heads.addressOf(HEAD_SLOT, ordinal);
+        sum += notes.sequence(ordinal) + heads.addressOf(HEAD_SLOT, ordinal);
         sum += space.columns().touch(ordinal);
       }
     }
-    for (long address : addresses) {
-      sum += heads.touch(address);
-    }
     touched = sum;
-    @Nullable Head[] found = new Head[addresses.length];
+    Held[] found = new Held[guesses.length];
     for (int i = 0; i < found.length; i++) {
-      found[i] = find(records.get(i).id());
+      found[i] = find(records.get(i).id(), guesses[i]);
     }
     return found;
   }
 
-  /** Brings some large values into the cache. Each is named by an ordinal followed by a group. */
-  public void prefetchValues(int[] wanted, int length) {
-    long[] addresses = new long[length / 2];
-    for (int i = 0; i < addresses.length; i++) {
-      addresses[i] = values.addressOf(wanted[2 * i + 1], wanted[2 * i]);
+  private Held find(ItemId id, int guess) {
+    long fingerprint = HeadNotes.fingerprint(id);
+    if (guess < 0 || isOf(guess, fingerprint)) {
+      return new Held(fingerprint, guess);
     }
-    long sum = 0;
-    for (long address : addresses) {
-      sum += values.touch(address);
-    }
-    touched = sum;
+    Integer other = ordinals.find(id.hash(), held -> isOf(held, fingerprint) ? held : null);
+    return new Held(fingerprint, other == null ? -1 : other);
   }
 
-  public @Nullable Head find(ItemId id) {
-    return ordinals.find(id.hash(), ordinal -> ifOf(id, head(ordinal)));
+  private boolean isOf(int ordinal, long fingerprint) {
+    if (notes.isBlank(ordinal)) {
+      byte[] entry = heads.get(HEAD_SLOT, ordinal);
+      ItemRecord record = decode(ordinal, entry).record();
+      note(ordinal, HeadNotes.fingerprint(record.id()), record, entry.length);
+    }
+    return notes.isOf(ordinal, fingerprint);
+  }
+
+  private void note(int ordinal, long fingerprint, ItemRecord record, int length) {
+    int visibility = VISIBILITIES.indexOf(record.visibility());
+    notes.put(ordinal, fingerprint, record.row().sequence(), visibility, length);
+  }
+
+  /** Reads the address of a group's large value, and returns a number that means nothing. */
+  public long touch(int ordinal, int group) {
+    return values.addressOf(group, ordinal);
+  }
+
+  /**
+   * Has the next {@link #prefetch} bring a group's value into the cache if it is large.
+   *
+   * @param orHead whether to bring the head otherwise
+   */
+  public void willRead(int ordinal, int group, boolean orHead) {
+    if (!values.willRead(group, ordinal, prefetcher) && orHead) {
+      heads.willRead(HEAD_SLOT, ordinal, prefetcher);
+    }
+  }
+
+  public void prefetch() {
+    prefetcher.run();
   }
 
   public @Nullable Head find(ItemId id, Snapshot snapshot) {
@@ -144,6 +223,11 @@ public final class RecordStore implements Closeable {
   /** The value of one of the item's cells, also if the cell leaves it out. */
   public @Nullable Fields value(int ordinal, Cell cell) {
     return cell.isLeftOut() ? decodeValue(values.get(cell.group(), ordinal)) : cell.fields();
+  }
+
+  /** The group's value if it is large, and otherwise null. */
+  public @Nullable Fields largeValue(int ordinal, int group) {
+    return values.addressOf(group, ordinal) == 0 ? null : decodeValue(values.get(group, ordinal));
   }
 
   public @Nullable Fields value(int ordinal, int group, Snapshot snapshot) {
@@ -170,18 +254,19 @@ public final class RecordStore implements Closeable {
   /** Stores a cell's value if it is large, and otherwise drops any large one that the group had. */
   public void putValue(int ordinal, Cell cell) throws IOException {
     if (cell.carriesLargeValue()) {
-      values.put(cell.group(), ordinal, NO_BYTES, requireNonNull(cell.fields()).bytes());
+      values.put(cell.group(), ordinal, 0, NO_BYTES, requireNonNull(cell.fields()).bytes());
     } else {
       values.remove(cell.group(), ordinal);
     }
   }
 
-  public void putHead(int ordinal, ItemRecord record) throws IOException {
+  public void putHead(int ordinal, Held held, ItemRecord record) throws IOException {
     byte[] id = record.id().utf8();
     byte[] row = record.row().withoutLargeValues().bytes();
     ByteWriter start = new ByteWriter(id.length + 24);
     start.varint(VISIBILITIES.indexOf(record.visibility())).sized(id).varint(row.length);
-    heads.put(HEAD_SLOT, ordinal, start.toByteArray(), row);
+    int length = heads.put(HEAD_SLOT, ordinal, notes.length(ordinal), start.toByteArray(), row);
+    note(ordinal, held.fingerprint, record, length);
   }
 
   private static Fields decodeValue(byte[] entry) {
@@ -196,9 +281,9 @@ public final class RecordStore implements Closeable {
         ordinal, new ItemRecord(ItemId.fromUtf8(in.sized()), visibility, Row.wrap(in.sized())));
   }
 
-  public void upkeep() throws IOException {
-    heads.upkeep();
-    values.upkeep();
+  public void upkeep(long nowNanos) throws IOException {
+    heads.upkeep(nowNanos);
+    values.upkeep(nowNanos);
   }
 
   /** Describes the store as it is, and gives a task for any thread that makes it durable. */

@@ -3,6 +3,7 @@ package io.freshet.search.index.terms;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,11 +32,12 @@ final class DiskSegment implements Segment.Postings, Retired.Stored {
 
   private DiskSegment(Path path) throws IOException {
     this.path = path;
-    this.index = DirectoryReader.open(new MMapDirectory(path, NoLockFactory.INSTANCE));
+    this.index = DirectoryReader.open(MappedFiles.in(path));
   }
 
   /** Opens a segment of an earlier run, and checks every byte of it. */
   static DiskSegment open(Path path) throws IOException {
+    MappedFiles.load(path);
     DiskSegment segment = new DiskSegment(path);
     try {
       segment.leaf().checkIntegrity();

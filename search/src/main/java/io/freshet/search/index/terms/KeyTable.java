@@ -12,8 +12,11 @@ import java.util.Arrays;
 final class KeyTable {
   static final int ABSENT = Integer.MIN_VALUE;
 
-  /** Open addressing. A slot is an entry's address, or 0. */
-  private volatile int[] slots = new int[16];
+  /** Few entries are longer. */
+  private static final int USUAL_LONGS = 3;
+
+  /** Open addressing. A slot is a key's hash followed by the address of its entry, or 0. */
+  private volatile long[] slots = new long[16];
 
   /** An entry is a key, with its value in the high half of the first long. */
   private volatile long[] entries = new long[16];
@@ -27,35 +30,47 @@ final class KeyTable {
 
   /** The key's value, or {@link #ABSENT}. */
   int find(long[] keys, int at, int hash) {
-    int[] table = slots;
+    long[] table = slots;
     for (int slot = hash; ; slot++) {
-      int address = table[slot & (table.length - 1)];
-      if (address == 0) {
+      long held = table[slot & (table.length - 1)];
+      if (held == 0) {
         return ABSENT;
       }
       VarHandle.loadLoadFence();
-      long[] held = entries;
-      if (Keys.equal(held, address, keys, at)) {
-        return (int) (held[address] >> Integer.SIZE);
+      if ((int) (held >>> Integer.SIZE) == hash && Keys.equal(entries, (int) held, keys, at)) {
+        return (int) (entries[(int) held] >> Integer.SIZE);
       }
     }
   }
 
   /**
-   * Reads what finding these keys will read. The reads of one loop do not depend on each other, so
-   * their cache misses overlap; made one key at a time, they would take most of the time.
+   * Gives the value of each key, or {@link #ABSENT}, which it may also give for one that is there.
+   * The reads of one loop do not depend on each other, so their cache misses overlap; made one key
+   * at a time, they would take most of the time.
    */
-  void prefetch(KeyBatch batch) {
-    int[] table = slots;
+  void findMost(KeyBatch batch, int[] values) {
+    long[] table = slots;
     long[] held = entries;
+    int mask = table.length - 1;
     long sum = 0;
     for (int i = 0; i < batch.count; i++) {
-      sum += table[batch.hashes[i] & (table.length - 1)];
+      sum += table[batch.hashes[i] & mask];
     }
     for (int i = 0; i < batch.count; i++) {
-      sum += held[table[batch.hashes[i] & (table.length - 1)]];
+      int slot = batch.hashes[i] & mask;
+      while ((int) (table[slot] >>> Integer.SIZE) != batch.hashes[i] && table[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      values[i] = (int) table[slot];
+    }
+    for (int i = 0; i < batch.count; i++) {
+      sum += held[values[i]] + held[Math.min(values[i] + USUAL_LONGS, held.length) - 1];
     }
     touched = sum;
+    for (int i = 0; i < batch.count; i++) {
+      boolean found = values[i] != 0 && Keys.equal(held, values[i], batch.keys, batch.starts[i]);
+      values[i] = found ? (int) (held[values[i]] >> Integer.SIZE) : ABSENT;
+    }
   }
 
   /** Adds a key that is absent, and returns the address of its entry. */
@@ -73,7 +88,7 @@ final class KeyTable {
     if (++size <= slots.length / 2) {
       insert(slots, held, address);
     } else {
-      int[] grown = new int[2 * slots.length];
+      long[] grown = new long[2 * slots.length];
       for (int entry = 1; entry < used; entry += Keys.size(Keys.length(held, entry))) {
         insert(grown, held, entry);
       }
@@ -82,12 +97,13 @@ final class KeyTable {
     return address;
   }
 
-  private static void insert(int[] table, long[] held, int address) {
-    int slot = Keys.hash(held, address);
+  private static void insert(long[] table, long[] held, int address) {
+    int hash = Keys.hash(held, address);
+    int slot = hash;
     while (table[slot & (table.length - 1)] != 0) {
       slot++;
     }
-    table[slot & (table.length - 1)] = address;
+    table[slot & (table.length - 1)] = ((long) hash << Integer.SIZE) | address;
   }
 
   /** Holds every entry whose address was read before this call. */
@@ -96,6 +112,6 @@ final class KeyTable {
   }
 
   long bytes() {
-    return (long) Long.BYTES * used + (long) Integer.BYTES * slots.length;
+    return Long.BYTES * ((long) used + slots.length);
   }
 }

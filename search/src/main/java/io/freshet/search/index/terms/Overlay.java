@@ -10,7 +10,7 @@ final class Overlay implements Segment.Postings {
   private static final int BYTES_PER_DOC = 8;
 
   /** A lexicon is handed on only up to this size, since it never forgets a term. */
-  private static final int MAX_INHERITED_BYTES = 8 << 20;
+  private static final int MAX_INHERITED_BYTES = 12 << 20;
 
   private final Lexicon lexicon;
   private final Map<String, OverlayField> fields = new LinkedHashMap<>();

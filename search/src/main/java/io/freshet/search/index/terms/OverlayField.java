@@ -18,6 +18,7 @@ final class OverlayField {
   private final Lexicon lexicon;
   private final PostingPool postings;
   private final KeyBatch waiting = new KeyBatch();
+  private final int[] answers = new int[KeyBatch.SIZE];
 
   /** Null for keywords. */
   private @Nullable Runs runs;
@@ -78,12 +79,13 @@ final class OverlayField {
 
   private void lookUp() {
     Runs known = runs;
-    (known == null ? lexicon.ids : known.answers).prefetch(waiting);
+    if (known == null) {
+      lexicon.ids.findMost(waiting, answers);
+    } else {
+      known.findMost(waiting, answers);
+    }
     for (int i = 0; i < waiting.count; i++) {
-      int answer =
-          known == null
-              ? lexicon.idOf(waiting.keys, waiting.starts[i], waiting.hashes[i])
-              : known.termsOf(waiting.keys, waiting.starts[i], waiting.hashes[i]);
+      int answer = answers[i] != KeyTable.ABSENT ? answers[i] : learn(i);
       if (answer >= 0) {
         occurs(answer, waiting.docs[i], 1);
       } else {
@@ -94,6 +96,12 @@ final class OverlayField {
       }
     }
     waiting.clear();
+  }
+
+  private int learn(int index) {
+    return runs == null
+        ? lexicon.idOf(waiting.keys, waiting.starts[index], waiting.hashes[index])
+        : runs.termsOf(waiting.keys, waiting.starts[index], waiting.hashes[index]);
   }
 
   private void occurs(int id, int in, int step) {

@@ -13,13 +13,17 @@ final class Runs {
   /** A longer run is a sentence of a script without spaces, and will hardly come again. */
   private static final int MAX_REMEMBERED_BYTES = 48;
 
-  final KeyTable answers = new KeyTable();
+  private final KeyTable answers = new KeyTable();
 
   private final Analysis analysis;
   private final Lexicon lexicon;
   private final IntsRefBuilder lists = new IntsRefBuilder();
   private final BytesRefBuilder run = new BytesRefBuilder();
   private int rememberedInts;
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   Runs(Analysis analysis, Lexicon lexicon) {
     this.analysis = analysis;
@@ -33,6 +37,19 @@ final class Runs {
   int termsOf(long[] keys, int at, int hash) {
     int answer = answers.find(keys, at, hash);
     return answer != KeyTable.ABSENT ? answer : learn(keys, at);
+  }
+
+  /** As {@link #termsOf} for each run, or {@link KeyTable#ABSENT} where that must be asked. */
+  void findMost(KeyBatch batch, int[] found) {
+    answers.findMost(batch, found);
+    int[] ints = lists.ints();
+    int sum = 0;
+    for (int i = 0; i < batch.count; i++) {
+      // Without a branch, which would keep the misses from overlapping.
+      int list = Math.max(0, ~found[i]);
+      sum += list < ints.length ? ints[list] : 0;
+    }
+    touched = sum;
   }
 
   /** A list is the count of its terms, and then the id and the step of each. */

@@ -6,6 +6,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
@@ -228,7 +229,16 @@ public final class TermIndex implements Closeable {
     List<SegmentView> kept = sources.stream().map(Segment::currentDocs).toList();
     return new Rewrite(
         sources,
-        Job.start(lane, () -> new Segment(id, DiskSegment.write(path(id), kept), ordinals(kept))));
+        Job.start(
+            lane,
+            () -> {
+              for (Segment source : sources) {
+                if (source.postings instanceof DiskSegment stored) {
+                  MappedFiles.load(stored.path());
+                }
+              }
+              return new Segment(id, DiskSegment.write(path(id), kept), ordinals(kept));
+            }));
   }
 
   private static int[] ordinals(List<SegmentView> sources) {

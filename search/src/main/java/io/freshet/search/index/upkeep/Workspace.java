@@ -6,7 +6,7 @@ import java.nio.file.Path;
 /**
  * What the parts of one shard's index share.
  *
- * @param logFileBytes the size at which a record log starts its next file
+ * @param logBuffers their size is that at which a record log starts its next file
  */
 public record Workspace(
-    Path folder, Columns columns, Lanes lanes, Retired retired, int logFileBytes) {}
+    Path folder, Columns columns, Lanes lanes, Retired retired, Buffers logBuffers) {}

@@ -1,0 +1,117 @@
+package io.freshet.search.index.records;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.search.index.upkeep.Job;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Empties the files of a log that have become too sparse, by having their live entries copied to
+ * its end.
+ *
+ * <p>The denser the files are kept, the more is copied. So time pays for cleaning at a slow, steady
+ * pace, which keeps a log tight under ordinary traffic. Each put pays for more, but only of files
+ * that are mostly garbage, which bounds the log under any traffic.
+ */
+final class LogCleaner {
+  /** A file is emptied once less of it than this is live: at the steady pace, and in any case. */
+  record Shares(double tight, double loose) {}
+
+  private static final int BYTES_SCANNED_PER_BYTE_PUT = 4;
+  private static final long BYTES_SCANNED_PER_SECOND = 1 << 20;
+  private static final int BATCH = 64;
+
+  private final RecordLog log;
+  private final Shares shares;
+  private final Executor background;
+  private final int[] offsets = new int[BATCH + 1];
+  private final int[] slots = new int[BATCH];
+  private final int[] ordinals = new int[BATCH];
+  private final long[] addresses = new long[BATCH];
+
+  /** The file that is being emptied. It is brought into memory in the background first. */
+  private @Nullable LogFile emptying;
+
+  private @Nullable Job<LogFile> loading;
+  private int emptiedUpTo;
+  private long putCredit;
+  private long timeCredit;
+  private @Nullable Long lastNanos;
+
+  LogCleaner(RecordLog log, Shares shares, Executor background) {
+    this.log = log;
+    this.shares = shares;
+    this.background = background;
+  }
+
+  void creditPut(int bytes) {
+    putCredit += (long) BYTES_SCANNED_PER_BYTE_PUT * bytes;
+  }
+
+  /** Does the cleaning that has been paid for. */
+  void run(long nowNanos) throws IOException {
+    double seconds = lastNanos == null ? 0 : (nowNanos - lastNanos) / 1e9;
+    lastNanos = nowNanos;
+    timeCredit =
+        (long) Math.min(BYTES_SCANNED_PER_SECOND, timeCredit + seconds * BYTES_SCANNED_PER_SECOND);
+    while (putCredit > 0 || timeCredit > 0) {
+      LogFile file = emptying != null ? emptying : choose();
+      if (file == null) {
+        putCredit = 0;
+        return;
+      }
+      if (file.liveBytes == 0) {
+        log.retire(file);
+        emptying = null;
+      } else if (requireNonNull(loading).isDone() || putCredit > 4L * file.size) {
+        loading.await();
+        boolean putsPay = file.liveBytes < shares.loose * file.size;
+        putCredit = putsPay ? putCredit : 0;
+        if (putCredit > 0) {
+          putCredit -= moveSome(file);
+        } else if (timeCredit > 0) {
+          timeCredit -= moveSome(file);
+        }
+      } else {
+        return;
+      }
+    }
+  }
+
+  private @Nullable LogFile choose() {
+    LogFile file = log.sparsestFile(shares.tight);
+    if (file != null) {
+      emptying = file;
+      emptiedUpTo = 0;
+      loading = file.liveBytes == 0 ? null : Job.start(background, file::load);
+    }
+    return file;
+  }
+
+  /**
+   * Returns the bytes scanned. Addresses are read in a loop of their own, so that misses overlap.
+   */
+  private int moveSome(LogFile from) throws IOException {
+    if (emptiedUpTo >= from.size) {
+      throw from.damaged(emptiedUpTo);
+    }
+    int count = 0;
+    for (offsets[0] = emptiedUpTo; count < BATCH && offsets[count] < from.size; count++) {
+      slots[count] = from.slot(offsets[count]);
+      ordinals[count] = from.ordinal(offsets[count]);
+      offsets[count + 1] = offsets[count] + from.length(offsets[count]);
+    }
+    for (int i = 0; i < count; i++) {
+      addresses[i] = log.addressOf(slots[i], ordinals[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      if (addresses[i] == RecordLog.address(from, offsets[i])) {
+        log.move(slots[i], ordinals[i], offsets[i + 1] - offsets[i]);
+      }
+    }
+    emptiedUpTo = offsets[count];
+    return offsets[count] - offsets[0];
+  }
+}
