@@ -51,6 +51,14 @@ groups:
           summary: "{{ $labels.instance }} does not hear from the control group."
           runbook: docs/monitoring.md#freshetcontrolunreachable
 
+      - alert: FreshetOutOfRoom
+        expr: freshet_shortage > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is short of {{ $labels.resource }}, so its shards refuse to grow."
+          runbook: docs/monitoring.md#freshetoutofroom
+
       - alert: FreshetNodeDown
         expr: max by (job) (freshet_nodes_down) > 0 or min by (job) (up{job=~"freshet.*"}) == 0
         for: 5m
@@ -89,6 +97,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within 12 hours."
           runbook: docs/monitoring.md#freshetdiskfilling
+
+      - alert: FreshetHeapFilling
+        expr: freshet_heap_live_ratio > 0.68
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The heap of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. Imports stop at 75%."
+          runbook: docs/monitoring.md#freshetheapfilling
 
       - alert: FreshetCertificateExpiring
         expr: min by (job) (freshet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400

@@ -32,6 +32,7 @@ public final class Node {
   private final Loop loop;
   private final Consensus consensus;
   private final Control control;
+  private final StagingService shards;
   private final Staging staging;
   private final SearchReplicas search;
   private final QueryCoordinator queries;
@@ -52,7 +53,7 @@ public final class Node {
     consensus = new Consensus(env);
     control = new Control(env, consensus, node, cluster, validator);
     ClusterView view = control.view();
-    StagingService shards = new StagingService(env, view, control::hostShards);
+    shards = new StagingService(env, view, control::hostShards);
     staging = shards.client();
     control.recoverCutFrom(staging::fence);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
@@ -73,6 +74,10 @@ public final class Node {
 
   public Staging staging() {
     return staging;
+  }
+
+  public StagingService shards() {
+    return shards;
   }
 
   public Rebuilds rebuilds() {

@@ -15,8 +15,10 @@ import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;
+import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
 import io.freshet.sources.Sources;
@@ -115,7 +117,9 @@ public final class Server implements AutoCloseable {
         adminDigest == null
             ? null
             : new Keys(backend.metadata(), environment.loop()::nanoTime, adminDigest);
-    List<Route> routes = Api.routes(backend, keys, meters, settings.node().roles());
+    WarmUp warmUp = new WarmUp(backend);
+    warmUp.start();
+    List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
     own(new HttpListener(routes, door, environment.heapBytes(), meters))
         .listen(settings.httpBind(), credentials);
@@ -143,6 +147,7 @@ public final class Server implements AutoCloseable {
         unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
       }
     });
+    own(new ResourceWatch(environment, settings.data(), node.shards().room()));
     Control control = node.control();
     Sources sources =
         own(new Sources(environment, node.staging(), control.metadata(), control.view()));
@@ -154,6 +159,7 @@ public final class Server implements AutoCloseable {
         node.rebuilds(),
         control.metadata(),
         node.staging(),
+        node.shards().backups(),
         node.queries(),
         sources);
   }

@@ -21,6 +21,7 @@ import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,6 +159,15 @@ public final class Sources implements AutoCloseable {
     return inBackground(() -> lettersOf(source).discard(position).removed());
   }
 
+  public SourceBackups backups() {
+    Context context = deployed().context;
+    return new SourceBackups(
+        metadata,
+        context.configuration(),
+        source ->
+            new DeadLetters(context, new Activity(source, "backup", new SimpleMeterRegistry())));
+  }
+
   private void supervise() throws InterruptedException {
     while (true) {
       ClusterMap map = view.map();
@@ -219,7 +229,8 @@ public final class Sources implements AutoCloseable {
     return new DeadLetters(current.context, new Activity(source, kind, environment.meters()));
   }
 
-  private static <T> CompletableFuture<T> inBackground(Callable<T> work) {
+  /** Runs work that blocks. */
+  public static <T> CompletableFuture<T> inBackground(Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Thread.startVirtualThread(() -> {
       try {

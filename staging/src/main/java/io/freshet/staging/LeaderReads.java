@@ -177,8 +177,10 @@ final class LeaderReads {
     return in.hasMore() ? Optional.of(Duration.ofNanos(in.varint())) : Optional.empty();
   }
 
-  static ReadReply status(ShardLeader leader) {
-    return reply(leader.shard()).setStanding(leader.standing()).build();
+  static ReadReply status(ShardLeader leader, String noRoom) {
+    return reply(leader.shard())
+        .setStanding(leader.standing().toBuilder().setNoRoom(noRoom))
+        .build();
   }
 
   static Staging.ShardStatus toStatus(int shard, ReadReply reply) {
@@ -192,7 +194,8 @@ final class LeaderReads {
         standing.getConfiguration(),
         durations(standing.getUnservedNanosMap()),
         standing.getOwedMap(),
-        durations(standing.getOwedNanosMap()));
+        durations(standing.getOwedNanosMap()),
+        standing.getNoRoom());
   }
 
   private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {

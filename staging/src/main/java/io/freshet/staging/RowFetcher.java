@@ -85,13 +85,20 @@ final class RowFetcher {
       Shard shard, long after, ByteString from, int limit, Extent extent) {
     return shard
         .writeBack()
-        .thenCompose(_ -> {
-          int[] sentWhole = groupsSentWhole(shard);
-          Page page = new Page(after, extent, sentWhole, limit);
-          KeyValueStore.Snapshot snapshot = shard.store.snapshot();
-          return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from));
-        })
-        .thenApply(page -> page.setConfiguration(shard.configurationVersion()).build());
+        .thenCompose(_ -> scan(shard, shard.store.snapshot(), after, from, limit, extent));
+  }
+
+  /** One page of a scan of the given snapshot, which it closes. */
+  CompletableFuture<FetchReply> scan(
+      Shard shard,
+      KeyValueStore.Snapshot snapshot,
+      long after,
+      ByteString from,
+      int limit,
+      Extent extent) {
+    Page page = new Page(after, extent, groupsSentWhole(shard), limit);
+    return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from))
+        .thenApply(read -> read.setConfiguration(shard.configurationVersion()).build());
   }
 
   private static int[] groupsSentWhole(Shard shard) {

@@ -155,6 +155,7 @@ final class Shard implements StateMachine<List<ByteString>> {
         }
         rows.shrinkTo(budget);
       }
+      batch.getWritersList().forEach(writers::merge);
       if (batch.hasLinks()) {
         new LinkApplier(this, now).apply(batch.getLinks(), out);
         rows.shrinkTo(budget);

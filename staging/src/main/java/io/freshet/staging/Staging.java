@@ -53,6 +53,7 @@ public interface Staging {
    * @param unservedFor by group id, how long its oldest acknowledged change has been unsearchable
    * @param owed by group id, how many items owe it
    * @param owedFor by group id, about how long its oldest live debt has stood
+   * @param noRoom why it refuses new items or bulk rows; empty if it takes them
    */
   record ShardStatus(
       int shard,
@@ -63,7 +64,8 @@ public interface Staging {
       long configuration,
       Map<Integer, Duration> unservedFor,
       Map<Integer, Long> owed,
-      Map<Integer, Duration> owedFor) {}
+      Map<Integer, Duration> owedFor,
+      String noRoom) {}
 
   /**
    * Applies changes, and answers each in order. The future never fails. Changes to one item apply

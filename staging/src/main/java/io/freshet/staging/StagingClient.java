@@ -238,17 +238,21 @@ final class StagingClient implements Staging {
    * @param pacedRows how many rows it may change, if it must be paced; else 0
    */
   CompletableFuture<Optional<ByteString>> link(int shard, LinkBatch links, int pacedRows) {
+    return submit(
+        shard,
+        "links",
+        Batch.newBuilder().setBulk(pacedRows > 0).setCount(Math.max(1, pacedRows)).setLinks(links));
+  }
+
+  /** Applies a batch that may be applied twice. The answer is absent if it must be sent again. */
+  CompletableFuture<Optional<ByteString>> submit(int shard, String source, Batch.Builder batch) {
     long configuration = requireNonNull(requireNonNull(cluster.map()).configuration()).version();
     WriteRequest request =
         WriteRequest.newBuilder()
             .setShard(shard)
-            .setSource("links")
+            .setSource(source)
             .setConfiguration(configuration)
-            .setBatch(
-                Batch.newBuilder()
-                    .setBulk(pacedRows > 0)
-                    .setCount(Math.max(1, pacedRows))
-                    .setLinks(links))
+            .setBatch(batch)
             .build();
     return router
         .call(ShardWrite.call(request, true))
@@ -278,7 +282,7 @@ final class StagingClient implements Staging {
         .setId(id == null ? ByteString.EMPTY : ByteString.copyFrom(id.utf8()));
   }
 
-  private CompletableFuture<ReadReply> ask(
+  CompletableFuture<ReadReply> ask(
       Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
     return router.call(
         new LeaderRouter.Call<>(

@@ -7,6 +7,7 @@ import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Released;
+import io.freshet.staging.wire.Shortage;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 
@@ -16,6 +17,8 @@ public final class StagingMethods {
       new Rpc.Signal<>("staging.noticed", Noticed.parser());
   public static final Rpc.Signal<Released> RELEASED =
       new Rpc.Signal<>("staging.released", Released.parser());
+  static final Rpc.Signal<Shortage> SHORTAGE =
+      new Rpc.Signal<>("staging.shortage", Shortage.parser());
 
   /** Any replica at or past the fence answers. */
   public static final Rpc.Method<FetchRequest, FetchReply> FETCH =
@@ -33,6 +36,7 @@ public final class StagingMethods {
   static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
   static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
+  static final Rpc.Method<ReadRequest, ReadReply> EXPORT = read("staging.export", true);
   static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
   static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
   static final Rpc.Method<ReadRequest, ReadReply> AGE = read("staging.age", false);

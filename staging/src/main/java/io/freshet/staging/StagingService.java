@@ -52,6 +52,7 @@ public final class StagingService {
   private final ShardReplicas<Shard, List<ByteString>> replicas;
   private final RowFetcher fetcher;
   private final StagingClient client;
+  private final Room room;
   private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
   private int replicaCount = 1;
 
@@ -63,6 +64,9 @@ public final class StagingService {
     this.replicas =
         host.host((_, store) -> new Shard(env, store, writer, this::cacheBytesPerShard));
     this.client = new StagingClient(env, cluster, this::knownLeader);
+    this.room = new Room(env, cluster);
+    ShardExports exports = new ShardExports(env, fetcher);
+    serveRead(StagingMethods.EXPORT, (leader, request) -> exports.page(leader.shard(), request));
     Rpc rpc = env.rpc();
     serveWrite(StagingMethods.WRITE);
     serveWrite(StagingMethods.WRITE_BULK);
@@ -93,13 +97,24 @@ public final class StagingService {
         (leader, request) ->
             completedFuture(
                 LeaderReads.age(leader.shard(), request.getAfter(), env.loop().nanoTime())));
-    serveRead(StagingMethods.STATUS, (leader, _) -> completedFuture(LeaderReads.status(leader)));
+    serveRead(
+        StagingMethods.STATUS,
+        (leader, request) ->
+            completedFuture(LeaderReads.status(leader, room.describe(request.getShard()))));
     env.loop().repeat(TICK, this::tick);
   }
 
   /** All of staging, as reached from this node. */
   public Staging client() {
     return client;
+  }
+
+  public ShardBackups backups() {
+    return new ShardBackups(client);
+  }
+
+  public Room room() {
+    return room;
   }
 
   /** The shard's leader as this node's own replica knows it, if it has one. */
@@ -180,7 +195,7 @@ public final class StagingService {
               .setRedirect(redirect(replicas.local().get(request.getShard())))
               .build());
     }
-    return leader.write(request);
+    return room.write(leader, request);
   }
 
   private void serveRead(

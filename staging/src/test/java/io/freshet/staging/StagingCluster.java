@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.consensus.Consensus;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.Control;
 import io.freshet.control.NodeSettings;
@@ -34,7 +35,7 @@ final class StagingCluster {
 
   private final Configuration first;
   private final Control[] controls = new Control[NODES.size()];
-  private final Staging[] clients = new Staging[NODES.size()];
+  private final StagingService[] services = new StagingService[NODES.size()];
 
   StagingCluster(long seed, String yaml) {
     world = new World(seed);
@@ -57,7 +58,7 @@ final class StagingCluster {
             ClusterSettings.of(NODES.size()).withConfiguration(first),
             _ -> {});
     controls[node] = control;
-    clients[node] = new StagingService(env, control.view(), control::hostShards).client();
+    services[node] = new StagingService(env, control.view(), control::hostShards);
     env.rpc()
         .listen(
             StagingMethods.NOTICED,
@@ -74,11 +75,19 @@ final class StagingCluster {
 
   /** Node 0 is the client's, and never crashes. */
   Staging staging() {
-    return clients[0];
+    return services[0].client();
+  }
+
+  StagingService service(int node) {
+    return services[node];
+  }
+
+  ClusterMap map() {
+    return requireNonNull(controls[0].view().map());
   }
 
   Configuration configuration() {
-    return requireNonNull(requireNonNull(controls[0].view().map()).configuration());
+    return requireNonNull(map().configuration());
   }
 
   void apply(String yaml) {

@@ -1,20 +1,15 @@
 package io.freshet.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
-import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,10 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,7 +32,9 @@ import tools.jackson.databind.JsonNode;
 public final class BackupCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Request START = Request.of("GET", "/v1/backup");
-  private static final String PART_PREFIX = "freshet-part-";
+  private static final int TRIES_PER_SHARD = 5;
+
+  private record Copy(List<Manifest.Part> rows, List<Manifest.Part> state) {}
 
   @Parameters(paramLabel = "DIR")
   private Path folder;
@@ -52,7 +46,7 @@ public final class BackupCommand extends RemoteCommand {
 
   @Override
   protected int run(FreshetClient client) throws IOException {
-    JsonNode start = client.call(START);
+    requireOwnFolder(client.call(START));
     Files.createDirectories(folder);
     try (FileChannel lock =
             FileChannel.open(
@@ -61,10 +55,13 @@ public final class BackupCommand extends RemoteCommand {
       if (lock.tryLock() == null) {
         throw new CommandException("another backup is writing to " + folder);
       }
-      Optional<Manifest> base = base(start);
-      Manifest taken = take(patient, start, base);
+      // The checkpoints come first, so that the rows hold every event that they have passed.
+      List<Manifest.Part> state = copyState(patient);
+      JsonNode start = patient.call(START);
+      Optional<Manifest> base = Manifest.read(folder).filter(last -> canAddTo(last, start));
+      Manifest taken = take(patient, start, base, state);
       taken.write(folder);
-      deletePartsNotIn(taken);
+      PartFile.deleteAllBut(folder, taken.allParts());
       long added = taken.lines() - base.map(Manifest::lines).orElse(0L);
       JsonNode summary =
           Json.MAPPER
@@ -81,42 +78,53 @@ public final class BackupCommand extends RemoteCommand {
     }
   }
 
-  /**
-   * The backup to add to. Lines written under another configuration might not load under this one.
-   */
-  private Optional<Manifest> base(JsonNode start) throws IOException {
+  private void requireOwnFolder(JsonNode start) throws IOException {
     Optional<Manifest> last = Manifest.read(folder);
     if (last.isPresent() && !last.get().cluster().equals(start.get("cluster").asString())) {
       throw new InvalidInputException(
           folder + " holds the backup of another cluster; use a new folder");
     }
-    return last.filter(
-        manifest -> !full && manifest.configuration() == start.get("configuration").asLong());
   }
 
-  private Manifest take(FreshetClient client, JsonNode start, Optional<Manifest> base)
+  /**
+   * Lines written under another configuration might not load under this one, and a fence of other
+   * shards says nothing about these.
+   */
+  private boolean canAddTo(Manifest last, JsonNode start) {
+    return !full
+        && last.configuration() == start.get("configuration").asLong()
+        && start.get("shards").equals(last.shards());
+  }
+
+  private Manifest take(
+      FreshetClient client,
+      JsonNode start,
+      Optional<Manifest> base,
+      List<Manifest.Part> sourcesState)
       throws IOException {
     Instant takenAt = Instant.now();
     Fence through = Fence.parse(start.get("fence").asString());
     Fence after = base.map(manifest -> Fence.parse(manifest.fence())).orElse(Fence.NONE);
-    List<Callable<Manifest.Part>> copies = new ArrayList<>();
-    through
-        .sequences()
-        .forEach((shard, head) -> {
-          if (head > after.sequence(shard)) {
-            Request rows =
-                Request.of("GET", "/v1/backup/rows")
-                    .with("shard", shard)
-                    .with("after", Fence.of(shard, after.sequence(shard)))
-                    .with("through", Fence.of(shard, head));
-            copies.add(() -> copy(client, rows));
-          }
-        });
+    List<Callable<Copy>> copies = new ArrayList<>();
+    for (int shard = 0; shard < start.get("shards").size(); shard++) {
+      Request rows =
+          Request.of("GET", "/v1/backup/rows")
+              .with("shard", shard)
+              .with("after", Fence.of(shard, after.sequence(shard)))
+              .with("through", Fence.of(shard, through.sequence(shard)));
+      copies.add(() -> copyShard(client, rows));
+    }
     List<Manifest.Part> parts = new ArrayList<>(base.map(Manifest::parts).orElse(List.of()));
-    parts.addAll(InParallel.run(copies));
+    List<Manifest.Part> state = new ArrayList<>(sourcesState);
+    for (Copy copy : InParallel.run(copies)) {
+      parts.addAll(copy.rows());
+      state.addAll(copy.state());
+    }
     JsonNode end = client.call(START);
-    if (!end.get("configuration").equals(start.get("configuration"))) {
-      throw new CommandException("the configuration changed meanwhile; run the backup again");
+    for (String fixed : List.of("configuration", "shards")) {
+      if (!end.get(fixed).equals(start.get(fixed))) {
+        throw new CommandException("the " + fixed + " changed meanwhile; run the backup again");
+      }
     }
     return new Manifest(
         Manifest.FORMAT,
@@ -126,42 +134,43 @@ public final class BackupCommand extends RemoteCommand {
         through.toString(),
         end.get("epoch").asString(),
         takenAt,
-        parts);
+        start.get("shards"),
+        parts,
+        state);
   }
 
-  private Manifest.Part copy(FreshetClient client, Request rows) throws IOException {
-    // Like the manifest it is made as a temporary file, which only its owner can read.
-    Path file = Files.createTempFile(folder, PART_PREFIX, ".jsonl.gz");
-    long lines = 0;
-    try (Writer out =
-        new BufferedWriter(
-            new OutputStreamWriter(
-                new GZIPOutputStream(Files.newOutputStream(file), 1 << 16), UTF_8))) {
+  private List<Manifest.Part> copyState(FreshetClient client) throws IOException {
+    return copy(client, Request.of("GET", "/v1/backup/state")).state();
+  }
+
+  /** A shard's snapshot goes when its leader does. */
+  private Copy copyShard(FreshetClient client, Request rows) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return copy(client, rows);
+      } catch (FreshetException e) {
+        if (!e.code().equals("conflict") || tries == TRIES_PER_SHARD) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Copy copy(FreshetClient client, Request pages) throws IOException {
+    try (PartFile rows = new PartFile(folder);
+        PartFile state = new PartFile(folder)) {
       String from = null;
       do {
-        JsonNode page = client.call(rows.with("from", from));
-        for (JsonNode line : page.get("lines")) {
-          out.append(line.stringValue()).append('\n');
-          lines++;
+        JsonNode page = client.call(pages.with("from", from));
+        for (JsonNode line : page.path("lines")) {
+          rows.add(line.stringValue());
+        }
+        for (JsonNode entry : page.get("state")) {
+          state.add(entry.toString());
         }
         from = page.path("next").stringValue(null);
       } while (from != null);
-    }
-    Manifest.sync(file);
-    return new Manifest.Part(file.getFileName().toString(), lines, Manifest.sha256(file));
-  }
-
-  /** Those of an earlier full backup, and of runs that failed. */
-  private void deletePartsNotIn(Manifest manifest) throws IOException {
-    Set<String> kept =
-        manifest.parts().stream().map(Manifest.Part::file).collect(Collectors.toSet());
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(folder, PART_PREFIX + "*.jsonl.gz")) {
-      for (Path file : files) {
-        if (!kept.contains(file.getFileName().toString())) {
-          Files.delete(file);
-        }
-      }
+      return new Copy(rows.finish(), state.finish());
     }
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,7 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param configuration the version of {@code yaml}, under which every part was written
  * @param fence the parts hold every write up to here
  * @param epoch of the connectors, at or past that of every row
- * @param parts the oldest first
+ * @param shards the hash ranges under which the fence was taken
+ * @param parts of change lines, the oldest first
+ * @param state checkpoints, keys, dead letters and writers' windows, all from the last run
  */
 record Manifest(
     int format,
@@ -34,15 +37,17 @@ record Manifest(
     String fence,
     String epoch,
     Instant takenAt,
-    List<Part> parts) {
-  static final int FORMAT = 1;
+    JsonNode shards,
+    List<Part> parts,
+    List<Part> state) {
+  static final int FORMAT = 2;
 
   /** The configuration without its connectors, for starting the cluster to restore into. */
   static final String GROUPS_FILE = "groups.yaml";
 
   private static final String FILE = "manifest.json";
 
-  /** One gzipped file of change lines. */
+  /** One gzipped file of JSON lines. */
   record Part(String file, long lines, String sha256) {}
 
   static Optional<Manifest> read(Path folder) throws IOException {
@@ -52,9 +57,12 @@ record Manifest(
     }
     try {
       JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
-      if (json.path("format").asInt(0) != FORMAT) {
+      int format = json.path("format").asInt(0);
+      if (format == 1) {
+        ((ObjectNode) json).putNull("shards").putArray("state");
+      } else if (format != FORMAT) {
         throw new InvalidInputException(
-            file + " is not of format " + FORMAT + ", the only one that this Freshet reads");
+            file + " is of format " + format + ", and this Freshet reads 1 to " + FORMAT);
       }
       return Optional.of(Json.MAPPER.treeToValue(json, Manifest.class));
     } catch (JacksonException e) {
@@ -77,6 +85,10 @@ record Manifest(
     sync(folder);
     Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     sync(folder);
+  }
+
+  List<Part> allParts() {
+    return Stream.concat(parts.stream(), state.stream()).toList();
   }
 
   long lines() {

@@ -12,17 +12,14 @@ import io.freshet.client.WriteResult;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
-import java.io.BufferedReader;
+import io.freshet.server.security.Keys;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -38,8 +35,6 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class RestoreCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
-  private static final int BATCH_LINES = 8000;
-  private static final int BATCH_BYTES = 1 << 20;
 
   @Parameters(paramLabel = "DIR")
   private Path folder;
@@ -51,7 +46,7 @@ public final class RestoreCommand extends RemoteCommand {
     Manifest backup =
         Manifest.read(folder)
             .orElseThrow(() -> new InvalidInputException(folder + " holds no backup"));
-    for (Manifest.Part part : backup.parts()) {
+    for (Manifest.Part part : backup.allParts()) {
       if (!Manifest.sha256(folder.resolve(part.file())).equals(part.sha256())) {
         throw new CommandException(
             folder.resolve(part.file()) + " is damaged; nothing was restored");
@@ -66,11 +61,16 @@ public final class RestoreCommand extends RemoteCommand {
           backup.parts().reversed().stream()
               .<Callable<Path>>map(part -> () -> load(patient, folder.resolve(part.file())))
               .toList());
+      List<JsonNode> revocation = loadState(patient, backup);
       String token = tokens.merged();
       if (token != null) {
         patient.awaitSearchable(token);
       }
       configure(patient, backup.yaml());
+      if (!revocation.isEmpty()) {
+        restoreState(patient, revocation);
+        err().println("The key admin was revoked in the backup, so it is revoked here too.");
+      }
     }
     JsonNode summary =
         Json.MAPPER
@@ -89,7 +89,6 @@ public final class RestoreCommand extends RemoteCommand {
    * A connector that ran first would sweep too early, and miss the rows deleted since the backup.
    */
   private static String withoutConnectors(Manifest backup) {
-
     return "# While the backup of " + backup.takenAt() + " is restored.\n" + backup.groups();
   }
 
@@ -122,6 +121,8 @@ public final class RestoreCommand extends RemoteCommand {
               + e.getMessage()
               + ")");
     }
+    // Also a backup without any state must tell the connectors that this is a restore.
+    restoreState(client, List.of());
     if (!backup.epoch().isEmpty()) {
       client.call(Request.of("PUT", "/v1/backup/epoch").withJson(Map.of("epoch", backup.epoch())));
     }
@@ -132,31 +133,42 @@ public final class RestoreCommand extends RemoteCommand {
   }
 
   private Path load(FreshetClient client, Path file) throws IOException {
-    try (BufferedReader in =
-        new BufferedReader(
-            new InputStreamReader(
-                new GZIPInputStream(Files.newInputStream(file), 1 << 16), UTF_8))) {
-      for (List<byte[]> lines = nextBatch(in); !lines.isEmpty(); lines = nextBatch(in)) {
-        for (WriteResult result : client.writeBulk("restore", null, lines)) {
-          if (result.outcome().isFailure()) {
-            throw new CommandException(
-                "a change in " + file + " was not restored: " + result.reason());
+    PartFile.readInBatches(
+        file,
+        lines -> {
+          for (WriteResult result : client.writeBulk("restore", null, lines)) {
+            if (result.outcome().isFailure()) {
+              throw new CommandException(
+                  "a change in " + file + " was not restored: " + result.reason());
+            }
+            tokens.add(result.token());
           }
-          tokens.add(result.token());
-        }
-      }
-    }
+        });
     return file;
   }
 
-  private static List<byte[]> nextBatch(BufferedReader in) throws IOException {
-    List<byte[]> lines = new ArrayList<>();
-    int bytes = 0;
-    for (String line;
-        lines.size() < BATCH_LINES && bytes < BATCH_BYTES && (line = in.readLine()) != null;
-        bytes += line.length()) {
-      lines.add(line.getBytes(UTF_8));
+  /** Gives back a revocation of the first admin key, with which this restore may be running. */
+  private List<JsonNode> loadState(FreshetClient client, Manifest backup) throws IOException {
+    List<JsonNode> revocation = new ArrayList<>();
+    for (Manifest.Part part : backup.state()) {
+      PartFile.readInBatches(
+          folder.resolve(part.file()),
+          lines -> {
+            List<JsonNode> entries = new ArrayList<>();
+            for (byte[] line : lines) {
+              JsonNode entry = Json.MAPPER.readTree(line);
+              boolean firstAdmin =
+                  entry.get("kind").asString().equals("key")
+                      && entry.get("name").asString().equals(Keys.FIRST_ADMIN);
+              (firstAdmin ? revocation : entries).add(entry);
+            }
+            restoreState(client, entries);
+          });
     }
-    return lines;
+    return revocation;
+  }
+
+  private static void restoreState(FreshetClient client, List<JsonNode> entries) {
+    client.call(Request.of("PUT", "/v1/backup/state").withJson(Map.of("state", entries)));
   }
 }

@@ -56,6 +56,7 @@ final class ChangeLine {
   @Nullable Fields fields;
   String writer = "";
   long seq;
+  boolean fromBackup;
 
   /** Notes that the line has this key. */
   Key claim(String name) {
@@ -113,15 +114,18 @@ final class ChangeLine {
         throw new InvalidInputException(
             "group " + target.name() + " is derived, so its versions are not announced");
       }
-      return new Change.Announce(
-          item, target.id(), VersionJson.fromSource(take(Key.ANNOUNCE, version)));
+      return new Change.Announce(item, target.id(), checked(take(Key.ANNOUNCE, version)));
     }
     Version at = take(Key.VERSION, version);
     return new Change.Put(
-        item,
-        target.id(),
-        target.derive() != null ? at : VersionJson.fromSource(at),
-        take(Key.FIELDS, fields));
+        item, target.id(), target.derive() != null ? at : checked(at), take(Key.FIELDS, fields));
+  }
+
+  /**
+   * A backup also holds dead letters' placeholders, which have more parts than a source may use.
+   */
+  private Version checked(Version given) {
+    return fromBackup ? given : VersionJson.fromSource(given);
   }
 
   private Change unversioned(ItemId item, GroupSpec target, @Nullable ToLongFunction<ItemId> asOf) {

@@ -21,6 +21,7 @@ public final class ChangeReader {
 
   private final Configuration configuration;
   private final @Nullable ToLongFunction<ItemId> asOf;
+  private final boolean fromBackup;
 
   public ChangeReader(Configuration configuration) {
     this(configuration, null);
@@ -31,8 +32,19 @@ public final class ChangeReader {
    *     with only {@code fields} is then an as-of row
    */
   public ChangeReader(Configuration configuration, @Nullable ToLongFunction<ItemId> asOf) {
+    this(configuration, asOf, false);
+  }
+
+  private ChangeReader(
+      Configuration configuration, @Nullable ToLongFunction<ItemId> asOf, boolean fromBackup) {
     this.configuration = configuration;
     this.asOf = asOf;
+    this.fromBackup = fromBackup;
+  }
+
+  /** Reads a backup's lines, whose versions may be ones that no source could give. */
+  public static ChangeReader forBackup(Configuration configuration) {
+    return new ChangeReader(configuration, null, true);
   }
 
   public Change read(byte[] utf8, int offset, int length) {
@@ -45,6 +57,7 @@ public final class ChangeReader {
         throw Json.expected("a JSON object", in);
       }
       ChangeLine line = new ChangeLine();
+      line.fromBackup = fromBackup;
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         ChangeLine.Key key = line.claim(name);
         in.nextToken();

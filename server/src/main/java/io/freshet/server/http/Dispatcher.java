@@ -96,8 +96,7 @@ final class Dispatcher {
     HttpServerRequest request = routing.request();
     Context context = routing.vertx().getOrCreateContext();
     Executor eventLoop = task -> context.runOnContext(_ -> task.run());
-    CompletableFuture<Grant> admitted =
-        route.permissions().isEmpty() ? completedFuture(Grant.NOTHING) : door.admit(request);
+    CompletableFuture<Grant> admitted = admit(route, request);
     if (!admitted.isDone()) {
       request.pause();
       admitted = admitted.whenCompleteAsync((_, _) -> request.resume(), eventLoop);
@@ -114,6 +113,15 @@ final class Dispatcher {
           },
           eventLoop);
     });
+  }
+
+  private CompletableFuture<Grant> admit(Route route, HttpServerRequest request) {
+    try {
+      route.precondition().run();
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+    return route.permissions().isEmpty() ? completedFuture(Grant.NOTHING) : door.admit(request);
   }
 
   private static CompletableFuture<Reply> answer(Route route, RoutingContext routing, Call call) {

@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
  * @param path as in OpenAPI, such as {@code /v1/items/{id}}
  * @param permissions a caller needs one of them; if there are none, the route is public
  * @param parameters the query parameters that it takes; any other is refused
+ * @param precondition may throw, as an endpoint does, before the key is checked
  */
 public record Route(
     HttpMethod method,
     String path,
     Set<Permission> permissions,
     List<String> parameters,
+    Runnable precondition,
     Endpoint endpoint) {
 
   /**
@@ -46,22 +48,27 @@ public record Route(
   }
 
   public Route allow(Permission first, Permission... others) {
-    return new Route(method, path, EnumSet.of(first, others), parameters, endpoint);
+    return new Route(method, path, EnumSet.of(first, others), parameters, precondition, endpoint);
   }
 
   public Route allowAnyKey() {
-    return new Route(method, path, EnumSet.allOf(Permission.class), parameters, endpoint);
+    return new Route(
+        method, path, EnumSet.allOf(Permission.class), parameters, precondition, endpoint);
   }
 
   public Route allowEveryone() {
-    return new Route(method, path, Set.of(), parameters, endpoint);
+    return new Route(method, path, Set.of(), parameters, precondition, endpoint);
   }
 
   public Route taking(String... names) {
-    return new Route(method, path, permissions, List.of(names), endpoint);
+    return new Route(method, path, permissions, List.of(names), precondition, endpoint);
+  }
+
+  public Route provided(Runnable check) {
+    return new Route(method, path, permissions, parameters, check, endpoint);
   }
 
   private static Route of(HttpMethod method, String path, Endpoint endpoint) {
-    return new Route(method, path, Set.of(Permission.ADMIN), List.of(), endpoint);
+    return new Route(method, path, Set.of(Permission.ADMIN), List.of(), () -> {}, endpoint);
   }
 }

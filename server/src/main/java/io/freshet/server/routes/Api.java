@@ -19,23 +19,29 @@ public final class Api {
    * @param keys null on a node without credentials
    */
   public static List<Route> routes(
-      Backend backend, @Nullable Keys keys, PrometheusMeterRegistry meters, Set<Role> roles) {
+      Backend backend,
+      WarmUp warmUp,
+      @Nullable Keys keys,
+      PrometheusMeterRegistry meters,
+      Set<Role> roles) {
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new NodeRoutes(backend, meters).routes());
-    routes.addAll(new StatusRoutes(backend).routes());
+    routes.addAll(new NodeRoutes(backend, warmUp, meters).routes());
+    routes.addAll(new StatusRoutes(backend, warmUp).routes());
     if (roles.contains(Role.GATEWAY)) {
-      routes.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
-      routes.addAll(new QueryRoutes(backend).routes());
-      routes.addAll(new StagingRoutes(backend).routes());
-      routes.addAll(new ExplainRoutes(backend).routes());
-      routes.addAll(new FeedRoutes(backend).routes());
-      routes.addAll(new JobRoutes(backend.metadata()).routes());
-      routes.addAll(new ConfigRoutes(backend).routes());
-      routes.addAll(new AuditRoutes(backend).routes());
-      routes.addAll(new ClusterRoutes(backend.admin()).routes());
-      routes.addAll(new SourceRoutes(backend.sources()).routes());
-      routes.addAll(new BackupRoutes(backend).routes());
-      routes.addAll(new KeyRoutes(keys).routes());
+      List<Route> gateway = new ArrayList<>();
+      gateway.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
+      gateway.addAll(new QueryRoutes(backend).routes());
+      gateway.addAll(new StagingRoutes(backend).routes());
+      gateway.addAll(new ExplainRoutes(backend).routes());
+      gateway.addAll(new FeedRoutes(backend).routes());
+      gateway.addAll(new JobRoutes(backend.metadata()).routes());
+      gateway.addAll(new ConfigRoutes(backend).routes());
+      gateway.addAll(new AuditRoutes(backend).routes());
+      gateway.addAll(new ClusterRoutes(backend.admin()).routes());
+      gateway.addAll(new SourceRoutes(backend.sources()).routes());
+      gateway.addAll(new BackupRoutes(backend).routes());
+      gateway.addAll(new KeyRoutes(keys).routes());
+      gateway.forEach(route -> routes.add(route.provided(warmUp::requireOver)));
       routes.addAll(BundledFiles.routes());
     }
     return routes;

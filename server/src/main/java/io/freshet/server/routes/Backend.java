@@ -14,6 +14,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.QueryCoordinator;
 import io.freshet.sources.Sources;
+import io.freshet.staging.ShardBackups;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ public record Backend(
     Rebuilds rebuilds,
     Metadata metadata,
     Staging staging,
+    ShardBackups backups,
     QueryCoordinator queries,
     Sources sources) {
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -17,8 +18,12 @@ import io.freshet.model.json.RecordWriter;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.sources.Sources;
+import io.freshet.staging.ShardBackups;
 import io.freshet.staging.Staging;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -34,8 +39,11 @@ import tools.jackson.core.JsonGenerator;
  * commute, so those of several backups can be sent in any order, and more than once.
  */
 final class BackupRoutes {
+  /** The bulk job that loads a backup. */
+  static final String RESTORE_JOB = "restore";
+
+  private static final Map<String, String> NO_STORE = Map.of("Cache-Control", "no-store");
   private static final String HEX = "(?:[0-9a-f]{2}){1,1024}";
-  private static final int PAGE_ROWS = 5000;
 
   /**
    * PostgreSQL connectors sweep only the rows of earlier epochs, so a restored cluster has to count
@@ -46,18 +54,28 @@ final class BackupRoutes {
   /**
    * @param fence a backup that begins now holds every write up to here
    * @param epoch the value under {@link #LAST_EPOCH}, in hex; empty if there is none
+   * @param shards the hashes of each, by its number
    */
   private record Start(
-      String cluster, long configuration, String yaml, String fence, String epoch) {}
+      String cluster,
+      long configuration,
+      String yaml,
+      String fence,
+      String epoch,
+      List<BackupState.Range> shards) {}
 
   private record Epoch(@Nullable String epoch) {}
 
-  private record Page(List<String> lines, @Nullable String next) {}
+  private record Page(List<String> lines, List<BackupState.Entry> state, @Nullable String next) {}
+
+  private record State(@Nullable List<BackupState.Entry> state) {}
 
   private final Backend backend;
+  private final BackupState state;
 
   BackupRoutes(Backend backend) {
     this.backend = backend;
+    state = new BackupState(backend);
   }
 
   List<Route> routes() {
@@ -66,6 +84,20 @@ final class BackupRoutes {
         Route.put(
             "/v1/backup/epoch",
             call -> call.body().thenCompose(body -> restore(Bodies.read(body, Epoch.class)))),
+        Route.get(
+                "/v1/backup/state",
+                call -> {
+                  String from = call.parameter("from");
+                  return Sources.inBackground(
+                      () -> Reply.value(state.read(from)).withHeaders(NO_STORE));
+                })
+            .taking("from"),
+        Route.put(
+            "/v1/backup/state",
+            call ->
+                call.body()
+                    .thenCompose(body ->
+                        Sources.inBackground(() -> restore(Bodies.read(body, State.class))))),
         Route.get("/v1/backup/rows", this::rows).taking("shard", "after", "through", "from"));
   }
 
@@ -77,16 +109,20 @@ final class BackupRoutes {
             backend.metadata().get(LAST_EPOCH),
             (fence, epoch) -> {
               Configuration configuration = backend.configuration();
+              ClusterMap map = backend.map();
               return Reply.value(
                       new Start(
-                          backend.map().clusterId(),
+                          map.clusterId(),
                           configuration.version(),
                           configuration.yaml(),
                           fence.toString(),
                           epoch
                               .map(entry -> HexFormat.of().formatHex(entry.value().toByteArray()))
-                              .orElse("")))
-                  .withHeaders(Map.of("Cache-Control", "no-store"));
+                              .orElse(""),
+                          map.shards().stream()
+                              .map(shard -> BackupState.Range.of(map, shard.shard()))
+                              .toList()))
+                  .withHeaders(NO_STORE);
             });
   }
 
@@ -103,20 +139,29 @@ final class BackupRoutes {
         .thenApply(_ -> Reply.value(given));
   }
 
+  private Reply restore(State given) throws InterruptedException {
+    if (given.state() == null || !given.state().stream().allMatch(BackupState.Entry::isWhole)) {
+      throw new InvalidInputException("each entry of state needs a kind, a name and a value");
+    }
+    state.restore(given.state());
+    return Reply.value(Map.of("restored", given.state().size()));
+  }
+
   private CompletableFuture<Reply> rows(Call call) {
     int shard = call.number("shard", 0, 0, backend.map().shards().size() - 1);
     long after = call.fence("after").sequence(shard);
     long through = call.fence("through").sequence(shard);
-    String from = call.parameter("from");
-    if (from != null && !from.matches(HEX)) {
-      throw new InvalidInputException("from must be the next of an earlier page");
-    }
-    ItemId first = from == null ? null : ItemId.fromUtf8(HexFormat.of().parseHex(from));
+    BackupState.Range hashes = BackupState.Range.of(backend.map(), shard);
     return backend
-        .staging()
-        .scanWithParents(shard, after, first, PAGE_ROWS)
+        .backups()
+        .export(shard, after, call.parameter("from"))
         .thenApplyAsync(
-            page -> {
+            found -> {
+              ShardBackups.Page page =
+                  found.orElseThrow(() ->
+                      new Refusal(
+                          ErrorCode.CONFLICT,
+                          "shard " + shard + " no longer has this snapshot; begin it again"));
               if (page.sequence() < through) {
                 throw new UnavailableException(
                     "shard " + shard + " has not reached the backup's fence");
@@ -127,7 +172,10 @@ final class BackupRoutes {
               return Reply.value(
                   new Page(
                       lines,
-                      page.next() == null ? null : HexFormat.of().formatHex(page.next().utf8())));
+                      page.windows().stream()
+                          .map(window -> BackupState.entry(hashes, window))
+                          .toList(),
+                      page.next()));
             },
             backend.environment().workers().queries());
   }

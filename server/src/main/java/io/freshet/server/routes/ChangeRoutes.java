@@ -47,8 +47,13 @@ final class ChangeRoutes {
     Configuration configuration = backend.configuration();
     Origin origin = origin(call);
     Fence asOf = call.fence("as_of");
-    ChangeBatch batch =
-        new ChangeBatch(call, configuration, reader(configuration, origin, asOf), origin.bulk());
+    ChangeReader reader =
+        BackupRoutes.RESTORE_JOB.equals(call.parameter("bulk"))
+                && call.grant().isAdmin()
+                && asOf.sequences().isEmpty()
+            ? ChangeReader.forBackup(configuration)
+            : reader(configuration, origin, asOf);
+    ChangeBatch batch = new ChangeBatch(call, configuration, reader, origin.bulk());
     return batch
         .read()
         .thenCompose(lines ->

@@ -117,6 +117,11 @@ record ClusterStatus(
         Stream.of(
                 Stream.ofNullable(control.problem()).toList(),
                 placementProblems(map, shards),
+                answered.stream()
+                    .map(Staging.ShardStatus::noRoom)
+                    .filter(why -> !why.isEmpty())
+                    .distinct()
+                    .toList(),
                 groupProblems(groups),
                 sourceProblems(sources),
                 missingCopies)

@@ -45,11 +45,13 @@ final class NodeRoutes {
   }
 
   private final Backend backend;
+  private final WarmUp warmUp;
   private final PrometheusMeterRegistry meters;
   private final ClusterMeters cluster;
 
-  NodeRoutes(Backend backend, PrometheusMeterRegistry meters) {
+  NodeRoutes(Backend backend, WarmUp warmUp, PrometheusMeterRegistry meters) {
     this.backend = backend;
+    this.warmUp = warmUp;
     this.meters = meters;
     cluster = new ClusterMeters(backend);
   }
@@ -87,12 +89,12 @@ final class NodeRoutes {
     return require("live", backend.pause(Duration.ZERO).thenApply(_ -> true));
   }
 
-  /** The node is ready if it has joined and can read the cut, which every query needs. */
+  /** The node is ready if it has started and can read the cut, which every query needs. */
   private CompletableFuture<Reply> ready() {
     return require(
         "ready",
-        backend.view().map() == null
-            ? failedFuture(new UnavailableException("no map"))
+        backend.view().map() == null || !warmUp.problems().isEmpty()
+            ? failedFuture(new UnavailableException("not started"))
             : backend.queries().await(Fence.NONE, Duration.ofSeconds(1)));
   }
 

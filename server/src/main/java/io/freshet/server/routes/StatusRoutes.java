@@ -15,9 +15,11 @@ import java.util.stream.Stream;
 /** The health of the whole cluster. It answers within seconds, also when much of it is down. */
 final class StatusRoutes {
   private final Backend backend;
+  private final WarmUp warmUp;
 
-  StatusRoutes(Backend backend) {
+  StatusRoutes(Backend backend, WarmUp warmUp) {
     this.backend = backend;
+    this.warmUp = warmUp;
   }
 
   List<Route> routes() {
@@ -41,7 +43,8 @@ final class StatusRoutes {
             .exceptionally(_ -> List.of("the state of the copies cannot be read"))
             .thenCombine(
                 backend.audits().problems(),
-                (missing, damaged) -> Stream.concat(missing.stream(), damaged.stream()).toList());
+                (missing, damaged) ->
+                    Stream.of(warmUp.problems(), missing, damaged).flatMap(List::stream).toList());
     return CompletableFuture.allOf(copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->

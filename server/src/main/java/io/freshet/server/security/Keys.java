@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The cluster's API keys, kept in the control group and cached on each node.
@@ -126,6 +127,27 @@ public final class Keys {
         });
   }
 
+  /** For a backup: each stored key's roles and digest, by name. */
+  public static CompletableFuture<Map<String, JsonNode>> export(Metadata metadata) {
+    return metadata
+        .list(PREFIX, "", 2 * MAX_KEYS)
+        .thenApply(entries ->
+            entries.stream()
+                .collect(
+                    Collectors.toMap(
+                        entry -> entry.key().substring(PREFIX.length()),
+                        entry -> Json.MAPPER.readTree(entry.value().toByteArray()))));
+  }
+
+  /** Stores an exported key, unless this cluster has one of that name. */
+  public static CompletableFuture<Boolean> restore(Metadata metadata, JsonNode exported) {
+    Stored key = Json.MAPPER.treeToValue(exported, Stored.class);
+    if (key.grant() == null || key.digest() == null) {
+      throw new InvalidInputException("a key needs its grant and its digest");
+    }
+    return metadata.compareAndSet(PREFIX + key.grant().name(), 0, encode(key));
+  }
+
   private static Optional<Grant> find(Copy copy, String digest) {
     Grant grant = copy.byDigest().get(digest);
     if (grant == null && !copy.reachable()) {
@@ -140,8 +162,10 @@ public final class Keys {
       long startedAt = nanoTime.getAsLong();
       refresh =
           readAll()
-              .thenApply(
-                  keys -> keys.stream().collect(Collectors.toMap(Stored::digest, Stored::grant)))
+              .thenApply(keys ->
+                  keys.stream()
+                      .collect(
+                          Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
               .thenApply(byDigest -> new Copy(byDigest, startedAt, true))
               .exceptionally(_ -> new Copy(copy.byDigest(), startedAt, false))
               .thenApply(fresh -> copy = fresh);

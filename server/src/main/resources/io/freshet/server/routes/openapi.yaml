@@ -481,8 +481,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [cluster, configuration, yaml, fence, epoch]
-                properties: {cluster: {type: string}, configuration: {type: integer}, yaml: {type: string}, fence: {type: string}, epoch: {type: string}}
+                required: [cluster, configuration, yaml, fence, epoch, shards]
+                properties:
+                  cluster: {type: string}
+                  configuration: {type: integer}
+                  yaml: {type: string}
+                  fence: {type: string}
+                  epoch: {type: string}
+                  shards: {type: array, items: {type: object, properties: {first: {type: integer}, last: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/backup/epoch:
@@ -499,10 +505,40 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup/state:
+    get:
+      operationId: readBackupState
+      summary: A page of the checkpoints, API keys and dead letters. Read them before the fence.
+      x-roles: [admin]
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: The next of the last page.}
+      responses:
+        "200":
+          description: The page. The last one has no next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state]
+                properties: {state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: restoreState
+      summary: Loads a backup's state into a cluster that has no sources yet.
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [state], properties: {state: {$ref: "#/components/schemas/BackupState"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backup/rows:
     get:
       operationId: readBackupRows
-      summary: A page of one shard, as the change lines that would build it again.
+      summary: A page of one shard, as the change lines that would build it again, and its writers' windows. A conflict means that the shard must be begun again.
       x-roles: [admin]
       parameters:
         - {name: shard, in: query, schema: {type: integer, default: 0}}
@@ -517,7 +553,7 @@ paths:
               schema:
                 type: object
                 required: [lines]
-                properties: {lines: {type: array, items: {type: string}}, next: {type: string}}
+                properties: {lines: {type: array, items: {type: string}}, state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/keys:
@@ -729,6 +765,12 @@ components:
                   properties: {description: {type: string}, needs_rebuild: {type: boolean}}
 
   schemas:
+    BackupState:
+      type: array
+      items:
+        type: object
+        required: [kind, name, value]
+        properties: {kind: {enum: [checkpoint, key, letter, writer]}, name: {type: string}, value: {type: object}}
     Version:
       oneOf:
         - {type: integer, minimum: 0}

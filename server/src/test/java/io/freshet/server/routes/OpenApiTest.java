@@ -23,10 +23,11 @@ class OpenApiTest {
 
   @Test
   void describesExactlyTheServedRoutesWithTheirRolesAndParameters() {
-    Backend unused = new Backend(null, null, null, null, null, null, null, null, null);
+    Backend unused = new Backend(null, null, null, null, null, null, null, null, null, null);
     List<String> served =
         Api.routes(
                 unused,
+                new WarmUp(unused),
                 null,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 EnumSet.allOf(Role.class))

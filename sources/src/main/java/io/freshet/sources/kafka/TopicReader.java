@@ -67,6 +67,8 @@ final class TopicReader {
   private final Activity activity;
   private final Sink sink;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Checkpoint checkpoint;
+  private final String groupId;
   private final Map<TopicPartition, OffsetAndMetadata> uncommitted = new HashMap<>();
   private long committedAt = System.nanoTime();
 
@@ -74,12 +76,14 @@ final class TopicReader {
     this.source = source;
     this.activity = activity;
     sink = new Sink(context, Origin.live(activity.name()), activity);
+    checkpoint = new Checkpoint(context, activity.name());
+    groupId = "freshet-" + context.clusterId() + "-" + activity.name();
     // As a static member, a successor replaces a dead node at once, not after its session ends.
     consumer =
         source.connect(
             activity.secrets(),
             Map.of(
-                "group.id", "freshet-" + context.clusterId() + "-" + activity.name(),
+                "group.id", groupId,
                 "group.instance.id", "freshet-" + activity.name(),
                 "client.id", "freshet-" + activity.name()));
   }
@@ -87,6 +91,8 @@ final class TopicReader {
   void run() throws InterruptedException {
     ExecutorService stager = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
     try {
+      checkpoint.rewindIfRestored(
+          source.topics, () -> source.connect(activity.secrets(), Map.of("group.id", groupId)));
       consumer.subscribe(source.topics);
       Future<Map<TopicPartition, OffsetAndMetadata>> staging = completedFuture(Map.of());
       int idlePolls = 0;
@@ -100,6 +106,7 @@ final class TopicReader {
           reached.putAll(poll(Duration.ZERO, readings));
         }
         staging = stager.submit(() -> stage(readings, reached));
+        checkpoint.saveNowAndThen(consumer);
         if (!consumer.assignment().isEmpty()) {
           activity.enter("running", "");
         }

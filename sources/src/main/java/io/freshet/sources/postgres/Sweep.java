@@ -11,6 +11,7 @@ import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class Sweep {
   Sweep(Session session) {
     this.session = session;
     context = session.context;
-    tables = session.tables.stream().filter(table -> table.group().link() == null).toList();
+    tables = session.tables;
   }
 
   /** Why the sweep needs the user's approval; null if it does not. */
@@ -42,7 +43,7 @@ final class Sweep {
     scan(items -> {
       for (int i = 0; i < tables.size(); i++) {
         for (Staging.Item item : items) {
-          Cell cell = item.row().cell(tables.get(i).group().id());
+          Cell cell = cellOf(item, tables.get(i));
           held[i] += cell.latest() != null ? 1 : 0;
           gone[i] += isLeftBehind(cell) ? 1 : 0;
         }
@@ -66,13 +67,26 @@ final class Sweep {
       for (Table table : tables) {
         int group = table.group().id();
         for (Staging.Item item : items) {
-          if (isLeftBehind(item.row().cell(group))) {
-            removals.add(Context.removal(context.configuration(), item.id(), group, version));
+          if (isLeftBehind(cellOf(item, table))) {
+            removals.add(
+                Context.removal(
+                    context.configuration(),
+                    Objects.requireNonNullElse(item.parentName(), item.id()),
+                    group,
+                    version));
           }
         }
       }
       context.deliver(Origin.bulk(session.activity.name()), removals, session.activity);
     });
+  }
+
+  /** An item's copy of its parent is not a row of the table, and follows the parent by itself. */
+  private static Cell cellOf(Staging.Item item, Table table) {
+    int group = table.group().id();
+    return table.group().link() != null && item.parentName() == null
+        ? Cell.absent(group)
+        : item.row().cell(group);
   }
 
   private boolean isLeftBehind(Cell cell) {
@@ -92,7 +106,7 @@ final class Sweep {
     for (int shard = 0; shard < context.shards(); shard++) {
       ItemId from = null;
       do {
-        Staging.Page page = Task.await(context.staging().scan(shard, 0, from, PAGE));
+        Staging.Page page = Task.await(context.staging().scanWithParents(shard, 0, from, PAGE));
         visitor.visit(page.items());
         from = page.next();
       } while (from != null);

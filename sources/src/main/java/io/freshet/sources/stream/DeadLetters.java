@@ -191,6 +191,18 @@ public final class DeadLetters {
         .toList();
   }
 
+  /** Stores a backup's letters. */
+  public void restore(List<Letter> letters) throws InterruptedException {
+    for (List<Letter> page : Iterables.partition(letters, PAGE)) {
+      Task.await(
+          CompletableFuture.allOf(
+              page.stream()
+                  .map(letter ->
+                      context.metadata().put(prefix + letter.position(), Stored.encode(letter)))
+                  .toArray(CompletableFuture[]::new)));
+    }
+  }
+
   /** Reads one letter again, or all of them, and removes those that are no longer needed. */
   public Tally replay(Source source, @Nullable String position) throws InterruptedException {
     return settle(position, letter -> isOvertaken(letter) || resend(source, letter));

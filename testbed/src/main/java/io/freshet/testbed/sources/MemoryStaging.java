@@ -158,6 +158,7 @@ public class MemoryStaging implements Staging {
             version,
             Map.of(),
             Map.of(),
-            Map.of()));
+            Map.of(),
+            ""));
   }
 }

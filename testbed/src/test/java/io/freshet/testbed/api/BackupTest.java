@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +39,8 @@ class BackupTest {
           link: catalog.creator_id
           fields: {name: text}
       """;
+
+  private static final String LETTERS = "/v1/sources/states/dead-letters";
 
   @TempDir Path dir;
 
@@ -81,6 +86,8 @@ class BackupTest {
                       "{'id':'i0','group':'engagement','expect':1,'fields':{}}")
                   .body())
           .containsSubsequence("deleted", "conflict", "\"version\":2", "\"views\":10");
+      assertThat(node.write(add(1), add(2), add(3)).outcomes())
+          .containsExactly("duplicate", "duplicate", "applied");
       assertThat(node.command("backup", backup).err()).contains("another cluster");
 
       Path part =
@@ -94,33 +101,85 @@ class BackupTest {
   }
 
   @Test
-  void connectorBringsARestoredClusterUpToItsDatabase() throws Exception {
+  void backupOfTheFirstReleaseRestores() throws Exception {
+    Path backup = Path.of("src/test/resources/backups/0.1.0");
+    try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 2)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).out()).contains("Restored 8 changes");
+      assertThat(
+              node.send("POST", "/v1/search", "{'q':'rye'}")
+                  .json()
+                  .get("hits")
+                  .findValuesAsString("id"))
+          .containsExactly("a");
+      await(node, "/v1/items/a", body -> body.contains("Ann") && body.contains("\"views\":10"));
+      assertThat(node.write(put("gone", "catalog", 9, "{}")).outcomes()).containsExactly("deleted");
+    }
+  }
+
+  @Test
+  void connectorsBringARestoredClusterUpToTheirSources() throws Exception {
     Path backup = dir.resolve("backup");
-    try (PostgresServer postgres = PostgresServer.start()) {
+    try (PostgresServer postgres = PostgresServer.start();
+        KafkaBroker kafka = new KafkaBroker();
+        KafkaProducer<String, String> producer = kafka.producer()) {
       String database = PostgresServer.DATABASE;
       postgres.execute(
           database,
-          "CREATE TABLE v (id text PRIMARY KEY, title text, creator_id text); INSERT INTO v SELECT 'v' || n, 'before' FROM generate_series(1, 20) n");
+          """
+          CREATE TABLE v (id text PRIMARY KEY, title text, creator_id text);
+          INSERT INTO v SELECT 'v' || n, 'before', 'c' || n FROM generate_series(1, 20) n;
+          CREATE TABLE c (id text PRIMARY KEY, name text);
+          ALTER TABLE c REPLICA IDENTITY FULL;
+          INSERT INTO c SELECT 'c' || n, 'Ann' FROM generate_series(1, 20) n\
+          """);
+      kafka.createTopic("states", 1);
+      // The named group outlives the old cluster, with offsets past the backup.
       String yaml =
           YAML
-              + "sources:\n  db: {type: postgres, url: \"%s\", tables: [{table: v, group: catalog}]}\n"
-                  .formatted(postgres.url(database));
+              + """
+              sources:
+                db: {type: postgres, url: "%s", tables: [{table: v, group: catalog}, {table: c, group: creator}]}
+                states: {type: kafka, brokers: "%s", topic: states, group: moderation, properties: {group.id: ours, session.timeout.ms: "6000"}}
+              """
+                  .formatted(postgres.url(database), kafka.address());
       try (LocalCluster old = start("old", yaml, 2)) {
         Caller node = new Caller(old.url(0));
+        await(node, "/v1/items/v3", body -> body.contains("Ann"));
         await(node, "/v1/status", body -> body.contains("\"items\":20,\"node\""));
-        assertThat(node.command("backup", backup).exitCode()).isZero();
+        send(producer, "{'id':'v4','version':1,'fields':{'state':'ok'}}");
+        send(producer, "{'id':'v4','version':'unreadable','fields':{'state':'ok'}}");
+        send(producer, "no JSON, and discarded");
+        await(node, "/v1/backup/state", body -> body.contains("\"next\":3"));
+        String position = node.get(LETTERS).json().findValuesAsString("position").getLast();
+        assertThat(node.send("DELETE", LETTERS + "?position=" + position, "").status())
+            .isEqualTo(200);
+        assertThat(node.command("backup", backup).err()).isEmpty();
+        send(producer, "{'id':'v5','version':1,'fields':{'state':'taken_down'}}");
+        await(node, "/v1/backup/state", body -> body.contains("\"next\":4"));
       }
       postgres.execute(
           database,
-          "UPDATE v SET title = 'after' WHERE id = 'v1'; DELETE FROM v WHERE id = 'v2'; INSERT INTO v VALUES ('v21', 'after')");
-      try (LocalCluster fresh = start("new", YAML, 2)) {
+          "UPDATE v SET title = 'after' WHERE id = 'v1'; DELETE FROM v WHERE id = 'v2'; DELETE FROM c WHERE id = 'c3'; INSERT INTO v VALUES ('v21', 'after')");
+      try (LocalCluster fresh = start("new", YAML, 3)) {
         Caller node = new Caller(fresh.url(0));
         assertThat(node.command("restore", backup).err()).isEmpty();
-        await(node, "/v1/items/v1", body -> body.contains("after"));
+        await(node, "/v1/items/v1", body -> body.contains("after") && body.contains("Ann"));
         await(node, "/v1/items/v21", body -> body.contains("after"));
         await(node, "/v1/staging/v2", body -> body.contains("deleted"));
+        await(node, "/v1/items/v3", body -> body.contains("before") && !body.contains("Ann"));
+        await(node, "/v1/staging/v5", body -> body.contains("taken_down"));
+        // Reading from the oldest event would have made the discarded letter again.
+        assertThat(node.get(LETTERS).body()).contains("unreadable").doesNotContain("discarded");
+        assertThat(node.get("/v1/items/v4").status()).isEqualTo(404);
+        assertThat(node.send("DELETE", LETTERS, "").status()).isEqualTo(200);
+        await(node, "/v1/items/v4", body -> body.contains("\"ok\""));
       }
     }
+  }
+
+  private static void send(KafkaProducer<String, String> producer, String event) throws Exception {
+    producer.send(new ProducerRecord<>("states", event.replace('\'', '"'))).get();
   }
 
   private LocalCluster start(String name, String yaml, int shards) throws IOException {

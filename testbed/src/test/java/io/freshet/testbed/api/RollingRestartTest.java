@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,32 @@ class RollingRestartTest {
         } while (!restarted.isDone());
         restarted.join();
       }
+    }
+  }
+
+  @Test
+  void restartedGatewayTurnsClientsAwayUntilItReachesItsCluster(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(dir).nodes(2).yaml(Caller.YAML).jvmOptions("-Xmx256m").start()) {
+      Caller node = new Caller(cluster.url(0));
+      cluster.killAll();
+      cluster.restart(0);
+      while (node.command("status").out().isEmpty()) {
+        Thread.sleep(50);
+      }
+      for (Answer answer :
+          List.of(
+              node.write(put("a", "catalog", 1, "{}")), node.send("POST", "/v1/search", "{}"))) {
+        assertThat(answer.status()).isEqualTo(503);
+        assertThat(answer.body()).contains("still starting");
+      }
+      assertThat(node.get("/health/ready").status()).isEqualTo(503);
+      assertThat(node.get("/health/live").status()).isEqualTo(200);
+
+      cluster.restart(1);
+      cluster.awaitServing();
+      assertThat(node.write(put("a", "catalog", 1, "{}")).outcomes()).containsExactly("applied");
     }
   }
 

@@ -168,21 +168,46 @@ class SecureClusterTest {
     }
   }
 
+  @Test
+  void restoredClusterKnowsTheKeysOfItsBackup(@TempDir Path other) throws IOException {
+    String key = createKey("survivor", "--role", "search");
+    String backup = other.resolve("backup").toString();
+    assertThat(asAdmin(URLS.get(0), "backup", backup).err()).isEmpty();
+    int[] ports = freePorts(2);
+    String url = "https://127.0.0.1:" + ports[1];
+    ServerSettings settings =
+        new ServerSettings(
+            other.resolve("data"),
+            new NodeId("127.0.0.1:" + ports[0]),
+            new InetSocketAddress(LOOPBACK, ports[0]),
+            new InetSocketAddress(LOOPBACK, ports[1]),
+            new NodeSettings(EnumSet.allOf(Role.class), "", url, List.of()),
+            ClusterSettings.of(1),
+            new NodeCredentials(dir.resolve("node")));
+    try (Server _ = Server.start(settings);
+        FreshetClient survivor =
+            FreshetClient.builder(url).trust(dir.resolve("ca.pem")).apiKey(key).build()) {
+      assertRefused(() -> survivor.search(Map.of()), "unauthenticated");
+      assertThat(asAdmin(url, "restore", backup).err()).isEmpty();
+      assertThat(survivor.search(Map.of("q", "secret")).hits()).isEmpty();
+      assertRefused(() -> survivor.stagingRow("banned"), "forbidden");
+    }
+  }
+
   private static String createKey(String... arguments) {
-    Stream<String> flags =
-        Stream.of(
-            "--ca",
-            dir.resolve("ca.pem").toString(),
-            "--key-file",
-            dir.resolve("admin.key").toString());
     Caller.Run run =
-        new Caller(URLS.get(0))
-            .command(
-                Stream.of(Stream.of("keys", "create"), Stream.of(arguments), flags)
-                    .flatMap(part -> part)
-                    .toArray());
+        asAdmin(
+            URLS.get(0),
+            Stream.concat(Stream.of("keys", "create"), Stream.of(arguments))
+                .toArray(String[]::new));
     assertThat(run.err()).isEmpty();
     return run.out().strip();
+  }
+
+  private static Caller.Run asAdmin(String url, String... arguments) {
+    Stream<Object> flags =
+        Stream.of("--ca", dir.resolve("ca.pem"), "--key-file", dir.resolve("admin.key"));
+    return new Caller(url).command(Stream.concat(Stream.of(arguments), flags).toArray());
   }
 
   private static ClientBuilder builder() {

@@ -1,0 +1,151 @@
+package io.freshet.server.resources;
+
+import io.freshet.runtime.Environment;
+import io.freshet.staging.Room;
+import io.freshet.staging.wire.Shortage;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples the heap and the disk, and reports a shortage for as long as it lasts. */
+public final class ResourceWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ResourceWatch.class);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final int SAMPLES_PER_FOLDER_WALK = 15;
+  private static final double SHORT_HEAP = 0.75;
+  private static final double OUT_OF_HEAP = 0.85;
+
+  /** Twice what the log needs to go on. Compactions and merges need a share of the data besides. */
+  private static final long DISK_RESERVE_BYTES = 256 << 20;
+
+  private static final int DATA_BYTES_PER_RESERVE_BYTE = 10;
+
+  /** The order is the metric's value. */
+  enum Level {
+    ENOUGH,
+    /** Bulk jobs stop adding, which leaves the rest to live writes. */
+    SHORT,
+    /** Only the reserve is left. */
+    OUT;
+
+    static Level ofHeap(double liveShare) {
+      return liveShare >= OUT_OF_HEAP ? OUT : liveShare >= SHORT_HEAP ? SHORT : ENOUGH;
+    }
+
+    static Level ofDisk(long freeBytes, long dataBytes) {
+      long reserve = DISK_RESERVE_BYTES + dataBytes / DATA_BYTES_PER_RESERVE_BYTE;
+      return freeBytes < reserve ? OUT : freeBytes < 2 * reserve ? SHORT : ENOUGH;
+    }
+
+    int severity() {
+      return List.of(values()).indexOf(this);
+    }
+  }
+
+  private final Environment environment;
+  private final Path data;
+  private final Room room;
+  private final LiveHeap liveHeap = new LiveHeap();
+  private final Thread thread;
+  private volatile double liveShare;
+  private volatile Level heap = Level.ENOUGH;
+  private volatile Level disk = Level.ENOUGH;
+
+  /** Starts watching. */
+  public ResourceWatch(Environment environment, Path data, Room room) {
+    this.environment = environment;
+    this.data = data;
+    this.room = room;
+    Gauge.builder("freshet.heap.live.ratio", () -> liveShare)
+        .description("The share of the heap that the collector cannot free")
+        .register(environment.meters());
+    measure("heap", () -> heap);
+    measure("disk", () -> disk);
+    thread = Thread.ofPlatform().daemon().name("resource-watch").start(this::run);
+  }
+
+  private void measure(String resource, Supplier<Level> level) {
+    Gauge.builder("freshet.shortage", () -> level.get().severity())
+        .description("1 if the node is short of it, and 2 if only the reserve is left")
+        .tag("resource", resource)
+        .register(environment.meters());
+  }
+
+  private void run() {
+    long dataBytes = 0;
+    try {
+      for (long samples = 0; ; samples++) {
+        if (samples % SAMPLES_PER_FOLDER_WALK == 0) {
+          dataBytes = sizeOf(data);
+        }
+        liveShare = (double) liveHeap.sample() / Runtime.getRuntime().maxMemory();
+        heap = logged("heap", heap, Level.ofHeap(liveShare));
+        disk = logged("disk", disk, Level.ofDisk(environment.disk().freeBytes(), dataBytes));
+        if (heap != Level.ENOUGH || disk != Level.ENOUGH) {
+          room.report(
+              Shortage.newBuilder()
+                  .setResource(
+                      heap == disk ? "heap and disk" : heap.compareTo(disk) > 0 ? "heap" : "disk")
+                  .setOutOfHeap(heap == Level.OUT)
+                  .setOutOfDisk(disk == Level.OUT)
+                  .build());
+        }
+        Thread.sleep(PERIOD);
+      }
+    } catch (InterruptedException closed) {
+      LOG.debug("The node has stopped");
+    }
+  }
+
+  private static Level logged(String resource, Level was, Level is) {
+    if (is.compareTo(was) > 0) {
+      LOG.warn(
+          "This node is {} of {}; see docs/monitoring.md#freshetoutofroom",
+          is.name().toLowerCase(Locale.ROOT),
+          resource);
+    } else if (is != was && is == Level.ENOUGH) {
+      LOG.info("This node has enough {} again", resource);
+    }
+    return is;
+  }
+
+  /** Files come and go meanwhile, so it is about right. */
+  private static long sizeOf(Path folder) {
+    AtomicLong bytes = new AtomicLong();
+    try {
+      Files.walkFileTree(
+          folder.toRealPath(),
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+              bytes.addAndGet(attributes.size());
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException gone) {
+              return FileVisitResult.CONTINUE;
+            }
+          });
+    } catch (IOException e) {
+      LOG.debug("A part of the data folder could not be measured", e);
+    }
+    return bytes.get();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,171 @@
+package io.freshet.server.routes;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.server.http.Bodies;
+import io.freshet.server.security.Keys;
+import io.freshet.sources.SourceBackups;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.ShardBackups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a backup holds beside its rows: checkpoints, API keys, dead letters and writers' windows.
+ * Restoring an entry twice is harmless. The methods block.
+ */
+final class BackupState {
+  private static final String CHECKPOINT = "checkpoint";
+  private static final String KEY = "key";
+  private static final String LETTER = "letter";
+  private static final String WRITER = "writer";
+
+  /**
+   * @param name of the source, the key or the writer
+   */
+  record Entry(String kind, String name, JsonNode value) {
+    static boolean isWhole(@Nullable Entry given) {
+      return given != null
+          && given.kind != null
+          && given.name != null
+          && given.value != null
+          && given.value.isObject();
+    }
+  }
+
+  record Page(List<Entry> state, @Nullable String next) {}
+
+  /** The unsigned item hashes of a shard, both ends included. */
+  record Range(long first, long last) {
+    static Range of(ClusterMap map, int shard) {
+      long first = Integer.toUnsignedLong(map.placement(shard).firstHash());
+      long next =
+          map.shards().stream()
+              .mapToLong(other -> Integer.toUnsignedLong(other.firstHash()))
+              .filter(start -> start > first)
+              .min()
+              .orElse(1L << Integer.SIZE);
+      return new Range(first, next - 1);
+    }
+
+    boolean overlaps(Range other) {
+      return first <= other.last && other.first <= last;
+    }
+  }
+
+  private record Seqs(Range hashes, long floor, List<Long> seqs) {}
+
+  private final Backend backend;
+
+  BackupState(Backend backend) {
+    this.backend = backend;
+  }
+
+  static Entry entry(Range hashes, ShardBackups.Window window) {
+    return new Entry(
+        WRITER,
+        window.writer(),
+        Bodies.MAPPER.valueToTree(new Seqs(hashes, window.floor(), window.seqs())));
+  }
+
+  /**
+   * The first page has the checkpoints and the keys, and later ones the letters.
+   *
+   * @param from a source's name, a slash, and the position of its last letter so far
+   */
+  Page read(@Nullable String from) throws InterruptedException {
+    SourceBackups sources = backend.sources().backups();
+    NavigableSet<String> names = new TreeSet<>(backend.configuration().sources().keySet());
+    List<Entry> entries = new ArrayList<>();
+    if (from == null) {
+      for (String source : names) {
+        sources
+            .checkpoint(source)
+            .ifPresent(value -> entries.add(new Entry(CHECKPOINT, source, value)));
+      }
+      Task.await(Keys.export(backend.metadata()))
+          .forEach((name, value) -> entries.add(new Entry(KEY, name, value)));
+      return new Page(entries, startOf(names.ceiling("")));
+    }
+    String[] place = from.split("/", 2);
+    if (place.length < 2 || !names.contains(place[0])) {
+      throw new InvalidInputException("from must be the next of an earlier page");
+    }
+    sources
+        .letters(place[0], place[1])
+        .forEach(value -> entries.add(new Entry(LETTER, place[0], value)));
+    return new Page(
+        entries,
+        entries.isEmpty()
+            ? startOf(names.higher(place[0]))
+            : startOf(place[0]) + entries.getLast().value().get("position").asString());
+  }
+
+  void restore(List<Entry> entries) throws InterruptedException {
+    if (!backend.configuration().sources().isEmpty()
+        && entries.stream().anyMatch(entry -> !entry.kind().equals(KEY))) {
+      throw new InvalidInputException("a backup's state goes to a cluster that has no sources yet");
+    }
+    SourceBackups sources = backend.sources().backups();
+    if (backend.configuration().sources().isEmpty()) {
+      sources.markRestored();
+    }
+    Map<String, List<JsonNode>> letters = new TreeMap<>();
+    Map<Integer, List<ShardBackups.Window>> windows = new TreeMap<>();
+    try {
+      for (Entry entry : entries) {
+        switch (entry.kind()) {
+          case CHECKPOINT -> sources.restoreCheckpoint(entry.name(), entry.value());
+          case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
+          case LETTER ->
+              letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
+          case WRITER -> distribute(entry, windows);
+          default ->
+              throw new InvalidInputException(
+                  Names.unknown("kind", entry.kind(), List.of(CHECKPOINT, KEY, LETTER, WRITER)));
+        }
+      }
+      for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {
+        sources.restoreLetters(source.getKey(), source.getValue());
+      }
+    } catch (JacksonException e) {
+      throw new InvalidInputException("an entry's value is not as a backup wrote it");
+    }
+    Task.await(
+        CompletableFuture.allOf(
+            windows.entrySet().stream()
+                .map(shard -> backend.backups().restore(shard.getKey(), shard.getValue()))
+                .toArray(CompletableFuture[]::new)));
+  }
+
+  /**
+   * A resend goes wherever its item now lives, which may be any shard that overlaps the old one.
+   */
+  private void distribute(Entry entry, Map<Integer, List<ShardBackups.Window>> byShard) {
+    Seqs saved = Bodies.MAPPER.treeToValue(entry.value(), Seqs.class);
+    if (saved.hashes() == null) {
+      throw new InvalidInputException("a writer's entry needs its hashes");
+    }
+    ShardBackups.Window window = new ShardBackups.Window(entry.name(), saved.floor(), saved.seqs());
+    ClusterMap map = backend.map();
+    for (Placement shard : map.shards()) {
+      if (Range.of(map, shard.shard()).overlaps(saved.hashes())) {
+        byShard.computeIfAbsent(shard.shard(), _ -> new ArrayList<>()).add(window);
+      }
+    }
+  }
+
+  private static @Nullable String startOf(@Nullable String source) {
+    return source == null ? null : source + "/";
+  }
+}

@@ -1,0 +1,83 @@
+package io.freshet.sources;
+
+import io.freshet.control.Metadata;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Json;
+import io.freshet.sources.kafka.Checkpoint;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The sources' part in a backup and a restore: checkpoints and dead letters, as JSON. Its methods
+ * block. A restore calls them before the sources are configured.
+ */
+public final class SourceBackups {
+  private static final int LETTERS_PER_PAGE = 500;
+
+  private final Metadata metadata;
+  private final Configuration configuration;
+  private final Function<String, DeadLetters> letters;
+
+  SourceBackups(
+      Metadata metadata, Configuration configuration, Function<String, DeadLetters> letters) {
+    this.metadata = metadata;
+    this.configuration = configuration;
+    this.letters = letters;
+  }
+
+  /** Everything before it is in staging, or a dead letter. So read it before those. */
+  public Optional<JsonNode> checkpoint(String source) throws InterruptedException {
+    return Optional.ofNullable(stored(source).get()).map(Json.MAPPER::valueToTree);
+  }
+
+  /** Tells the connectors that their servers may remember positions past what staging holds. */
+  public void markRestored() throws InterruptedException {
+    Task.await(metadata.put(Checkpoint.RESTORED, Stored.encode(true)));
+  }
+
+  public void restoreCheckpoint(String source, JsonNode value) throws InterruptedException {
+    Checkpoint.Saved saved = Json.MAPPER.treeToValue(value, Checkpoint.Saved.class);
+    stored(source).update(_ -> saved);
+  }
+
+  /**
+   * The next letters above a position; none after the last. Groups go by name, as ids may change.
+   */
+  public List<JsonNode> letters(String source, String after) throws InterruptedException {
+    List<JsonNode> page = new ArrayList<>();
+    for (DeadLetters.Letter letter : letters.apply(source).list(after, LETTERS_PER_PAGE)) {
+      GroupSpec group = configuration.group(letter.group());
+      page.add(
+          Json.MAPPER
+              .<ObjectNode>valueToTree(letter)
+              .put("group", group == null ? null : group.name()));
+    }
+    return page;
+  }
+
+  /** A letter whose group has left the configuration can never be replayed, and is dropped. */
+  public void restoreLetters(String source, List<JsonNode> values) throws InterruptedException {
+    List<DeadLetters.Letter> page = new ArrayList<>();
+    for (JsonNode value : values) {
+      GroupSpec group = configuration.group(value.path("group").asString(""));
+      if (group != null) {
+        page.add(
+            Json.MAPPER.treeToValue(
+                ((ObjectNode) value).put("group", group.id()), DeadLetters.Letter.class));
+      }
+    }
+    letters.apply(source).restore(page);
+  }
+
+  private Stored<Checkpoint.Saved> stored(String source) {
+    return new Stored<>(metadata, Checkpoint.PREFIX + source, Checkpoint.Saved.class);
+  }
+}

@@ -1,0 +1,103 @@
+package io.freshet.staging;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.ExportCursor;
+import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.WriterWindow;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Staging's part in a backup and a restore, from any node and any thread. */
+public final class ShardBackups {
+  /**
+   * Some of the seqs that a shard has applied for a writer.
+   *
+   * @param floor whether a lower seq was applied is no longer known
+   */
+  public record Window(String writer, long floor, List<Long> seqs) {
+    public Window {
+      if (writer == null
+          || seqs == null
+          || floor < 0
+          || seqs.stream().anyMatch(seq -> seq == null || seq < floor)) {
+        throw new InvalidInputException(
+            "a window needs a writer, a floor, and seqs at or above it");
+      }
+    }
+  }
+
+  /**
+   * Part of a shard. All pages of one export show it at the same sequence.
+   *
+   * @param next where the next page starts, or null after the last
+   */
+  public record Page(
+      long sequence, List<Staging.Item> items, List<Window> windows, @Nullable String next) {}
+
+  private final StagingClient client;
+
+  ShardBackups(StagingClient client) {
+    this.client = client;
+  }
+
+  /**
+   * The rows changed after a sequence, parents among them, and then every window.
+   *
+   * @param from null to begin an export
+   * @return empty if the export has to begin again, as after a change of leader
+   */
+  public CompletableFuture<Optional<Page>> export(
+      int shard, long changedAfter, @Nullable String from) {
+    ReadRequest.Builder request = ReadRequest.newBuilder().setShard(shard).setAfter(changedAfter);
+    if (from != null) {
+      request.setCursor(parse(from));
+    }
+    return client
+        .ask(StagingMethods.EXPORT, request)
+        .thenApply(reply -> reply.getTooOld() ? Optional.empty() : Optional.of(toPage(reply)));
+  }
+
+  /** Adds to what a shard knows of its writers. Doing so twice, or in any order, is harmless. */
+  public CompletableFuture<Void> restore(int shard, List<Window> windows) {
+    Batch.Builder batch = Batch.newBuilder().setBulk(true).setCount(1);
+    for (Window window : windows) {
+      batch.addWriters(
+          WriterWindow.newBuilder()
+              .setWriter(window.writer())
+              .setFloor(window.floor())
+              .addAllSeqs(window.seqs()));
+    }
+    return client
+        .submit(shard, "restore", batch)
+        .thenAccept(answer -> {
+          if (answer.isEmpty()) {
+            throw new UnavailableException("shard " + shard + " is busy or has no leader");
+          }
+        });
+  }
+
+  private static Page toPage(ReadReply reply) {
+    return new Page(
+        reply.getSequence(),
+        LeaderReads.toPage(reply).items(),
+        reply.getWritersList().stream()
+            .map(window -> new Window(window.getWriter(), window.getFloor(), window.getSeqsList()))
+            .toList(),
+        reply.hasCursor() ? HexFormat.of().formatHex(reply.getCursor().toByteArray()) : null);
+  }
+
+  private static ExportCursor parse(String cursor) {
+    try {
+      return ExportCursor.parseFrom(HexFormat.of().parseHex(cursor));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      throw new InvalidInputException("from must be the next of an earlier page");
+    }
+  }
+}

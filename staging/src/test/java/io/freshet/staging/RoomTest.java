@@ -1,0 +1,105 @@
+package io.freshet.staging;
+
+import static io.freshet.model.Outcome.APPLIED;
+import static io.freshet.model.Outcome.THROTTLED;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.staging.wire.Shortage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RoomTest {
+  private static final Shortage SHORT = Shortage.newBuilder().setResource("heap").build();
+  private static final Shortage NO_HEAP = SHORT.toBuilder().setOutOfHeap(true).build();
+  private static final Shortage NO_DISK =
+      Shortage.newBuilder().setResource("disk").setOutOfDisk(true).build();
+  private static final Origin LIVE = Origin.live("test");
+  private static final Origin BULK = Origin.bulk("test");
+
+  private final StagingCluster cluster =
+      new StagingCluster(
+          1,
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text}}
+            quality: {fields: {score: double}}
+            moderation: {fields: {state: keyword}, hide_when: {state: [down]}}
+          """);
+
+  @BeforeEach
+  void fill() {
+    cluster.write(List.of(put("old", "catalog", 1), put("doomed", "catalog", 1)));
+  }
+
+  @Test
+  void shortNodeStopsOnlyBulkRowsThatAdd() {
+    report(2, SHORT);
+    assertThat(
+            write(
+                BULK, put("new", "catalog", 1), put("old", "catalog", 2), put("old", "quality", 1)))
+        .containsExactly(THROTTLED, APPLIED, THROTTLED);
+    assertThat(write(LIVE, put("new", "catalog", 1))).containsExactly(APPLIED);
+    assertThat(cluster.world.await(cluster.staging().status(0)).noRoom())
+        .isEqualTo("there is no room for new bulk rows, because node c:1 is short of heap");
+  }
+
+  @Test
+  void nodeOutOfHeapStopsNewItemsButNoUpdateDeleteOrTakedown() {
+    report(1, NO_HEAP);
+    assertThat(
+            write(
+                LIVE,
+                put("new", "catalog", 1),
+                put("old", "catalog", 2),
+                put("new", "moderation", 1),
+                put("old", "quality", 1),
+                put("other", "quality", 1),
+                new Change.Delete(
+                    ItemId.of("doomed"), cluster.configuration().owner(), Version.of(2))))
+        .containsExactly(THROTTLED, APPLIED, APPLIED, APPLIED, THROTTLED, APPLIED);
+    assertThat(write(LIVE, put("new", "catalog", 1))).containsExactly(THROTTLED);
+
+    cluster.world.runFor(Duration.ofSeconds(6));
+    assertThat(write(LIVE, put("new", "catalog", 1))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void fullDisksStopLiveItemsOnlyOnceTheRestAreNoMajority() {
+    report(1, NO_DISK);
+    assertThat(write(LIVE, put("first", "catalog", 1))).containsExactly(APPLIED);
+    report(2, NO_DISK);
+    assertThat(write(LIVE, put("second", "catalog", 1))).containsExactly(THROTTLED);
+  }
+
+  private void report(int node, Shortage shortage) {
+    cluster.service(node).room().report(shortage);
+    cluster.world.runFor(Duration.ofMillis(100));
+  }
+
+  private List<Outcome> write(Origin origin, Change... changes) {
+    return cluster
+        .world
+        .await(cluster.staging().write(cluster.configuration(), origin, List.of(changes)))
+        .stream()
+        .map(WriteResult::outcome)
+        .toList();
+  }
+
+  private Change put(String id, String group, long version) {
+    return new Change.Put(
+        ItemId.of(id),
+        requireNonNull(cluster.configuration().group(group)).id(),
+        Version.of(version),
+        Fields.EMPTY);
+  }
+}
