@@ -4,12 +4,16 @@
 
 A copy of each shard's RocksDB files would be fast and exact, writer windows included. But it ties a restore to the same
 shards and format, and has to get past the check that refuses old disks. Change lines need none of that: versioned writes
-commute, so parts from several runs load in any order, twice, and into any number of shards, through the path that every
+commute, so parts from several runs load twice, and into any number of shards, through the path that every
 import tests. That also gives a way to change the number of shards. Only this way was built, so there are no figures to
 compare.
 
 One kind of write was missing. A group numbered by staging has no put at a version, and loading it as an as-of row would
 restart it at 1, so that an old `expect` could match by accident. `Change.Restore` keeps the version.
+
+Almost commute: the fault test's restore found 71 of 8,000 items with an older value. A bulk row and a stream's write at the same version are a
+tie that the stream wins, but a restore loads both as bulk rows, of which the first stays, and it loaded all parts side by side. Runs now load one
+after another, the newest first.
 
 ## Writers' windows
 

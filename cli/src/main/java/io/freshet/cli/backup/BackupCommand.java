@@ -114,12 +114,14 @@ public final class BackupCommand extends RemoteCommand {
               .with("through", Fence.of(shard, through.sequence(shard)));
       copies.add(() -> copyShard(client, rows));
     }
-    List<Manifest.Part> parts = new ArrayList<>(base.map(Manifest::parts).orElse(List.of()));
+    List<Manifest.Part> parts = new ArrayList<>();
     List<Manifest.Part> state = new ArrayList<>(sourcesState);
     for (Copy copy : InParallel.run(copies)) {
       parts.addAll(copy.rows());
       state.addAll(copy.state());
     }
+    List<List<Manifest.Part>> runs = new ArrayList<>(base.map(Manifest::runs).orElse(List.of()));
+    runs.add(parts);
     JsonNode end = client.call(START);
     for (String fixed : List.of("configuration", "shards")) {
       if (!end.get(fixed).equals(start.get(fixed))) {
@@ -135,7 +137,7 @@ public final class BackupCommand extends RemoteCommand {
         end.get("epoch").asString(),
         takenAt,
         start.get("shards"),
-        parts,
+        runs,
         state);
   }
 

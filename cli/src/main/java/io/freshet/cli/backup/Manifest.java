@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -26,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param fence the parts hold every write up to here
  * @param epoch of the connectors, at or past that of every row
  * @param shards the hash ranges under which the fence was taken
- * @param parts of change lines, the oldest first
+ * @param runs the parts of change lines that each run added, the oldest run first
  * @param state checkpoints, keys, dead letters and writers' windows, all from the last run
  */
 record Manifest(
@@ -38,7 +39,7 @@ record Manifest(
     String epoch,
     Instant takenAt,
     JsonNode shards,
-    List<Part> parts,
+    List<List<Part>> runs,
     List<Part> state) {
   static final int FORMAT = 2;
 
@@ -59,7 +60,7 @@ record Manifest(
       JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
       int format = json.path("format").asInt(0);
       if (format == 1) {
-        ((ObjectNode) json).putNull("shards").putArray("state");
+        upgrade((ObjectNode) json);
       } else if (format != FORMAT) {
         throw new InvalidInputException(
             file + " is of format " + format + ", and this Freshet reads 1 to " + FORMAT);
@@ -68,6 +69,14 @@ record Manifest(
     } catch (JacksonException e) {
       throw new InvalidInputException(file + " is damaged");
     }
+  }
+
+  /** Format 1 had no state, and did not tell its runs apart, so each part counts as one. */
+  private static void upgrade(ObjectNode json) {
+    ArrayNode runs = json.putArray("runs");
+    json.path("parts").forEach(part -> runs.addArray().add(part));
+    json.putNull("shards").putArray("state");
+    json.remove("parts");
   }
 
   void write(Path folder) throws IOException {
@@ -88,11 +97,11 @@ record Manifest(
   }
 
   List<Part> allParts() {
-    return Stream.concat(parts.stream(), state.stream()).toList();
+    return Stream.concat(runs.stream().flatMap(List::stream), state.stream()).toList();
   }
 
   long lines() {
-    return parts.stream().mapToLong(Part::lines).sum();
+    return runs.stream().flatMap(List::stream).mapToLong(Part::lines).sum();
   }
 
   static String sha256(Path file) throws IOException {

@@ -56,11 +56,15 @@ public final class RestoreCommand extends RemoteCommand {
     requireEmptyOrResumed(client, interim);
     try (FreshetClient patient = connect(PATIENCE)) {
       prepare(patient, interim, backup);
-      // The newest first, so that most older values lose without being indexed.
-      InParallel.run(
-          backup.parts().reversed().stream()
-              .<Callable<Path>>map(part -> () -> load(patient, folder.resolve(part.file())))
-              .toList());
+      // Of two bulk rows at one version the first stays, and a later run may hold the stream's
+      // value
+      // that won such a tie. So the newest run goes first, and ends before the next begins.
+      for (List<Manifest.Part> run : backup.runs().reversed()) {
+        InParallel.run(
+            run.stream()
+                .<Callable<Path>>map(part -> () -> load(patient, folder.resolve(part.file())))
+                .toList());
+      }
       List<JsonNode> revocation = loadState(patient, backup);
       String token = tokens.merged();
       if (token != null) {

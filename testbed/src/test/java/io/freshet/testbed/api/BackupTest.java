@@ -63,13 +63,15 @@ class BackupTest {
           put("c0", "creator", 2, "{'name':'Ann'}"),
           add(1),
           put("i1", "moderation", 1, "{'state':'ok'}"));
+      node.send("POST", "/v1/changes?bulk=nightly", put("i3", "catalog", 4, "{'title':'bulk'}"));
       assertThat(node.command("backup", backup).out()).contains("A full backup of 12,003 changes");
       node.write(
+          put("i3", "catalog", 4, "{'title':'stream'}"),
           add(2),
           "{'id':'i1','group':'moderation','announce':2}",
           "{'id':'i2','delete':true,'version':4}");
       assertThat(node.command("backup", backup).out())
-          .contains("An incremental backup of 4 changes");
+          .contains("An incremental backup of 5 changes");
       assertThat(node.command("restore", backup).err()).contains("restore into a new one");
     }
     try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 3)) {
@@ -79,6 +81,7 @@ class BackupTest {
           .isEqualTo(items - 2);
       assertThat(node.get("/v1/staging/i1").json().at("/groups/moderation/owed").asInt())
           .isEqualTo(2);
+      assertThat(node.get("/v1/items/i3").body()).contains("stream");
       await(node, "/v1/items/i0", body -> body.contains("Ann") && body.contains("\"loaf\""));
       assertThat(
               node.write(
