@@ -139,6 +139,7 @@ final class SegmentFiles {
     requireNonNull(file).sync();
   }
 
+  /** Any thread may call this. */
   void delete(Segment segment) {
     disk.delete(segment.file());
   }

@@ -38,6 +38,7 @@ final class SharedLog {
   private final Limits limits;
   private final SegmentFiles files;
   private final DiskWorker worker;
+  private final SegmentSweeper sweeper;
   private final Counter fsyncs;
 
   private final TreeMap<String, StoredGroup> groups = new TreeMap<>();
@@ -70,6 +71,7 @@ final class SharedLog {
     this.limits = limits;
     this.files = new SegmentFiles(env.disk());
     this.worker = new DiskWorker(env, "raft-log");
+    this.sweeper = new SegmentSweeper(env, files);
     this.fsyncs = env.meters().counter("freshet.raft.fsyncs");
     this.freeBytes = env.disk().freeBytes();
     for (Segment segment : files.list()) {
@@ -203,13 +205,16 @@ final class SharedLog {
           if (env.has(Defence.FSYNC_BEFORE_ACK) || !onlyEntries) {
             files.sync();
           }
-          obsolete.forEach(files::delete);
+
           return onlyEntries ? knownFree : env.disk().freeBytes();
         });
     Outcomes.handle(
         env.loop(),
         written,
-        free -> synced(frame, free),
+        free -> {
+          sweeper.remove(obsolete);
+          synced(frame, free);
+        },
         failure -> {
           if (!failing) {
             LOG.error("Cannot write the log, and will keep trying: {}", failure.getMessage());
@@ -297,6 +302,8 @@ final class SharedLog {
 
   /** Syncs what it can, and closes the file. Nothing may be written afterwards. */
   CompletableFuture<Void> close() {
-    return failing ? completedFuture(null) : sync().thenCompose(_ -> worker.run(files::close));
+    return failing
+        ? completedFuture(null)
+        : sync().thenCompose(_ -> worker.run(files::close)).thenCompose(_ -> sweeper.finished());
   }
 }

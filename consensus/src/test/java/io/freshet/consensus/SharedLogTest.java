@@ -66,6 +66,8 @@ class SharedLogTest {
     log.write(log.group("g").edit().setCheckpoint(Checkpoint.newBuilder().setIndex(1).setTerm(1)));
     world.await(log.sync());
     long shown = log.position();
+    // Obsolete segments are deleted after the sync.
+    world.runFor(Duration.ofSeconds(1));
 
     assertThat(node.disk().files()).hasSize(1);
     assertThat(new SharedLog(node.restart(), LIMITS).position()).isEqualTo(shown).isPositive();

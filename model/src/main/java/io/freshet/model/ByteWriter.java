@@ -82,7 +82,8 @@ public final class ByteWriter {
     return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
   }
 
-  private void reserve(int more) {
+  /** Makes room for so many more bytes. */
+  public void reserve(int more) {
     if (size + more > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
     }

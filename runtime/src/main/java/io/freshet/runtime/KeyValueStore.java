@@ -18,6 +18,18 @@ public interface KeyValueStore extends AutoCloseable {
     boolean visit(byte[] key, byte[] value);
   }
 
+  /** Writes that are gathered outside the heap. One thread uses it at a time. */
+  interface Batch extends AutoCloseable {
+    void add(List<Write> writes);
+
+    /** As {@link KeyValueStore#write}. After a failure it may be tried again. */
+    void write();
+
+    /** It may be called twice. */
+    @Override
+    void close();
+  }
+
   /** The store as it was at one moment. */
   interface Snapshot extends AutoCloseable {
     byte @Nullable [] get(byte[] key);
@@ -34,12 +46,15 @@ public interface KeyValueStore extends AutoCloseable {
   void scan(byte[] from, byte @Nullable [] to, Visitor visitor);
 
   /** Applies the writes atomically. It is fastest when they are in key order. */
-  default void write(List<Write> batch) {
-    write(batch, 0);
+  default void write(List<Write> writes) {
+    try (Batch batch = newBatch(0)) {
+      batch.add(writes);
+      batch.write();
+    }
   }
 
-  /** The same for a large batch, of about so many bytes, whose writes are made as they are read. */
-  void write(Iterable<Write> batch, long expectedBytes);
+  /** Does not block. */
+  Batch newBatch(long expectedBytes);
 
   /** Makes every earlier batch survive a power cut. */
   void sync();

@@ -1,7 +1,8 @@
 package io.freshet.simulation;
 
-import com.google.common.collect.ImmutableList;
 import io.freshet.runtime.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An open store on a simulated disk. */
@@ -31,10 +32,26 @@ final class SimulatedStore implements KeyValueStore {
   }
 
   @Override
-  public void write(Iterable<Write> batch, long expectedBytes) {
-    checkOpen();
-    disk.beforeWriteThatNeedsSpace();
-    content.write(ImmutableList.copyOf(batch));
+  public Batch newBatch(long expectedBytes) {
+    List<Write> gathered = new ArrayList<>();
+    return new Batch() {
+      @Override
+      public void add(List<Write> writes) {
+        gathered.addAll(writes);
+      }
+
+      @Override
+      public void write() {
+        checkOpen();
+        disk.beforeWriteThatNeedsSpace();
+        content.write(List.copyOf(gathered));
+      }
+
+      @Override
+      public void close() {
+        gathered.clear();
+      }
+    };
   }
 
   @Override

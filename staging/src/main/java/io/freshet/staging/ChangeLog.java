@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * reading a range of them is sequential. An entry never changes.
  */
 final class ChangeLog {
-  private static final int BYTES_PER_ENTRY = 64;
+  private static final int LEAST_CHUNK_BYTES = 256;
   private static final int INDEX_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
 
   /** One change, decoded as far as it is read. Only a change of the configuration has no id. */
@@ -90,20 +90,21 @@ final class ChangeLog {
 
   private static final class Chunk {
     final byte[] bytes;
-    final int[] offsets;
-    final long[] appliedAt;
+
+    /** Replaced by a longer copy while a worker may be reading it. */
+    volatile int[] offsets = new int[0];
+
+    long[] appliedAt = new long[0];
     long first;
     int count;
     int used;
 
-    Chunk(int size, int entries) {
+    Chunk(int size) {
       bytes = new byte[size];
-      offsets = new int[entries];
-      appliedAt = new long[entries];
     }
 
     long heldBytes() {
-      return bytes.length + (long) INDEX_BYTES_PER_ENTRY * offsets.length;
+      return bytes.length + (long) INDEX_BYTES_PER_ENTRY * count;
     }
   }
 
@@ -121,7 +122,7 @@ final class ChangeLog {
   ChangeLog(long head, long heapBytes) {
     this.head = head;
     this.tail = head;
-    this.chunkBytes = Math.clamp(heapBytes / 2048, 4 * BYTES_PER_ENTRY, 256 << 10);
+    this.chunkBytes = Math.clamp(heapBytes / 2048, LEAST_CHUNK_BYTES, 256 << 10);
   }
 
   /** The sequence of the shard's last change. */
@@ -157,11 +158,16 @@ final class ChangeLog {
     }
     Chunk chunk = chunkWithRoom(scratch.size());
     int index = chunk.count++;
+    if (index == chunk.offsets.length) {
+      chunk.offsets = Arrays.copyOf(chunk.offsets, index * 3 / 2 + 16);
+      chunk.appliedAt = Arrays.copyOf(chunk.appliedAt, chunk.offsets.length);
+    }
     chunk.offsets[index] = chunk.used;
     chunk.appliedAt[index] = nowNanos;
     scratch.copyTo(chunk.bytes, chunk.used);
     chunk.used += scratch.size();
-    appendedBytes += Math.max(scratch.size(), BYTES_PER_ENTRY) + INDEX_BYTES_PER_ENTRY;
+    appendedBytes += scratch.size() + INDEX_BYTES_PER_ENTRY;
+    heldBytes += INDEX_BYTES_PER_ENTRY;
     head++;
   }
 
@@ -208,13 +214,11 @@ final class ChangeLog {
 
   private Chunk chunkWithRoom(int size) {
     Chunk last = current;
-    if (last != null && last.count < last.offsets.length && last.used + size <= last.bytes.length) {
+    if (last != null && last.used + size <= last.bytes.length) {
       return last;
     }
     Chunk chunk =
-        spare != null && size <= chunkBytes
-            ? spare
-            : new Chunk(Math.max(size, chunkBytes), chunkBytes / BYTES_PER_ENTRY);
+        spare != null && size <= chunkBytes ? spare : new Chunk(Math.max(size, chunkBytes));
     spare = null;
     chunk.first = head + 1;
     chunk.count = 0;

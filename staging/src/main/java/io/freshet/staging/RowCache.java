@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCache {
   static final int ABSENT = -1;
+  static final int USUAL_SLOT_BYTES = 384;
 
   private static final int OFFSET_BITS = 18;
   private static final int MAX_PAGES = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int CACHE_LINE = 64;
-  private static final int USUAL_SLOT_BYTES = 384;
 
   /** Versions and counters grow by a byte now and then. */
   private static final int ROOM_TO_GROW = 16;
@@ -120,13 +120,14 @@ final class RowCache {
     touched += sum;
   }
 
-  /** Writes the sized id and row of each item with this hash that changed after a sequence. */
-  void copyChanged(int hash, long after, ByteWriter out) {
+  /** Writes the sized id and row of each item with this hash that last changed in a range. */
+  void copyChanged(int hash, long after, long through, ByteWriter out) {
     for (int place = positions.find(hash); place != ABSENT; place = positions.next(place)) {
       byte[] page = pageOf(place);
       int slot = slotOf(place);
       int row = rowStart(page, slot);
-      if (Row.sequenceAt(page, row) > after) {
+      long sequence = Row.sequenceAt(page, row);
+      if (sequence > after && sequence <= through) {
         int rowLength = header(page, slot, ROW_LENGTH);
         out.varint(row - slot - HEADER).raw(page, slot + HEADER, row);
         out.varint(rowLength).raw(page, row, row + rowLength);

@@ -2,8 +2,6 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -17,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's rows: those in use from the {@link RowCache}, and the rest from the store. The Raft log
@@ -28,11 +27,6 @@ import java.util.stream.IntStream;
 final class Rows {
   /** So many cache misses overlap well, and what they fetch is still there when it is used. */
   static final int WARMED_AT_ONCE = 64;
-
-  /** Copying them for a write-back holds the loop for about 20 ms. */
-  private static final int MOST_ROWS_PER_WRITE_BACK = 200_000;
-
-  private static final int OUTGOING_PAGE_BYTES = 128 << 10;
 
   /** An item's row now. It is valid until the next change to the shard. */
   final class Held implements IntFunction<Fields> {
@@ -75,10 +69,10 @@ final class Rows {
   private long takenThrough;
   private long logBytesWhenTaken;
   private IntStream.Builder changedHashes = IntStream.builder();
-  private int changedRows;
   private long changedRowBytes;
 
   private long storedThrough;
+  private @Nullable OutgoingRows outgoing;
   private long outgoingRowBytes;
 
   Rows(KeyValueStore store, ChangeLog log, RowCache cache) {
@@ -125,8 +119,10 @@ final class Rows {
     log.append(before.id.utf8(), previous, group, version, large, nowNanos);
     cache.put(before.place, before.id, row);
     if (previous <= takenThrough) {
+      if (outgoing != null) {
+        outgoing.beforeChange(before.id, before.row);
+      }
       changedHashes.add(before.id.hash());
-      changedRows++;
       changedRowBytes += RowCache.slotBytes(before.id, row);
     } else {
       changedRowBytes += row.bytes().length - before.row.bytes().length;
@@ -139,42 +135,24 @@ final class Rows {
   }
 
   boolean isDueForWriteBack(long budgetBytes) {
-    return changedBytes() > budgetBytes / 2 || changedRows >= MOST_ROWS_PER_WRITE_BACK;
+    return changedBytes() > budgetBytes * 2 / 3;
   }
 
   OutgoingRows takeChanged() {
-    // With the sign flipped they sort as unsigned, which is the order of the keys.
-    int[] hashes = changedHashes.build().map(hash -> hash ^ Integer.MIN_VALUE).toArray();
-    Arrays.sort(hashes);
-    Arrays.setAll(hashes, i -> hashes[i] ^ Integer.MIN_VALUE);
-    List<ByteString> pages = new ArrayList<>();
-    ByteWriter page = new ByteWriter(OUTGOING_PAGE_BYTES);
-    for (int i = 0; i < hashes.length; i++) {
-      if (i % WARMED_AT_ONCE == 0) {
-        cache.warm(Arrays.copyOfRange(hashes, i, Math.min(hashes.length, i + WARMED_AT_ONCE)));
-      }
-      if (i == 0 || hashes[i] != hashes[i - 1]) {
-        cache.copyChanged(hashes[i], takenThrough, page);
-      }
-      if (page.size() > OUTGOING_PAGE_BYTES * 31 / 32) {
-        pages.add(page.toByteString());
-        page = new ByteWriter(OUTGOING_PAGE_BYTES);
-      }
-    }
-    pages.add(page.toByteString());
-    OutgoingRows outgoing =
-        new OutgoingRows(pages, log.after(takenThrough), takenThrough, log.head());
+    OutgoingRows taken =
+        new OutgoingRows(cache, log, takenThrough, changedHashes.build().toArray());
+    outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();
     outgoingRowBytes = changedRowBytes;
     changedHashes = IntStream.builder();
-    changedRows = 0;
     changedRowBytes = 0;
-    return outgoing;
+    return taken;
   }
 
-  void markStored(OutgoingRows outgoing) {
-    storedThrough = outgoing.through();
+  void markStored() {
+    storedThrough = takenThrough;
+    outgoing = null;
     outgoingRowBytes = 0;
   }
 

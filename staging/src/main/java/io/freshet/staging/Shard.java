@@ -2,7 +2,6 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -305,10 +304,11 @@ final class Shard implements StateMachine<List<ByteString>> {
     long bytes = rows.changedBytes();
     OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(
-        Iterables.concat(first, outgoing.writes()),
+        first,
+        outgoing::nextPiece,
         bytes,
         () -> {
-          rows.markStored(outgoing);
+          rows.markStored();
           sideKeys.markStored();
         });
   }

@@ -26,11 +26,17 @@ final class WriteBack {
   /**
    * Everything changed up to one moment.
    *
-   * @param batch is read on the worker
-   * @param bytes about its size
+   * @param first the start of the batch
+   * @param nextPiece on the loop, gives what makes the next writes on the worker, or null at the
+   *     end
+   * @param bytes about the batch's size
    * @param stored runs on the loop, once the store has the batch
    */
-  record Changes(Iterable<KeyValueStore.Write> batch, long bytes, Runnable stored) {}
+  record Changes(
+      List<KeyValueStore.Write> first,
+      Supplier<@Nullable Supplier<List<KeyValueStore.Write>>> nextPiece,
+      long bytes,
+      Runnable stored) {}
 
   private final Loop loop;
   private final Executor worker;
@@ -38,6 +44,7 @@ final class WriteBack {
   private final Supplier<Changes> source;
   private @Nullable CompletableFuture<Void> running;
   private @Nullable CompletableFuture<Void> next;
+  private KeyValueStore.@Nullable Batch batch;
   private boolean closed;
 
   WriteBack(Loop loop, Executor worker, KeyValueStore store, Supplier<Changes> source) {
@@ -70,7 +77,13 @@ final class WriteBack {
     closed = true;
     failWaiting(new UnavailableException("the replica is closed"));
     CompletableFuture<Void> left = new CompletableFuture<>();
-    worker.execute(() -> loop.execute(() -> left.complete(null)));
+    KeyValueStore.Batch unfinished = batch;
+    worker.execute(() -> {
+      if (unfinished != null) {
+        unfinished.close();
+      }
+      loop.execute(() -> left.complete(null));
+    });
     return left;
   }
 
@@ -78,14 +91,38 @@ final class WriteBack {
     if (running == null && next != null) {
       running = next;
       next = null;
-      write(source.get());
+      Changes changes = source.get();
+      batch = store.newBatch(changes.bytes());
+      add(changes, changes::first);
+    }
+  }
+
+  /** The loop and the worker take turns, so only one piece is on the heap at a time. */
+  private void add(Changes changes, Supplier<List<KeyValueStore.Write>> piece) {
+    KeyValueStore.Batch filling = requireNonNull(batch);
+    worker.execute(() -> {
+      filling.add(piece.get());
+      loop.execute(() -> goOn(changes));
+    });
+  }
+
+  private void goOn(Changes changes) {
+    if (!closed) {
+      Supplier<List<KeyValueStore.Write>> piece = changes.nextPiece().get();
+      if (piece == null) {
+        write(changes);
+      } else {
+        add(changes, piece);
+      }
     }
   }
 
   private void write(Changes changes) {
+    KeyValueStore.Batch whole = requireNonNull(batch);
     worker.execute(() -> {
       try {
-        store.write(changes.batch(), changes.bytes());
+        whole.write();
+        whole.close();
         loop.execute(() -> finish(changes));
       } catch (UncheckedIOException e) {
         loop.execute(() -> retry(changes, e));
@@ -97,6 +134,7 @@ final class WriteBack {
     CompletableFuture<Void> done = requireNonNull(running);
     changes.stored().run();
     running = null;
+    batch = null;
     startNext();
     done.complete(null);
   }

@@ -78,7 +78,7 @@ class RowCacheTest {
 
     assertThat(cache.row(cache.find(first))).isEqualTo(row(1, 10));
     ByteWriter changed = new ByteWriter(16);
-    cache.copyChanged(first.hash(), 1, changed);
+    cache.copyChanged(first.hash(), 1, 2, changed);
     assertThat(changed.toByteArray())
         .isEqualTo(new ByteWriter(16).sized(second.utf8()).sized(row(2, 20).bytes()).toByteArray());
   }

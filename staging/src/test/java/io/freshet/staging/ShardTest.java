@@ -33,7 +33,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +128,31 @@ class ShardTest {
             model.values().stream()
                 .mapToInt(row -> (int) row.cells().stream().filter(Cell::carriesLargeValue).count())
                 .sum());
+  }
+
+  @Test
+  void aWriteBackStoresOneMomentThoughRowsChangeWhileItRuns() {
+    shard = new Shard(env, store, worker, () -> Long.MAX_VALUE);
+    configure();
+    Random random = new Random(1);
+    List<ItemId> ids = IntStream.range(0, 20_000).mapToObj(i -> ItemId.of("item-" + i)).toList();
+    ids.forEach(
+        id -> apply(new Change.Put(id, CATALOG, Version.of(1), Fields.of("a".repeat(60))), false));
+    List<Row> moment = ids.stream().map(shard::wholeRow).toList();
+
+    CompletableFuture<Void> stored = shard.writeBack();
+    long version = 1;
+    while (!stored.isDone()) {
+      ItemId id = ids.get(random.nextInt(ids.size()));
+      apply(
+          new Change.Put(
+              id, CATALOG, Version.of(++version), Fields.of("b".repeat(random.nextInt(90)))),
+          false);
+      world.runFor(Duration.ofNanos(1000));
+    }
+
+    assertThat(version).isGreaterThan(100);
+    assertThat(ids.stream().map(open()::wholeRow)).isEqualTo(moment);
   }
 
   private static Change randomChange(Random random, ItemId id, Row row, int step) {

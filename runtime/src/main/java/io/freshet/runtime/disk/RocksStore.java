@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import io.freshet.runtime.KeyValueStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -48,23 +49,8 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
-  public void write(Iterable<Write> batch, long expectedBytes) {
-    use(
-        "write to",
-        () -> {
-          try (WriteBatch writes = new WriteBatch(Ints.saturatedCast(expectedBytes))) {
-            for (Write write : batch) {
-              byte[] value = write.value();
-              if (value == null) {
-                writes.delete(write.key());
-              } else {
-                writes.put(write.key(), value);
-              }
-            }
-            database.write(withoutLog, writes);
-          }
-          return true;
-        });
+  public Batch newBatch(long expectedBytes) {
+    return new RocksBatch(new WriteBatch(Ints.saturatedCast(expectedBytes)));
   }
 
   @Override
@@ -123,6 +109,46 @@ final class RocksStore implements KeyValueStore {
         entries.status();
         return true;
       }
+    }
+  }
+
+  private final class RocksBatch implements Batch {
+    private final WriteBatch gathered;
+
+    RocksBatch(WriteBatch gathered) {
+      this.gathered = gathered;
+    }
+
+    @Override
+    public void add(List<Write> writes) {
+      Io.run(
+          "gather writes for",
+          folder,
+          () -> {
+            for (Write write : writes) {
+              byte[] value = write.value();
+              if (value == null) {
+                gathered.delete(write.key());
+              } else {
+                gathered.put(write.key(), value);
+              }
+            }
+          });
+    }
+
+    @Override
+    public void write() {
+      use(
+          "write to",
+          () -> {
+            database.write(withoutLog, gathered);
+            return true;
+          });
+    }
+
+    @Override
+    public void close() {
+      gathered.close();
     }
   }
 

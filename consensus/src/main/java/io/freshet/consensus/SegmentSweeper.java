@@ -1,0 +1,54 @@
+package io.freshet.consensus;
+
+import io.freshet.consensus.SegmentFiles.Segment;
+import io.freshet.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the log's obsolete segments, away from the fsyncs that writers wait for. The oldest goes
+ * first, and one that will not go holds up the rest, since recovery takes a gap for damage.
+ */
+final class SegmentSweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentSweeper.class);
+
+  private final Environment env;
+  private final SegmentFiles files;
+  private final DiskWorker worker;
+
+  /** Only the worker touches it. */
+  private final Deque<Segment> left = new ArrayDeque<>();
+
+  SegmentSweeper(Environment env, SegmentFiles files) {
+    this.env = env;
+    this.files = files;
+    this.worker = new DiskWorker(env, "raft-sweeper");
+  }
+
+  /** Call it once the records that made these segments obsolete are durable. */
+  void remove(List<Segment> obsolete) {
+    if (!obsolete.isEmpty()) {
+      Outcomes.handle(
+          env.loop(),
+          worker.run(() -> sweep(obsolete)),
+          _ -> {},
+          failure -> LOG.warn("Cannot delete an old part of the log: {}", failure.getMessage()));
+    }
+  }
+
+  CompletableFuture<Void> finished() {
+    return worker.run(() -> {});
+  }
+
+  private void sweep(List<Segment> obsolete) {
+    left.addAll(obsolete);
+    while (!left.isEmpty()) {
+      files.delete(left.element());
+      left.remove();
+    }
+  }
+}
