@@ -185,6 +185,9 @@ final class RaftTransport implements Transport {
         }
         if (!in.hasPong()) {
           raft.handle(RaftMessages.decode(sender, follower == null ? in : skipBack(follower, in)));
+          if (in.getAccepted().getFlow() != 0) {
+            scheduler.execute(() -> sendMissingEntries(sender));
+          }
         } else if (follower != null
             && follower.isRequestBackoffSet()
             && follower.responseReceived(in.getPong(), scheduler.millis())) {
@@ -226,6 +229,15 @@ final class RaftTransport implements Transport {
         outOfReach ? in.toBuilder().setAppend(append.toBuilder().clearFlow()).build() : in;
     raft.handle(RaftMessages.decode(sender, handled));
     return current && outOfReach;
+  }
+
+  /** After a reply that only confirms a read, the library would wait for the next heartbeat. */
+  private void sendMissingEntries(Member member) {
+    RaftNodeImpl raft = node.get();
+    FollowerState follower = follower(member);
+    if (follower != null && follower.nextIndex() <= raft.state().log().lastLogOrSnapshotIndex()) {
+      raft.sendAppendEntriesRequest(member);
+    }
   }
 
   /** The library steps back one entry for each refusal. This jumps to the follower's last one. */

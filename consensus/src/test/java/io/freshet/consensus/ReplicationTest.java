@@ -32,6 +32,19 @@ class ReplicationTest {
   }
 
   @Test
+  void anEntryProposedDuringAReadDoesNotWaitForTheNextHeartbeat() {
+    cluster.write(5);
+    for (int round = 0; round < 10; round++) {
+      world.runFor(ofMillis(37));
+      CompletableFuture<?> read = cluster.read(cluster.leader(), GROUP);
+      CompletableFuture<?> write = cluster.propose(cluster.leader(), GROUP, 1);
+      world.runFor(ofMillis(20));
+      assertThat(read).isCompleted();
+      assertThat(write).isCompleted();
+    }
+  }
+
+  @Test
   void followerRefusesProposalsAndReads() {
     NodeId follower = cluster.followers().getFirst();
     assertThatThrownBy(() -> world.await(cluster.propose(follower, GROUP, 1)))
