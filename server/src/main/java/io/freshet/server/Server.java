@@ -11,7 +11,6 @@ import io.freshet.runtime.network.PeerTls;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;
@@ -129,7 +128,7 @@ public final class Server implements AutoCloseable {
 
   private Backend startNode(ServerSettings settings, Environment environment) {
     Loop loop = environment.loop();
-    ShardIndexes indexes = own(new ShardIndexes(environment, QuantizedVectors::open));
+    ShardIndexes indexes = own(new ShardIndexes(environment));
     Node node =
         unlessStopped(
             Futures.onLoop(

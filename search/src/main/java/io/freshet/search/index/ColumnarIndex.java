@@ -17,9 +17,9 @@ import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.upkeep.Job;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
+import io.freshet.search.vector.VectorIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -76,14 +76,12 @@ final class ColumnarIndex implements ShardIndex {
     retired = new Retired(columns, node.lanes.files());
     Workspace space = new Workspace(folder, columns, node.lanes, retired, node.logBuffers);
     records = new RecordStore(space);
-    vectors =
-        node.vectors.open(
-            Files.createDirectories(folder.resolve("vectors")),
-            description == null ? null : description.sized());
+    vectors = new VectorIndex(space);
     fields = new FieldIndexes(space, vectors);
     writer = new RecordWriter(records, fields);
     node.openIndexes.incrementAndGet();
     try {
+      vectors.open(description == null ? null : description.sized());
       if (description != null) {
         progress = new Progress(description.varint(), description.varint());
       }
@@ -179,16 +177,16 @@ final class ColumnarIndex implements ShardIndex {
     IORunnable saveRecords = records.checkpoint(parts);
     fields.checkpoint(parts);
     IOConsumer<DataOutput> saveColumns = ColumnFormat.saver(columns, snapshot);
-    VectorIndex.Checkpoint vectorCheckpoint = vectors.checkpoint();
+    byte[] vectorRuns = vectors.checkpoint();
     return Job.start(
         node.lanes.checkpoints(),
         () -> {
           saveRecords.run();
-          ByteWriter description = new ByteWriter(parts.size()).sized(vectorCheckpoint.save());
+          ByteWriter description = new ByteWriter(parts.size()).sized(vectorRuns);
           description.raw(parts.toByteArray(), 0, parts.size());
           CheckpointFile.write(folder, description.toByteArray(), saveColumns);
           snapshot.release();
-          vectorCheckpoint.committed();
+
           return snapshot;
         });
   }
@@ -202,17 +200,9 @@ final class ColumnarIndex implements ShardIndex {
   public IndexView openView() {
     throwIfFailed();
     verify(progress.isExact(), "a view needs exact progress, not %s", progress);
-    try {
-      return new ColumnarView(
-          progress.newest(),
-          columns.snapshot(),
-          records,
-          fields.view(),
-          vectors.openView(),
-          this::fail);
-    } catch (IOException e) {
-      throw fail(new UncheckedIOException(e));
-    }
+    Snapshot snapshot = columns.snapshot();
+    return new ColumnarView(
+        progress.newest(), snapshot, records, fields.view(), vectors.view(snapshot), this::fail);
   }
 
   private RuntimeException fail(RuntimeException cause) {
@@ -248,6 +238,6 @@ final class ColumnarIndex implements ShardIndex {
 
   private void closeParts() throws IOException {
     node.openIndexes.decrementAndGet();
-    IOUtils.close(fields, records, retired, vectors::close);
+    IOUtils.close(fields, records, retired, vectors);
   }
 }

@@ -1,7 +1,5 @@
 package io.freshet.search.index;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -12,19 +10,17 @@ import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.vector.VectorIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Query;
@@ -85,7 +81,7 @@ final class ColumnarView implements SearchView {
   @Override
   public void release() {
     if (references.decrementAndGet() == 0) {
-      vectors.release();
+
       snapshot.release();
     }
   }
@@ -127,27 +123,9 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
-  public KeywordValues keywords(LeafReaderContext leaf, FieldRef field) {
+  public @Nullable KeywordReader keywords(FieldRef field) throws IOException {
     KeywordIndex.View keywords = fields.keywords().get(field);
-    if (keywords == null) {
-      return _ -> List.of();
-    }
-    int[] ordinals = ((ItemLeaf) leaf.reader()).ordinals;
-    Column.Reader masks = keywords.masks().at(snapshot);
-    return doc -> {
-      long mask = masks.get(ordinals[doc]);
-      if ((mask & KeywordIndex.HAS_RARE) != 0) {
-        Object all = requireNonNull(value(ordinals[doc], field.group())).get(field.field());
-        return all instanceof String one
-            ? List.of(one)
-            : List.copyOf(new HashSet<>(KeywordIndex.listOf(all)));
-      }
-      String[] values = new String[Long.bitCount(mask)];
-      for (int i = 0; i < values.length; i++, mask &= mask - 1) {
-        values[i] = keywords.common().get(Long.numberOfTrailingZeros(mask));
-      }
-      return Arrays.asList(values);
-    };
+    return keywords == null ? null : new KeywordReader(this, field, keywords);
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.upkeep.Workspace;
+import io.freshet.search.vector.VectorIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -117,8 +118,13 @@ final class FieldIndexes implements Closeable {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
       for (int ordinal : add(field, saved).stream().toArray()) {
-        Fields value = requireNonNull(values.of(ordinal, ref.group()));
-        requireNonNull(keywords.get(ref)).set(ordinal, value.get(ref.field()));
+        Fields value = values.of(ordinal, ref.group());
+        groups
+            .get(ref.group())
+            .others
+            .getLast()
+            .setter()
+            .set(ordinal, value == null ? null : value.get(ref.field()));
       }
     }
     for (int ordinal : lostText.stream().toArray()) {
@@ -167,9 +173,11 @@ final class FieldIndexes implements Closeable {
         group.texts.add(
             new Text(ref.field(), field.asText(), new WordAnalysis(splitter, field.stemmer())));
       }
-      case VECTOR ->
-          group.others.add(
-              new Other(ref.field(), (item, value) -> vectors.put(ref, item, (float[]) value)));
+      case VECTOR -> {
+        group.others.add(
+            new Other(ref.field(), (item, value) -> vectors.put(ref, item, (float[]) value)));
+        return saved == null ? new BitSet() : vectors.lost(ref);
+      }
       case KEYWORD -> {
         KeywordIndex keyword = new KeywordIndex(space, field.name());
         keywords.put(ref, keyword);
@@ -282,6 +290,7 @@ final class FieldIndexes implements Closeable {
 
   /** Drains the largest overlay if together they take more than their share of the heap. */
   void upkeep(long nowNanos, long overlayBudget) throws IOException {
+    vectors.upkeep(nowNanos);
     long bytes = 0;
     for (TermIndex index : termIndexes) {
       index.upkeep(nowNanos);
@@ -293,7 +302,7 @@ final class FieldIndexes implements Closeable {
   }
 
   long rewrites() {
-    return termIndexes.stream().mapToLong(TermIndex::rewrites).sum();
+    return termIndexes.stream().mapToLong(TermIndex::rewrites).sum() + vectors.rewrites();
   }
 
   View view() {

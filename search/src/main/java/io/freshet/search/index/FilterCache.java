@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class FilterCache {
   private static final int MAX_TESTS = 128;
 
-  /** Finding every doc costs about as much as this many queries that test their own. */
-  private static final int USES_BEFORE_FINDING_ALL = 4;
+  /** A test that comes once, such as a range that ends now, is not worth finding every doc. */
+  private static final int USES_BEFORE_FINDING_ALL = 3;
 
   private final Cache<ColumnTest, Entry> entries =
       Caffeine.newBuilder().maximumSize(MAX_TESTS).executor(Runnable::run).build();
@@ -83,7 +83,7 @@ final class FilterCache {
 
   private static Answer carry(
       @Nullable Answer earlier, int[] changed, ColumnTest test, ColumnarView view) {
-    IntPredicate passes = test.at(view.snapshot);
+    IntPredicate passes = new SweepingTest(test, view.snapshot);
     List<SegmentView> segments = view.fields.text();
     FixedBitSet[] docs = new FixedBitSet[segments.size()];
     for (int leaf = 0; leaf < docs.length; leaf++) {

@@ -44,7 +44,7 @@ abstract class ItemFilter extends Query {
     ColumnTest test = test(view);
     return test == null
         ? new Matches(listed, null, null)
-        : new Matches(listed, test.at(view.snapshot), view.filters.docs(test, view));
+        : new Matches(listed, new SweepingTest(test, view.snapshot), view.filters.docs(test, view));
   }
 
   @Override

@@ -88,7 +88,7 @@ final class ItemLeaf extends FilterLeafReader {
     };
   }
 
-  private int[] ordinalsOf(int[] docs, int from, int size) {
+  int[] ordinalsOf(int[] docs, int from, int size) {
     int[] found = new int[size];
     for (int i = 0; i < size; i++) {
       found[i] = ordinals[docs[from + i]];

@@ -12,6 +12,7 @@ import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -39,10 +40,30 @@ final class KeywordIndex {
    *
    * @param common the values, by their bit in a mask
    */
-  record View(Column masks, ImmutableList<String> common, List<SegmentView> rare) {}
+  record View(
+      Column masks,
+      ImmutableList<String> common,
+      List<SegmentView> rare,
+      Column rareLocations,
+      Tables tables) {}
+
+  /** Keeps the field's table between queries, unless the heap is short. Any thread may call. */
+  static final class Tables {
+    private SoftReference<KeywordTable> kept = new SoftReference<>(new KeywordTable());
+
+    synchronized KeywordTable of(List<SegmentView> rare) throws IOException {
+      KeywordTable table = kept.get();
+      if (table == null || table.isMostlyUnused(rare)) {
+        table = new KeywordTable();
+        kept = new SoftReference<>(table);
+      }
+      return table;
+    }
+  }
 
   final TermIndex rare;
   final Column masks;
+  private final Tables tables = new Tables();
   private final Map<String, Integer> bits = new LinkedHashMap<>();
   private ImmutableList<String> common = ImmutableList.of();
 
@@ -90,7 +111,7 @@ final class KeywordIndex {
   }
 
   View view() {
-    return new View(masks, common, rare.view());
+    return new View(masks, common, rare.view(), rare.locations(), tables);
   }
 
   void checkpoint(ByteWriter out) {

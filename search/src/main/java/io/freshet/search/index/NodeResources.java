@@ -25,16 +25,14 @@ final class NodeResources {
   final Lanes lanes;
   final Buffers logBuffers;
   final LongSupplier nanoTime;
-  final VectorIndex.Factory vectors;
   final AtomicInteger openIndexes = new AtomicInteger();
   private final long heapBytes;
 
-  NodeResources(Lanes lanes, LongSupplier nanoTime, long heapBytes, VectorIndex.Factory vectors) {
+  NodeResources(Lanes lanes, LongSupplier nanoTime, long heapBytes) {
     this.lanes = lanes;
     this.nanoTime = nanoTime;
     this.heapBytes = heapBytes;
     logBuffers = new Buffers(Math.clamp(heapBytes / 512, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES));
-    this.vectors = vectors;
   }
 
   /** How much the open overlays of one index may hold. They give way as its columns grow. */

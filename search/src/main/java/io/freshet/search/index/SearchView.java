@@ -5,12 +5,11 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.IndexView;
+import io.freshet.search.vector.VectorIndex;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * They are not tied to this view, so one may run over a {@code MultiReader} of several views.
  */
 public interface SearchView extends IndexView {
-  /** Reads one keyword field of one leaf, for one thread, in rising doc order. */
-  interface KeywordValues {
-    /** The doc's distinct values, in no particular order. */
-    List<String> of(int doc) throws IOException;
-  }
-
   /**
    * The shard as Lucene sees it, with the fields that {@link IndexFields} describes. Its live docs
    * are exactly the visible items. The view owns it. Search it without a query cache.
@@ -54,8 +47,8 @@ public interface SearchView extends IndexView {
   /** Items whose number, as {@link IndexFields#toLong} gives it, is from min to max inclusive. */
   Query numberRange(FieldRef field, long min, long max);
 
-  /** For sorting and facets. The leaf is one of {@link #reader}'s. */
-  KeywordValues keywords(LeafReaderContext leaf, FieldRef field) throws IOException;
+  /** For sorting and facets; null for a field that is newer than the view. */
+  @Nullable KeywordReader keywords(FieldRef field) throws IOException;
 
   /** The ordinal of a doc of {@link #reader}. */
   int ordinal(int doc);

@@ -25,11 +25,11 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   private final List<ExecutorService> threads = new ArrayList<>();
   private final NodeResources resources;
 
-  public ShardIndexes(Environment environment, VectorIndex.Factory vectors) {
-    this(environment.disk().folder("search"), environment.heapBytes(), vectors);
+  public ShardIndexes(Environment environment) {
+    this(environment.disk().folder("search"), environment.heapBytes());
   }
 
-  public ShardIndexes(Path root, long heapBytes, VectorIndex.Factory vectors) {
+  public ShardIndexes(Path root, long heapBytes) {
     this.root = root;
     Lanes lanes =
         new Lanes(
@@ -37,7 +37,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(BackgroundThreads.named("index-drains")),
             lane(BackgroundThreads.named("index-merges")),
             lane(Thread.ofPlatform().name("index-checkpoints").daemon().factory()));
-    resources = new NodeResources(lanes, System::nanoTime, heapBytes, vectors);
+    resources = new NodeResources(lanes, System::nanoTime, heapBytes);
   }
 
   private Executor lane(ThreadFactory thread) {

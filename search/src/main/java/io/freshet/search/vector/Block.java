@@ -1,122 +1,82 @@
 package io.freshet.search.vector;
 
-import io.freshet.model.config.FieldRef;
-import java.io.IOException;
-import java.util.Arrays;
-import org.apache.lucene.store.DataInput;
-import org.apache.lucene.store.DataOutput;
-import org.jspecify.annotations.Nullable;
-
 /**
- * A run of slots in the log, all of one field and one width.
+ * A stretch of the log, on the heap and in the order of writing. Its arrays are shared with the
+ * longer blocks that {@link #append} makes of it.
  *
- * <p>A filled slot never changes, except that it is stamped once when it is replaced. A reader may
- * race with that stamp: both values that it can see are above its own epoch.
+ * @param first the position of its first slot
+ * @param origin the point that is the centre of its only cluster
  */
-final class Block {
-  private static final int CODE_BYTES = 256 << 10;
-  private static final long NEVER = Long.MAX_VALUE;
+record Block(
+    long first,
+    Clusters clusters,
+    float[] origin,
+    long[] sketches,
+    byte[] components,
+    float[] scales,
+    int size)
+    implements Slots {
+  private static final int CODE_BYTES = 64 << 10;
 
-  /** Where a vector belongs: vectors of one kind can be compared, if their lengths are equal. */
-  record Kind(FieldRef field, int width) {
-    int blockCapacity() {
-      return CODE_BYTES / width;
-    }
+  static int capacity(int width) {
+    return CODE_BYTES / width;
   }
 
-  final long id;
-  final Kind kind;
-  final int[] ordinals;
-  final short[] dimensions;
-  final float[] scales;
-  final byte[] components;
-  private final long[] replacedAt;
-
-  // Only the writer reads these two.
-  private int size;
-  private int live;
-
-  /** Made once the block is full. */
-  private volatile @Nullable Sketch sketch;
-
-  Block(long id, Kind kind) {
-    int capacity = kind.blockCapacity();
-    this.id = id;
-    this.kind = kind;
-    this.ordinals = new int[capacity];
-    this.dimensions = new short[capacity];
-    this.scales = new float[capacity];
-    this.components = new byte[CODE_BYTES];
-    this.replacedAt = new long[capacity];
-    Arrays.fill(replacedAt, NEVER);
+  static Block empty(long first, Clusters one) {
+    int capacity = capacity(one.width());
+    return new Block(
+        first,
+        one,
+        one.origin().point(),
+        new long[capacity * Sketch.words(one.width())],
+        new byte[CODE_BYTES],
+        new float[capacity],
+        0);
   }
 
-  int capacity() {
-    return ordinals.length;
-  }
-
-  int size() {
-    return size;
-  }
-
-  int live() {
-    return live;
+  Block append(int ordinal, Code code) {
+    int width = origin.length;
+    // The lowest closeness keeps a search from skipping any of the slots, which are not sorted.
+    long label = Sketch.label(ordinal, 0, -1);
+    Sketch.write(code, origin, origin, label, sketches, size * Sketch.words(width));
+    System.arraycopy(code.components(), 0, components, size * width, width);
+    scales[size] = code.scale();
+    return new Block(first, clusters, origin, sketches, components, scales, size + 1);
   }
 
   boolean isFull() {
-    return size == capacity();
+    return size == scales.length;
   }
 
-  @Nullable Sketch sketch() {
-    return sketch;
+  @Override
+  public int start(int cluster) {
+    return cluster == 0 ? 0 : size;
   }
 
-  /** Fills the next slot, and returns it. */
-  int append(int ordinal, int length, Code code) {
-    int slot = size++;
-    live++;
-    ordinals[slot] = ordinal;
-    dimensions[slot] = (short) length;
-    scales[slot] = code.scale();
-    System.arraycopy(code.components(), 0, components, slot * kind.width(), kind.width());
-    if (isFull()) {
-      sketch = new Sketch(this);
-    }
-    return slot;
+  @Override
+  public float loosest(int cluster) {
+    return -1;
   }
 
-  Code code(int slot) {
-    int start = slot * kind.width();
-    return new Code(Arrays.copyOfRange(components, start, start + kind.width()), scales[slot]);
+  @Override
+  public void sketches(int from, int count, long[] into, int at) {
+    int words = Sketch.words(origin.length);
+    System.arraycopy(sketches, from * words, into, at, count * words);
   }
 
-  /** Takes the slot out of the views of this epoch and later. */
-  void retire(int slot, long epoch) {
-    replacedAt[slot] = epoch;
-    live--;
+  @Override
+  public Code code(int slot, byte[] into) {
+    System.arraycopy(components, slot * into.length, into, 0, into.length);
+    return new Code(into, scales[slot]);
   }
 
-  boolean isLive(int slot, long epoch) {
-    return replacedAt[slot] > epoch;
+  @Override
+  public int touch(int slot) {
+    return components[slot * origin.length] + components[(slot + 1) * origin.length - 1];
   }
 
-  void writeSlots(DataOutput out, int count) throws IOException {
-    for (int slot = 0; slot < count; slot++) {
-      out.writeInt(ordinals[slot]);
-      out.writeShort(dimensions[slot]);
-      out.writeInt(Float.floatToIntBits(scales[slot]));
-      out.writeBytes(components, slot * kind.width(), kind.width());
-    }
-  }
-
-  void readSlots(DataInput in, int count) throws IOException {
-    byte[] read = new byte[kind.width()];
-    for (int slot = 0; slot < count; slot++) {
-      int ordinal = in.readInt();
-      int length = in.readShort();
-      float scale = Float.intBitsToFloat(in.readInt());
-      in.readBytes(read, 0, read.length);
-      append(ordinal, length, new Code(read, scale));
-    }
+  @Override
+  public boolean isCurrent(int slot, long position) {
+    return position == first + slot;
   }
 }

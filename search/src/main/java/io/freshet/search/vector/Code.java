@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The rotation is fixed and part of the disk format. It keeps angles, and spreads any vector's
  * length evenly over the components, which is what the error bounds of a scan assume.
  *
- * @param scale what a component of 1 stands for
+ * @param scale what a component of 1 stands for; it makes the length exactly 1
  */
 record Code(byte[] components, float scale) {
   private static final long ROTATION_SEED = 0x5EED;
   private static final int ROTATION_ROUNDS = 2;
+  private static final float SMALLEST_DIVISOR = 1e-30f;
   private static final float[] SIGNS = new float[ROTATION_ROUNDS * FieldSpec.MAX_DIMENSIONS];
 
   static {
@@ -46,14 +47,32 @@ record Code(byte[] components, float scale) {
       }
       hadamard(rotated);
     }
-    VectorUtil.l2normalize(rotated);
-    float scale = largest(rotated) / Byte.MAX_VALUE;
-    float inverse = 1 / scale;
+    return along(rotated);
+  }
+
+  /** The direction of a vector that is rotated already. Zeros give a code of zeros. */
+  static Code along(float[] rotated) {
+    float inverse = Byte.MAX_VALUE / Math.max(largest(rotated), SMALLEST_DIVISOR);
     byte[] components = new byte[rotated.length];
     for (int i = 0; i < rotated.length; i++) {
       components[i] = (byte) Math.round(rotated[i] * inverse);
     }
-    return new Code(components, scale);
+    int squares = VectorUtil.dotProduct(components, components);
+    return new Code(components, squares == 0 ? 0 : (float) (1 / Math.sqrt(squares)));
+  }
+
+  float cosine(Code other) {
+    return VectorUtil.dotProduct(components, other.components) * scale * other.scale;
+  }
+
+  /** The rotated vector of this direction and that length. */
+  float[] times(float length) {
+    float[] vector = new float[components.length];
+    float step = scale * length;
+    for (int i = 0; i < vector.length; i++) {
+      vector[i] = step * components[i];
+    }
+    return vector;
   }
 
   static float largest(float[] vector) {

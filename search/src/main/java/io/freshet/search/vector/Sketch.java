@@ -1,140 +1,87 @@
 package io.freshet.search.vector;
 
-import java.util.Arrays;
 import org.apache.lucene.util.VectorUtil;
 
 /**
- * One bit a component of each vector of a full block: on which side of the block's mean it lies.
+ * A vector in a few longs: one bit a component, for the side of its cluster's centre on which it
+ * lies; two numbers that turn those bits into a cosine; and whose vector it is.
  *
- * <p>With mean c, a vector c + r and a query q, the cosine is q·c + c·r + (q − c)·r. Only the last
- * term is unknown. It is estimated from the signs s of r as (q − c)·s × |r|² / (r·s), as in RaBitQ
- * (Gao and Long, 2024), with an error whose deviation follows from the same numbers.
+ * <p>With centre c, origin m, a vector c + r and a target q, the cosine is q·c + c·r + (q − c)·r.
+ * The last term is estimated from the signs s of r as (q − c)·s × |r|² / (r·s), as in RaBitQ (Gao
+ * and Long, 2024). Since (q − c)·s is (q − m)·s − (c − m)·s, and the sketch's offset holds all that
+ * does not depend on q, one {@link Probe} serves every cluster.
  */
 final class Sketch {
-  /** How many deviations an estimate is raised by. A neighbour is lost only past that. */
-  private static final float DEVIATIONS = 1.5f;
+  private static final int WORDS_AFTER_SIGNS = 2;
 
-  /** The query's distances from the mean are rounded to three bits. */
-  private static final int LEVELS = 7;
+  private Sketch() {}
 
-  private final int width;
-  private final float[] mean;
-
-  /** By word, then by slot, so that the compiler turns the scan into vector instructions. */
-  private final long[][] signs;
-
-  private final float[] offsets;
-  private final float[] factors;
-  private final float[] deviations;
-
-  Sketch(Block block) {
-    int slots = block.capacity();
-    width = block.kind.width();
-    mean = new float[width];
-    signs = new long[width / Long.SIZE][slots];
-    offsets = new float[slots];
-    factors = new float[slots];
-    deviations = new float[slots];
-    for (int slot = 0; slot < slots; slot++) {
-      float share = block.scales[slot] / slots;
-      for (int i = 0; i < width; i++) {
-        mean[i] += share * block.components[slot * width + i];
-      }
-    }
-    float[] residual = new float[width];
-    for (int slot = 0; slot < slots; slot++) {
-      for (int i = 0; i < width; i++) {
-        residual[i] = block.scales[slot] * block.components[slot * width + i] - mean[i];
-      }
-      describe(slot, residual);
-    }
+  /** How many longs a sketch takes. */
+  static int words(int width) {
+    return width / Long.SIZE + WORDS_AFTER_SIGNS;
   }
 
-  private void describe(int slot, float[] residual) {
+  /** The last word of a sketch. It keeps the closeness rounded down. */
+  static long label(int ordinal, int cluster, float closeness) {
+    long rounded =
+        Math.clamp(
+            (long) Math.floor(closeness * Short.MAX_VALUE), Short.MIN_VALUE, Short.MAX_VALUE);
+    return (long) cluster << 48 | (rounded - Short.MIN_VALUE) << 32 | ordinal;
+  }
+
+  static int ordinal(long label) {
+    return (int) label;
+  }
+
+  static int cluster(long label) {
+    return (int) (label >>> 48);
+  }
+
+  static float closeness(long label) {
+    return (float) ((char) (label >>> 32) + Short.MIN_VALUE) / Short.MAX_VALUE;
+  }
+
+  /** The same cluster and closeness, with another number in place of the ordinal. */
+  static long relabel(long label, int ordinal) {
+    return label >>> 32 << 32 | ordinal;
+  }
+
+  static void write(Code code, float[] centre, float[] origin, long label, long[] into, int at) {
+    float[] residual = code.times(1);
+    for (int i = 0; i < residual.length; i++) {
+      residual[i] -= centre[i];
+    }
     float alongSigns = Float.MIN_NORMAL;
-    for (int word = 0; word < signs.length; word++) {
-      long bits = 0;
-      for (int bit = 0; bit < Long.SIZE; bit++) {
-        float component = residual[word * Long.SIZE + bit];
-        alongSigns += Math.abs(component);
-        bits |= signBit(component) << bit;
+    float centreAlongSigns = 0;
+    int words = residual.length / Long.SIZE;
+    for (int word = 0; word < words; word++) {
+      long signs = 0;
+      for (int bit = 0, i = word * Long.SIZE; bit < Long.SIZE; bit++, i++) {
+        long sign = signBit(residual[i]);
+        signs |= sign << bit;
+        alongSigns += Math.abs(residual[i]);
+        centreAlongSigns += (1 - 2 * (int) sign) * (centre[i] - origin[i]);
       }
-      signs[word][slot] = bits;
+      into[at + word] = signs;
     }
-    float squaredLength = VectorUtil.dotProduct(residual, residual);
-    float factor = squaredLength / alongSigns;
-    offsets[slot] = VectorUtil.dotProduct(mean, residual);
-    factors[slot] = factor;
-    deviations[slot] = (float) Math.sqrt(Math.max(0, factor * factor - squaredLength / width));
+    float factor = VectorUtil.dotProduct(residual, residual) / alongSigns;
+    float offset = VectorUtil.dotProduct(centre, residual) - factor * centreAlongSigns;
+    into[at + words] =
+        (long) Float.floatToRawIntBits(offset) << 32
+            | Integer.toUnsignedLong(Float.floatToRawIntBits(factor));
+    into[at + words + 1] = label;
   }
 
-  /**
-   * Gives each slot a cosine that its true one is unlikely to exceed.
-   *
-   * @param query rotated, and of length 1
-   * @param disagreement scratch space
-   */
-  void highestCosines(float[] query, long[] disagreement, float[] cosines) {
-    float[] apart = new float[width];
-    for (int i = 0; i < width; i++) {
-      apart[i] = query[i] - mean[i];
-    }
-    float step = Math.max(Code.largest(apart), Float.MIN_NORMAL * LEVELS) / LEVELS;
-    Arrays.fill(disagreement, 0);
-    int allLevels = 0;
-    for (int word = 0; word < signs.length; word++) {
-      allLevels += compareWord(word, apart, 1 / step, disagreement);
-    }
-    float base = VectorUtil.dotProduct(query, mean);
-    float doubt = DEVIATIONS * (float) Math.sqrt(VectorUtil.dotProduct(apart, apart));
-    combine(base, step * allLevels, 2 * step, doubt, disagreement, cosines);
+  /** From the word that follows the signs. */
+  static float offset(long numbers) {
+    return Float.intBitsToFloat((int) (numbers >>> 32));
   }
 
-  /** Adds the levels of the components whose signs differ, and returns the sum of all levels. */
-  private int compareWord(int word, float[] apart, float levelsPerUnit, long[] disagreement) {
-    long sign = 0;
-    long ones = 0;
-    long twos = 0;
-    long fours = 0;
-    for (int bit = 0; bit < Long.SIZE; bit++) {
-      float component = apart[word * Long.SIZE + bit];
-      long level = (int) (Math.abs(component) * levelsPerUnit + 0.5f);
-      sign |= signBit(component) << bit;
-      ones |= (level & 1) << bit;
-      twos |= (level >> 1 & 1) << bit;
-      fours |= (level >> 2) << bit;
-    }
-    addDisagreement(signs[word], sign, ones, twos, fours, disagreement);
-    return weigh(-1, ones, twos, fours);
+  static float factor(long numbers) {
+    return Float.intBitsToFloat((int) numbers);
   }
 
-  private static void addDisagreement(
-      long[] slots, long sign, long ones, long twos, long fours, long[] sums) {
-    for (int slot = 0; slot < slots.length; slot++) {
-      sums[slot] += weigh(slots[slot] ^ sign, ones, twos, fours);
-    }
-  }
-
-  private static int weigh(long components, long ones, long twos, long fours) {
-    return Long.bitCount(components & ones)
-        + 2 * Long.bitCount(components & twos)
-        + 4 * Long.bitCount(components & fours);
-  }
-
-  private void combine(
-      float base,
-      float agreeing,
-      float perLevel,
-      float doubt,
-      long[] disagreement,
-      float[] cosines) {
-    for (int slot = 0; slot < cosines.length; slot++) {
-      float alongSigns = agreeing - perLevel * (int) disagreement[slot];
-      cosines[slot] = base + offsets[slot] + factors[slot] * alongSigns + doubt * deviations[slot];
-    }
-  }
-
-  private static long signBit(float value) {
+  static long signBit(float value) {
     return Integer.toUnsignedLong(Float.floatToRawIntBits(value)) >>> (Integer.SIZE - 1);
   }
 }

@@ -118,7 +118,7 @@ class IndexRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"checkpoint", "text", "keywords-2.0", "heads", "values"})
+  @ValueSource(strings = {"checkpoint", "text", "keywords-2.0", "heads", "values", "vectors"})
   void damageIsReportedAndNeverServed(String part) throws IOException {
     Random random = new Random(14);
     ModelShard shard = new ModelShard(random, 300);

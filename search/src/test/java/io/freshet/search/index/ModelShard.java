@@ -36,6 +36,7 @@ final class ModelShard {
             embedding:
               fields: {vector: vector}
           """);
+  static final int DIMENSIONS = 16;
   static final FieldRef TITLE = new FieldRef(0, 0);
   static final FieldRef CREATOR = new FieldRef(0, 1);
   static final FieldRef VIEWS = new FieldRef(1, 0);
@@ -114,8 +115,9 @@ final class ModelShard {
               };
           case 3 -> new Object[] {text(30)};
           default -> {
-            float[] vector = new float[16];
-            vector[0] = random.nextInt(1000);
+            float[] vector = new float[DIMENSIONS];
+            vector[0] = random.nextInt(1000) - 500;
+            vector[1] = 200;
             yield new Object[] {vector};
           }
         };

@@ -43,7 +43,7 @@ class ShardIndexTest {
   @TempDir Path folder;
 
   private ShardIndexes indexes() {
-    return new ShardIndexes(folder, 1 << 20, ModelVectors::open);
+    return new ShardIndexes(folder, 1 << 20);
   }
 
   /** The smaller the heap, the more drains, merges and log files there are. */
@@ -213,7 +213,7 @@ class ShardIndexTest {
                     Visibility.VISIBLE,
                     row(n, 0, Fields.of("all of" + n % 8192))))
             .toList();
-    try (ShardIndexes indexes = new ShardIndexes(folder, 1L << 30, ModelVectors::open);
+    try (ShardIndexes indexes = new ShardIndexes(folder, 1L << 30);
         ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
       index.apply(ModelShard.CONFIGURATION, records, new Progress(items, items));
       SearchView view = (SearchView) index.openView();

@@ -25,8 +25,7 @@ final class SteppedNode {
         new NodeResources(
             new Lanes(lanes.get(0)::add, lanes.get(1)::add, lanes.get(2)::add, lanes.get(3)::add),
             () -> now,
-            heapBytes,
-            ModelVectors::open);
+            heapBytes);
   }
 
   ShardIndex open(Path folder) throws IOException {

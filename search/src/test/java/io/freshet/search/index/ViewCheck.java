@@ -7,13 +7,17 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.vector.Only;
+import io.freshet.search.vector.VectorScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
@@ -28,6 +32,7 @@ import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Compares everything that a view offers with the model at the same sequence. */
@@ -41,6 +46,7 @@ record ViewCheck(SearchView view, ModelShard.State state) {
     for (ScoreDoc hit : check(new Case(MatchAllDocsQuery.INSTANCE, _ -> true))) {
       checkDoc(hit.doc);
     }
+    checkVectors();
     List<Case> cases = cases(draws);
     for (Case one : cases) {
       check(one);
@@ -140,9 +146,7 @@ record ViewCheck(SearchView view, ModelShard.State state) {
                 .withoutLargeValues()
                 .withValuesAfter(-1, group -> group == 3 ? record.row().cell(3).fields() : null));
     assertThat(view.value(ordinal, 0)).isEqualTo(record.row().cell(0).fields());
-    assertThat(((ModelVectors.Snapshot) view.vectors()).vectors().get(ordinal))
-        .isEqualTo(
-            value(record, ModelShard.VECTOR) instanceof float[] v ? (Long) (long) v[0] : null);
+
     List<LeafReaderContext> leaves = view.reader().leaves();
     LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(doc, leaves));
     int inLeaf = doc - leaf.docBase;
@@ -152,9 +156,36 @@ record ViewCheck(SearchView view, ModelShard.State state) {
     assertThat(number(leaf, IndexFields.name(ModelShard.VIEWS), inLeaf))
         .isEqualTo(value(record, ModelShard.VIEWS));
     for (FieldRef field : List.of(ModelShard.TAGS, ModelShard.CREATOR, ModelShard.STATE)) {
-      assertThat(view.keywords(leaf, field).of(inLeaf).stream().sorted().toList())
+      KeywordReader reader = view.keywords(field);
+      reader.read(leaf, new int[] {inLeaf}, 1);
+      assertThat(
+              IntStream.range(0, reader.end(0))
+                  .mapToObj(i -> reader.value(reader.number(i)).utf8ToString())
+                  .sorted()
+                  .toList())
           .isEqualTo(keywords(record, field).stream().distinct().sorted().toList());
     }
+  }
+
+  /** Every vector is there once, hidden or not, at the angle that its record gives. */
+  private void checkVectors() throws IOException {
+    float[] target = new float[ModelShard.DIMENSIONS];
+    target[0] = 1;
+    Map<ItemId, Float> expected = new TreeMap<>();
+    state
+        .records()
+        .forEach((id, record) -> {
+          if (value(record, ModelShard.VECTOR) instanceof float[] vector) {
+            expected.put(id, VectorUtil.cosine(vector, target));
+          }
+        });
+    VectorScan scan = new VectorScan(ModelShard.VECTOR, target, expected.size() + 1);
+    scan.add(0, view.vectors(), new Only(((ColumnarView) view).snapshot.items(), _ -> true));
+    for (VectorScan.Candidate found : scan.bestFirst()) {
+      assertThat(found.highestCosine() - expected.remove(view.id(found.ordinal())))
+          .isBetween(-0.002f, 0.01f);
+    }
+    assertThat(expected).isEmpty();
   }
 
   private static @Nullable Long number(LeafReaderContext leaf, String name, int doc)

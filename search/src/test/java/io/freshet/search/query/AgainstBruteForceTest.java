@@ -65,7 +65,7 @@ class AgainstBruteForceTest {
   AgainstBruteForceTest(Layout layout) {
     random = new RandomSearches(SEED, layout.items);
     searches = EFFORT * layout.searches;
-    // Only full blocks are scanned by their bits, which is the one step that may miss a neighbour.
+    // A search of a few thousand vectors compares every code, and so misses no neighbour.
     leastRecall = layout == Layout.SPREAD ? 1 : 0.98;
   }
 

@@ -59,12 +59,16 @@ final class RandomSearches {
     values.put("story.english", words(random.nextInt(5)));
     values.put("story.french", words(random.nextInt(3)));
     FIELDS.forEach(field -> values.put(field, value(field)));
-    values.put(
-        "tags.tags", Stream.generate(() -> pick(KEYWORDS)).limit(random.nextInt(4)).toList());
+    values.put("tags.tags", Stream.generate(this::tag).limit(random.nextInt(4)).toList());
     values.put("embedding.vector", vector());
     values.keySet().removeIf(_ -> random.nextInt(8) == 0);
     ItemRecord record = cluster.record(id, values);
     return random.nextInt(10) == 0 ? TestCluster.hidden(record) : record;
+  }
+
+  /** There are more tags than a column's bits hold, and than a node sends for a facet. */
+  private String tag() {
+    return pick(KEYWORDS) + (oneIn(2) ? "" : random.nextInt(1 + random.nextInt(items / 40)));
   }
 
   ObjectNode request() {

@@ -28,7 +28,6 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.nio.file.Path;
@@ -103,7 +102,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
     Node(String name, Path folder) {
       process = world.node(name);
-      factory = new ShardIndexes(folder.resolve(name), INDEX_HEAP_BYTES, QuantizedVectors::open);
+      factory = new ShardIndexes(folder.resolve(name), INDEX_HEAP_BYTES);
       queries =
           new QueryCoordinator(
               process.environment(),

@@ -7,7 +7,6 @@ import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.testbed.index.Recording.Generation;
 import io.freshet.testbed.workload.ChangeStream;
 import io.freshet.testbed.workload.Mix;
@@ -78,8 +77,7 @@ public final class IndexBenchCommand implements Subcommand {
     Path own = Files.createTempDirectory(Files.createDirectories(dir), "bench-index");
     Path recording = own.resolve("generations");
     Path data = own.resolve("index");
-    try (ShardIndexes node =
-            new ShardIndexes(data, Runtime.getRuntime().maxMemory(), QuantizedVectors::open);
+    try (ShardIndexes node = new ShardIndexes(data, Runtime.getRuntime().maxMemory());
         DataInputStream in = record(recording, configuration)) {
       liveHeapBytes();
       open(node, configuration);

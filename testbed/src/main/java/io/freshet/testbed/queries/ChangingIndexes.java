@@ -15,7 +15,6 @@ import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.ChangeStream;
 import io.freshet.testbed.workload.Group;
@@ -57,8 +56,7 @@ final class ChangingIndexes implements AutoCloseable {
     this.factory =
         new ShardIndexes(
             folder.resolve(seed + "-" + items + "-" + shardCount),
-            Runtime.getRuntime().maxMemory(),
-            QuantizedVectors::open);
+            Runtime.getRuntime().maxMemory());
     for (int shard = 0; shard < shardCount; shard++) {
       shards.add(factory.open(shard, CONFIGURATION));
     }

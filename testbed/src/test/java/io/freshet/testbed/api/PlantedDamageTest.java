@@ -32,7 +32,6 @@ import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.vector.QuantizedVectors;
 import io.freshet.server.Node;
 import io.freshet.staging.Origin;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -168,7 +167,7 @@ class PlantedDamageTest {
               _ -> {});
       started.push(runtime);
       Environment env = runtime.environment();
-      ShardIndexes real = new ShardIndexes(env, QuantizedVectors::open);
+      ShardIndexes real = new ShardIndexes(env);
       started.push(real);
       ShardIndex.Factory indexes = new Indexes(real, i, i < damaged);
       NodeSettings settings =

@@ -1,9 +1,7 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
-import io.freshet.search.index.SearchView.KeywordValues;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
@@ -11,14 +9,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.NumericDocValues;
 
 /** Counts a query's matches and their facets. It is a pass of its own, so ranking still prunes. */
 public final class Counts {
-  private interface Tally {
+  /** The highest counts, and among equal ones the lowest keywords. */
+  static final Comparator<Map.Entry<String, Long>> MOST_FREQUENT_FIRST =
+      Map.Entry.<String, Long>comparingByValue()
+          .reversed()
+          .thenComparing(Map.Entry.comparingByKey());
+
+  interface Tally {
     MatchCollector in(Segment segment) throws IOException;
 
     FacetCounts result();
@@ -33,13 +36,8 @@ public final class Counts {
     }
   }
 
-  /** The highest counts, and among equal ones the lowest keywords. */
   public static List<Map.Entry<String, Long>> mostFrequent(Map<String, Long> counts, int most) {
-    Comparator<Map.Entry<String, Long>> order =
-        Map.Entry.<String, Long>comparingByValue()
-            .reversed()
-            .thenComparing(Map.Entry.comparingByKey());
-    return counts.entrySet().stream().collect(Comparators.least(most, order));
+    return counts.entrySet().stream().collect(Comparators.least(most, MOST_FREQUENT_FIRST));
   }
 
   MatchCollector in(Segment segment) throws IOException {
@@ -60,35 +58,6 @@ public final class Counts {
     tallies.forEach(tally -> reply.addFacets(tally.result()));
   }
 
-  private static final class KeywordTally implements Tally {
-    private final Facet facet;
-    private final Map<String, long[]> counts = new HashMap<>();
-
-    KeywordTally(Facet facet) {
-      this.facet = facet;
-    }
-
-    @Override
-    public MatchCollector in(Segment segment) throws IOException {
-      KeywordValues values = segment.keywords(facet.getField());
-      return (docs, count) -> {
-        for (int i = 0; i < count; i++) {
-          for (String keyword : values.of(docs[i])) {
-            counts.computeIfAbsent(keyword, _ -> new long[1])[0]++;
-          }
-        }
-      };
-    }
-
-    @Override
-    public FacetCounts result() {
-      FacetCounts.Builder result = FacetCounts.newBuilder();
-      mostFrequent(Maps.transformValues(counts, count -> count[0]), facet.getDepth())
-          .forEach(count -> result.addKeywords(count.getKey()).addCounts(count.getValue()));
-      return result.setTruncated(counts.size() > facet.getDepth()).build();
-    }
-  }
-
   private static final class RangeTally implements Tally {
     private final String field;
     private final long[] edges;
@@ -103,10 +72,13 @@ public final class Counts {
     @Override
     public MatchCollector in(Segment segment) throws IOException {
       NumericDocValues values = segment.numbers(field);
+      NumericDocValues presence = segment.numbers(field);
+      long[] numbers = new long[MatchCollector.BATCH];
       return (docs, count) -> {
+        values.longValues(count, docs, numbers, Long.MIN_VALUE);
         for (int i = 0; i < count; i++) {
-          if (values.advanceExact(docs[i])) {
-            int at = Arrays.binarySearch(edges, values.longValue());
+          if (numbers[i] != Long.MIN_VALUE || presence.advanceExact(docs[i])) {
+            int at = Arrays.binarySearch(edges, numbers[i]);
             counts[at >= 0 ? at + 1 : -at - 1]++;
           }
         }

@@ -85,10 +85,10 @@ final class Neighbours {
     }
 
     @Override
-    public IntPredicate amongAll() throws IOException {
+    public BitSet amongAll() throws IOException {
       BitSet accepted = new BitSet();
       filter.search(segments, segment -> into(accepted, segment));
-      return accepted::get;
+      return accepted;
     }
 
     private static MatchCollector into(BitSet accepted, Segment segment) throws IOException {

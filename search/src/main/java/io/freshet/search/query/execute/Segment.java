@@ -2,6 +2,7 @@ package io.freshet.search.query.execute;
 
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.IndexFields;
+import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.FieldId;
 import java.io.IOException;
@@ -42,8 +43,8 @@ record Segment(int shard, SearchView view, LeafReaderContext inView, LeafReaderC
     return DocValues.getNumeric(inView.reader(), field);
   }
 
-  SearchView.KeywordValues keywords(FieldId field) throws IOException {
-    return view.keywords(inView, ref(field));
+  @Nullable KeywordReader keywords(FieldId field) throws IOException {
+    return view.keywords(ref(field));
   }
 
   int ordinal(int doc) {

@@ -1,18 +1,18 @@
 package io.freshet.search.query.execute;
 
 import static com.google.common.base.Verify.verify;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.freshet.search.index.IndexFields;
-import io.freshet.search.index.SearchView.KeywordValues;
+import io.freshet.search.index.KeywordReader;
 import io.freshet.search.query.wire.SortKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,9 @@ final class SortCollector implements MatchCollector {
     default byte[] key() throws IOException {
       return Longs.toByteArray(lead());
     }
+
+    /** For each doc, its lead or a lower one. By those of the first key, most docs lose in bulk. */
+    void leads(int[] docs, int count, long[] into) throws IOException;
   }
 
   private final Segment segment;
@@ -49,11 +52,8 @@ final class SortCollector implements MatchCollector {
   private final WordScores words;
 
   private final Batch batch;
+  private final long[] leads = new long[BATCH];
 
-  /** A second reader of the first key, if it is a number, by which most docs lose in bulk. */
-  private final @Nullable NumericDocValues firstNumbers;
-
-  private final long firstFlip;
   private int scoredDoc = -1;
   private float score;
 
@@ -66,12 +66,6 @@ final class SortCollector implements MatchCollector {
       Batch batch)
       throws IOException {
     this.batch = batch;
-    SortKey first = sort.getFirst();
-    this.firstFlip = flip(first);
-    this.firstNumbers =
-        first.getKind() == SortKey.Kind.NUMBER
-            ? segment.numbers(Segment.name(first.getField()))
-            : null;
     this.words = words;
     this.segment = segment;
     this.top = top;
@@ -84,8 +78,13 @@ final class SortCollector implements MatchCollector {
       columns[i] =
           switch (by.getKind()) {
             case SCORE -> new Scores(flip);
-            case NUMBER -> new Numbers(segment.numbers(Segment.name(by.getField())), flip);
-            case KEYWORD -> new Keywords(segment.keywords(by.getField()), by.getDescending());
+            case NUMBER ->
+                new Numbers(
+                    segment.numbers(Segment.name(by.getField())),
+                    segment.numbers(Segment.name(by.getField())),
+                    flip);
+            case KEYWORD ->
+                new Keywords(segment.keywords(by.getField()), by.getDescending() ? -1 : 0);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("a sort key of a newer release");
           };
@@ -99,12 +98,9 @@ final class SortCollector implements MatchCollector {
 
   @Override
   public void collect(int[] docs, int count) throws IOException {
-    long[] values = batch.numbers();
-    if (firstNumbers != null) {
-      firstNumbers.longValues(count, docs, values, LAST_LEAD ^ firstFlip);
-    }
+    columns[0].leads(docs, count, leads);
     for (int i = 0; i < count; i++) {
-      if (firstNumbers == null || top.admits(values[i] ^ firstFlip)) {
+      if (top.admits(leads[i])) {
         consider(docs[i]);
       }
     }
@@ -135,7 +131,17 @@ final class SortCollector implements MatchCollector {
             lead, key.toByteArray(), score, segment.shard(), segment.view(), segment.ordinal(doc)));
   }
 
-  private record Numbers(NumericDocValues values, long flip) implements Column {
+  /** Two readers, since each only moves forward. */
+  private record Numbers(NumericDocValues values, NumericDocValues inBulk, long flip)
+      implements Column {
+    @Override
+    public void leads(int[] docs, int count, long[] into) throws IOException {
+      inBulk.longValues(count, docs, into, LAST_LEAD ^ flip);
+      for (int i = 0; i < count; i++) {
+        into[i] ^= flip;
+      }
+    }
+
     @Override
     public boolean advance(int doc) throws IOException {
       return values.advanceExact(doc);
@@ -155,6 +161,11 @@ final class SortCollector implements MatchCollector {
     }
 
     @Override
+    public void leads(int[] docs, int count, long[] into) {
+      Arrays.fill(into, 0, count, 0);
+    }
+
+    @Override
     public boolean advance(int doc) throws IOException {
       if (doc != scoredDoc) {
         scoredDoc = doc;
@@ -171,35 +182,54 @@ final class SortCollector implements MatchCollector {
   }
 
   /** A list sorts by its lowest keyword when rising, and by its highest when falling. */
-  private static final class Keywords implements Column {
-    private final KeywordValues values;
-    private final boolean descending;
+  private final class Keywords implements Column {
+    private final @Nullable KeywordReader values;
+    private final int flip;
+    private final int[] oneDoc = new int[1];
+    private long lead;
     private byte[] first = {};
 
-    Keywords(KeywordValues values, boolean descending) {
+    Keywords(@Nullable KeywordReader values, int flip) {
       this.values = values;
-      this.descending = descending;
+      this.flip = flip;
+    }
+
+    @Override
+    public void leads(int[] docs, int count, long[] into) throws IOException {
+      Arrays.fill(into, 0, count, LAST_LEAD);
+      if (values != null) {
+        values.read(segment.inView(), docs, count);
+        for (int i = 0, index = 0; i < count; i++) {
+          for (; index < values.end(i); index++) {
+            long own = values.lead(values.number(index)) ^ flip;
+            into[i] = Long.compareUnsigned(own, into[i]) < 0 ? own : into[i];
+          }
+        }
+      }
     }
 
     @Override
     public boolean advance(int doc) throws IOException {
-      boolean present = false;
-      for (String keyword : values.of(doc)) {
-        byte[] encoded = encode(keyword.getBytes(UTF_8));
-        if (!present || Arrays.compareUnsigned(encoded, first) < 0) {
-          first = encoded;
-        }
-        present = true;
+      if (values == null) {
+        return false;
       }
-      return present;
+      oneDoc[0] = doc;
+      values.read(segment.inView(), oneDoc, 1);
+      for (int index = 0; index < values.end(0); index++) {
+        byte[] encoded = encode(values.value(values.number(index)));
+        if (index == 0 || Arrays.compareUnsigned(encoded, first) < 0) {
+          first = encoded;
+          lead = values.lead(values.number(index)) ^ flip;
+        }
+      }
+      return values.end(0) > 0;
     }
 
     /** UTF-8 never uses the highest byte, so adding one frees zero to end the keyword. */
-    private byte[] encode(byte[] utf8) {
+    private byte[] encode(BytesRef utf8) {
       byte[] encoded = new byte[utf8.length + 1];
-      int flip = descending ? -1 : 0;
       for (int i = 0; i < utf8.length; i++) {
-        encoded[i] = (byte) ((utf8[i] + 1) ^ flip);
+        encoded[i] = (byte) ((utf8.bytes[utf8.offset + i] + 1) ^ flip);
       }
       encoded[utf8.length] = (byte) flip;
       return encoded;
@@ -207,7 +237,7 @@ final class SortCollector implements MatchCollector {
 
     @Override
     public long lead() {
-      return Longs.fromByteArray(Arrays.copyOf(first, Long.BYTES));
+      return lead;
     }
 
     @Override

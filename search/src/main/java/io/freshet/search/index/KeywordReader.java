@@ -1,0 +1,167 @@
+package io.freshet.search.index;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.TermIndex;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Reads one keyword field of one view, a batch of docs at a time, for one thread. It gives values
+ * as small numbers, which hold for this reader only.
+ */
+public final class KeywordReader {
+  private final ColumnarView view;
+  private final FieldRef field;
+  private final KeywordIndex.View keywords;
+  private final KeywordTable table;
+  private final Column.Reader masks;
+  private final Column.Reader locations;
+  private final int[] commonNumbers;
+  private final int[] segmentIds;
+  private final KeywordTable.Lists[] lists;
+
+  private long[] maskOfDoc = {};
+  private long[] locationOfDoc = {};
+  private int[] segmentOfDoc = {};
+  private int[] startOfDoc = {};
+  private int[] ends = {};
+  private int[] numbers = {};
+  private long[] leads = {};
+
+  KeywordReader(ColumnarView view, FieldRef field, KeywordIndex.View keywords) throws IOException {
+    this.view = view;
+    this.field = field;
+    this.keywords = keywords;
+    table = keywords.tables().of(keywords.rare());
+    masks = keywords.masks().at(view.snapshot);
+    locations = keywords.rareLocations().at(view.snapshot);
+    segmentIds = keywords.rare().stream().mapToInt(SegmentView::id).toArray();
+    synchronized (table) {
+      commonNumbers = keywords.common().stream().map(BytesRef::new).mapToInt(table::add).toArray();
+      lists = table.listsOf(keywords.rare(), view.snapshot.number());
+    }
+  }
+
+  /** Reads the distinct values of some visible docs, for {@link #end} and {@link #number}. */
+  public void read(LeafReaderContext leaf, int[] docs, int count) throws IOException {
+    if (count > ends.length) {
+      maskOfDoc = new long[count];
+      locationOfDoc = new long[count];
+      segmentOfDoc = new int[count];
+      startOfDoc = new int[count];
+      ends = new int[count];
+    }
+    int[] ordinals = ((ItemLeaf) leaf.reader()).ordinalsOf(docs, 0, count);
+    masks.get(ordinals, maskOfDoc, 0);
+    if (lists.length > 0) {
+      locations.get(ordinals, locationOfDoc, 0);
+    }
+    synchronized (table) {
+      while (lists.length > 0 && !findLists(count)) {
+        learnLists(ordinals);
+      }
+      copyNumbers(count);
+      leads = table.leads();
+    }
+  }
+
+  /**
+   * Says whether every list is known. It is a loop of its own, so that its cache misses overlap.
+   */
+  private boolean findLists(int count) {
+    boolean known = true;
+    for (int i = 0; i < count; i++) {
+      if ((maskOfDoc[i] & KeywordIndex.HAS_RARE) != 0) {
+        segmentOfDoc[i] = Ints.indexOf(segmentIds, TermIndex.segmentOf(locationOfDoc[i]));
+        startOfDoc[i] = lists[segmentOfDoc[i]].starts[TermIndex.docOf(locationOfDoc[i])];
+        known &= startOfDoc[i] != 0;
+      }
+    }
+    return known;
+  }
+
+  private void learnLists(int[] ordinals) throws IOException {
+    for (int i = 0; i < ordinals.length; i++) {
+      int ordinal = ordinals[i];
+      int doc = TermIndex.docOf(locationOfDoc[i]);
+      if ((maskOfDoc[i] & KeywordIndex.HAS_RARE) != 0 && lists[segmentOfDoc[i]].starts[doc] == 0) {
+        lists[segmentOfDoc[i]].learn(
+            keywords.rare().get(segmentOfDoc[i]), doc, () -> rareValues(ordinal));
+      }
+    }
+  }
+
+  private List<String> rareValues(int ordinal) {
+    Object all = requireNonNull(view.value(ordinal, field.group())).get(field.field());
+    return KeywordIndex.listOf(all).stream()
+        .distinct()
+        .filter(value -> !keywords.common().contains(value))
+        .toList();
+  }
+
+  private void copyNumbers(int count) {
+    int used = 0;
+    for (int i = 0; i < count; i++) {
+      for (long mask = maskOfDoc[i] & ~KeywordIndex.HAS_RARE; mask != 0; mask &= mask - 1) {
+        put(used++, commonNumbers[Long.numberOfTrailingZeros(mask)]);
+      }
+      if ((maskOfDoc[i] & KeywordIndex.HAS_RARE) != 0) {
+        int[] rare = lists[segmentOfDoc[i]].numbers;
+        int at = startOfDoc[i];
+        for (; rare[at] >= 0; at++) {
+          put(used++, rare[at]);
+        }
+        put(used++, ~rare[at]);
+      }
+      ends[i] = used;
+    }
+  }
+
+  private void put(int index, int number) {
+    if (index == numbers.length) {
+      numbers = ArrayUtil.grow(numbers);
+    }
+    numbers[index] = number;
+  }
+
+  /** The index after the last value of the batch's nth doc. The next doc's values start there. */
+  public int end(int nth) {
+    return ends[nth];
+  }
+
+  public int number(int index) {
+    return numbers[index];
+  }
+
+  /** Every number that has been read is below this. */
+  public int numberLimit() {
+    return leads.length;
+  }
+
+  /** The first eight bytes of a value that has been read, as an unsigned long. */
+  public long lead(int number) {
+    return leads[number];
+  }
+
+  /** The value in UTF-8, which must not be changed. */
+  public BytesRef value(int number) {
+    synchronized (table) {
+      return table.value(number);
+    }
+  }
+
+  /** The number of a value. One that has not been read may have none, which gives -1. */
+  public int find(BytesRef value) {
+    synchronized (table) {
+      return table.find(value);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.freshet.search.index;
+
+import io.freshet.search.index.terms.SegmentView;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Numbers one keyword field's values, and lists each doc's rare ones by number, for facets and
+ * sorting. Queries fill it, so it costs a change nothing. A doc's values never change, so nothing
+ * here can be stale. Whoever uses it holds its monitor.
+ */
+final class KeywordTable {
+  /** Reading one record costs about as much as turning the postings of so many docs around. */
+  private static final int DOCS_PER_RECORD = 32;
+
+  private static final int SPARE_VALUES = 1024;
+
+  private final BytesRefHash values = new BytesRefHash();
+  private final Map<Integer, Lists> bySegment = new HashMap<>();
+  private long[] leads = {};
+  private long newestSnapshot;
+
+  /** The lists of one segment's docs. */
+  final class Lists {
+    /** By doc, where its list starts, or 0 while that is not known. */
+    int[] starts = {};
+
+    /** The last number of each list is inverted. */
+    int[] numbers = {};
+
+    private int used = 1;
+    private int recordsRead;
+
+    /**
+     * Makes a doc's list known, from its record or, once that has become common, from the postings.
+     */
+    void learn(SegmentView segment, int doc, Supplier<List<String>> rareValues) throws IOException {
+      boolean lasts = segment.postings().getCoreCacheHelper() != null;
+      if (lasts && ++recordsRead > segment.maxDoc() / DOCS_PER_RECORD) {
+        invert(segment);
+        return;
+      }
+      List<String> keywords = rareValues.get();
+      numbers = ArrayUtil.grow(numbers, used + keywords.size());
+      starts[doc] = used;
+      for (String keyword : keywords) {
+        numbers[used++] = add(new BytesRef(keyword));
+      }
+      numbers[used - 1] = ~numbers[used - 1];
+    }
+
+    private void invert(SegmentView segment) throws IOException {
+      IntsRefBuilder pairs = new IntsRefBuilder();
+      int[] ends = new int[segment.maxDoc()];
+      TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
+      PostingsEnum holders = null;
+      for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+        int number = add(term);
+        holders = terms.postings(holders, PostingsEnum.NONE);
+        while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+          pairs.append(holders.docID());
+          pairs.append(number);
+          ends[holders.docID()]++;
+        }
+      }
+      used = 1;
+      for (int doc = 0; doc < ends.length; doc++) {
+        used += ends[doc];
+        ends[doc] = used;
+      }
+      // Each list is filled from its end, which leaves its start behind.
+      starts = ends.clone();
+      numbers = new int[used];
+      for (int i = 0; i < pairs.length(); i += 2) {
+        int doc = pairs.intAt(i);
+        int number = pairs.intAt(i + 1);
+        int at = --starts[doc];
+        numbers[at] = at + 1 == ends[doc] ? ~number : number;
+      }
+    }
+  }
+
+  /** The lists of a view's segments. Those of segments that the newest view lacks are dropped. */
+  Lists[] listsOf(List<SegmentView> segments, long snapshot) {
+    if (snapshot > newestSnapshot) {
+      newestSnapshot = snapshot;
+      bySegment.keySet().removeIf(id -> segments.stream().noneMatch(segment -> segment.id() == id));
+    }
+    Lists[] all = new Lists[segments.size()];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = bySegment.computeIfAbsent(segments.get(i).id(), _ -> new Lists());
+      all[i].starts = ArrayUtil.grow(all[i].starts, segments.get(i).maxDoc());
+    }
+    return all;
+  }
+
+  /** Whether most of its values are no longer in these segments. */
+  synchronized boolean isMostlyUnused(List<SegmentView> segments) throws IOException {
+    long held = SPARE_VALUES;
+    for (SegmentView segment : segments) {
+      held += Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).size();
+    }
+    return values.size() > 2 * held;
+  }
+
+  /** The value's number, which it gets if it has none. */
+  int add(BytesRef value) {
+    int number = values.add(value);
+    if (number < 0) {
+      return -number - 1;
+    }
+    leads = ArrayUtil.grow(leads, number + 1);
+    leads[number] = leadOf(value);
+    return number;
+  }
+
+  private static long leadOf(BytesRef value) {
+    long lead = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      lead =
+          lead << Byte.SIZE
+              | (i < value.length ? Byte.toUnsignedInt(value.bytes[value.offset + i]) : 0);
+    }
+    return lead;
+  }
+
+  /** By number, a value's first eight bytes. The entries that exist never change. */
+  long[] leads() {
+    return leads;
+  }
+
+  /** The value's number, or -1. */
+  int find(BytesRef value) {
+    return values.find(value);
+  }
+
+  BytesRef value(int number) {
+    return values.get(number, new BytesRef());
+  }
+}

@@ -1,0 +1,118 @@
+package io.freshet.search.query.execute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.search.index.KeywordReader;
+import io.freshet.search.query.wire.Facet;
+import io.freshet.search.query.wire.FacetCounts;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Counts keywords by their numbers in each shard, and looks at the text of only the frequent ones.
+ */
+final class KeywordTally implements Counts.Tally {
+  private final Facet facet;
+  private final Map<Integer, ShardCounts> shards = new LinkedHashMap<>();
+
+  KeywordTally(Facet facet) {
+    this.facet = facet;
+  }
+
+  private static final class ShardCounts {
+    final KeywordReader keywords;
+
+    /** The numbers that were counted. */
+    final IntsRefBuilder seen = new IntsRefBuilder();
+
+    int[] counts = {};
+
+    ShardCounts(KeywordReader keywords) {
+      this.keywords = keywords;
+    }
+
+    void countBatch(int values) {
+      if (counts.length < keywords.numberLimit()) {
+        counts = Arrays.copyOf(counts, keywords.numberLimit());
+      }
+      for (int i = 0; i < values; i++) {
+        if (counts[keywords.number(i)]++ == 0) {
+          seen.append(keywords.number(i));
+        }
+      }
+    }
+
+    /** Gives a keyword's count, and leaves 0 in its place. */
+    int take(BytesRef keyword) {
+      int number = keywords.find(keyword);
+      if (number < 0 || number >= counts.length) {
+        return 0;
+      }
+      int count = counts[number];
+      counts[number] = 0;
+      return count;
+    }
+  }
+
+  @Override
+  public MatchCollector in(Segment segment) throws IOException {
+    if (!shards.containsKey(segment.shard())) {
+      KeywordReader keywords = segment.keywords(facet.getField());
+      if (keywords == null) {
+        return (_, _) -> {};
+      }
+      shards.put(segment.shard(), new ShardCounts(keywords));
+    }
+    ShardCounts shard = requireNonNull(shards.get(segment.shard()));
+    return (docs, count) -> {
+      shard.keywords.read(segment.inView(), docs, count);
+      shard.countBatch(count == 0 ? 0 : shard.keywords.end(count - 1));
+    };
+  }
+
+  @Override
+  public FacetCounts result() {
+    // One more than is sent, to tell whether any was left out.
+    int kept = facet.getDepth() + 1;
+    PriorityQueue<Map.Entry<String, Long>> worstFirst =
+        new PriorityQueue<>(Counts.MOST_FREQUENT_FIRST.reversed());
+    long least = 1;
+    for (ShardCounts shard : shards.values()) {
+      for (int i = 0; i < shard.seen.length(); i++) {
+        int number = shard.seen.intAt(i);
+        // A keyword that reaches a total has at least an equal share of it in some shard.
+        if ((long) shard.counts[number] * shards.size() < least) {
+          continue;
+        }
+        BytesRef keyword = shard.keywords.value(number);
+        long total = takeTotal(keyword);
+        if (total >= least) {
+          worstFirst.add(Map.entry(keyword.utf8ToString(), total));
+          if (worstFirst.size() > kept) {
+            worstFirst.remove();
+            least = worstFirst.element().getValue();
+          }
+        }
+      }
+    }
+    FacetCounts.Builder result = FacetCounts.newBuilder().setTruncated(worstFirst.size() == kept);
+    worstFirst.stream()
+        .sorted(Counts.MOST_FREQUENT_FIRST)
+        .limit(facet.getDepth())
+        .forEach(count -> result.addKeywords(count.getKey()).addCounts(count.getValue()));
+    return result.build();
+  }
+
+  private long takeTotal(BytesRef keyword) {
+    long total = 0;
+    for (ShardCounts shard : shards.values()) {
+      total += shard.take(keyword);
+    }
+    return total;
+  }
+}

@@ -1,0 +1,66 @@
+package io.freshet.search.vector;
+
+/**
+ * Finds a near centre for a vector, and usually the nearest. It compares 128 signs with every
+ * centre's, and the code of the one that agrees best in each stretch of them. A worse choice costs
+ * a search time, and no recall.
+ */
+final class CentreFinder {
+  private static final int STRETCHES = 12;
+  private static final int CLUSTER_BITS = 16;
+  private static final int CLUSTER_MASK = (1 << CLUSTER_BITS) - 1;
+
+  /** A vector's cluster, and its cosine with the centre. */
+  record Place(int cluster, float closeness) {}
+
+  private final Centre[] centres;
+  private final float[] origin;
+  private final long[] firstSigns;
+  private final long[] lastSigns;
+
+  CentreFinder(Centre origin, Centre[] centres) {
+    this.centres = centres;
+    this.origin = origin.point();
+    firstSigns = new long[centres.length];
+    lastSigns = new long[centres.length];
+
+    for (int i = 0; i < centres.length; i++) {
+      float[] point = centres[i].point();
+      firstSigns[i] = signs(point, 0);
+      lastSigns[i] = signs(point, point.length - Long.SIZE);
+    }
+  }
+
+  Place place(Code code) {
+    float[] point = code.times(1);
+    long first = signs(point, 0);
+    long last = signs(point, point.length - Long.SIZE);
+    int stretch = Math.ceilDiv(centres.length, STRETCHES);
+    Place best = new Place(0, Float.NEGATIVE_INFINITY);
+    for (int from = 0; from < centres.length; from += stretch) {
+      int cluster = mostAgreeing(first, last, from, Math.min(centres.length, from + stretch));
+      float closeness = code.cosine(centres[cluster].direction());
+      if (closeness > best.closeness()) {
+        best = new Place(cluster, closeness);
+      }
+    }
+    return best;
+  }
+
+  private int mostAgreeing(long first, long last, int from, int to) {
+    int best = Integer.MAX_VALUE;
+    for (int i = from; i < to; i++) {
+      int disagreeing = Long.bitCount(firstSigns[i] ^ first) + Long.bitCount(lastSigns[i] ^ last);
+      best = Math.min(best, disagreeing << CLUSTER_BITS | i);
+    }
+    return best & CLUSTER_MASK;
+  }
+
+  private long signs(float[] point, int from) {
+    long signs = 0;
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      signs |= Sketch.signBit(point[from + bit] - origin[from + bit]) << bit;
+    }
+    return signs;
+  }
+}

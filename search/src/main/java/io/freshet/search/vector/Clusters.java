@@ -1,0 +1,69 @@
+package io.freshet.search.vector;
+
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+
+/**
+ * The centres that some vectors are grouped around, and the rule by which a search skips a group.
+ *
+ * <p>If a vector has cosine t with the target and cosine a with its centre, then the target has
+ * about t × a with that centre. The {@link #shortfall} says by how much less it has. It is at most
+ * 1, and the more dimensions the data really has, the closer it stays to 0.
+ *
+ * @param origin the mean of all the vectors
+ * @param leeway the largest shortfall that a true neighbour is taken to have
+ */
+record Clusters(Centre origin, Centre[] centres, float leeway) {
+  /** One cluster, around this origin. */
+  static Clusters only(Centre origin) {
+    return new Clusters(origin, new Centre[] {origin}, 1);
+  }
+
+  int count() {
+    return centres.length;
+  }
+
+  int width() {
+    return origin.direction().components().length;
+  }
+
+  /**
+   * Whether a cluster may hold a vector that has at least a wanted cosine with the target.
+   *
+   * @param centre the cosine of the target with the centre
+   * @param closeness the lowest cosine of a member with the centre
+   */
+  boolean mayHold(float centre, float closeness, float wanted) {
+    return closeness <= 0
+        || wanted <= 0
+        || wanted * closeness - centre <= leeway * sines(wanted, closeness);
+  }
+
+  /** The arguments are those of {@link #mayHold}, for one vector. */
+  static float shortfall(float centre, float closeness, float cosine) {
+    return (cosine * closeness - centre) / Math.max(sines(cosine, closeness), Float.MIN_NORMAL);
+  }
+
+  private static float sines(float cosine, float other) {
+    return (float) Math.sqrt(Math.abs((1 - cosine * cosine) * (1 - other * other)));
+  }
+
+  void writeTo(DataOutput out) throws IOException {
+    origin.writeTo(out);
+    out.writeVInt(centres.length);
+    for (Centre centre : centres) {
+      centre.writeTo(out);
+    }
+    out.writeInt(Float.floatToIntBits(leeway));
+  }
+
+  static Clusters readFrom(DataInput in, int width) throws IOException {
+    Centre origin = Centre.readFrom(in, width);
+    Centre[] centres = new Centre[in.readVInt()];
+    for (int i = 0; i < centres.length; i++) {
+      centres[i] = Centre.readFrom(in, width);
+    }
+    return new Clusters(origin, centres, Float.intBitsToFloat(in.readInt()));
+  }
+}

@@ -1,0 +1,155 @@
+package io.freshet.search.vector;
+
+import static com.google.common.base.Verify.verify;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.search.index.upkeep.MappedFiles;
+import io.freshet.search.index.upkeep.Retired;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MemorySegmentAccessInput;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * The vectors that were current at one position of the log, sorted by cluster, in a mapped file.
+ * Only the centres are on the heap.
+ *
+ * <p>The file holds a head, where each cluster starts, every slot's sketch, every slot's scale and
+ * components, and each item's slot.
+ */
+final class Run implements Slots, Retired.Stored {
+  static final String CODEC = "FreshetVectorRun";
+  static final int FORMAT = 1;
+
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  /** It holds nothing that was written at this position or later. */
+  final long end;
+
+  /** How many more vectors may be added before the clusters are found anew. */
+  final int untilTraining;
+
+  private final Path path;
+  private final Clusters clusters;
+  private final int words;
+  private final int codeBytes;
+  private final int[] starts;
+  private final float[] loosest;
+  private final IndexInput file;
+  private final MemorySegment sketches;
+  private final MemorySegment codes;
+  private final MemorySegment slots;
+
+  private Run(Path path, IndexInput in) throws IOException {
+    this.path = path;
+    file = in;
+    CodecUtil.checkHeader(in, CODEC, FORMAT, FORMAT);
+    int width = in.readVInt();
+    words = Sketch.words(width);
+    codeBytes = Float.BYTES + width;
+    end = in.readVLong();
+    untilTraining = in.readVInt();
+    clusters = Clusters.readFrom(in, width);
+    starts = new int[clusters.count() + 1];
+    loosest = new float[clusters.count()];
+    for (int cluster = 0; cluster < loosest.length; cluster++) {
+      starts[cluster + 1] = starts[cluster] + in.readVInt();
+      loosest[cluster] = Float.intBitsToFloat(in.readInt());
+    }
+    long size = starts[loosest.length];
+    long head = in.getFilePointer();
+    MemorySegment body =
+        ((MemorySegmentAccessInput) in).segmentSliceOrNull(head, in.length() - head);
+    verify(body != null, "%s is too large to map in one piece", path);
+    sketches = body.asSlice(0, size * words * Long.BYTES);
+    codes = body.asSlice(sketches.byteSize(), size * codeBytes);
+    slots = body.asSlice(sketches.byteSize() + codes.byteSize());
+  }
+
+  /** Opens the file, and checks every byte of it. */
+  static Run open(Path path) throws IOException {
+    MappedFiles.load(path);
+    IndexInput in = null;
+    try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
+      in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
+      CodecUtil.checksumEntireFile(in);
+      return new Run(path, in);
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(in);
+      throw e;
+    }
+  }
+
+  /** The slot of an item whose vector is here. */
+  int slotOf(int ordinal) {
+    return slots.getAtIndex(INT, ordinal);
+  }
+
+  @Override
+  public Clusters clusters() {
+    return clusters;
+  }
+
+  @Override
+  public int start(int cluster) {
+    return starts[cluster];
+  }
+
+  @Override
+  public float loosest(int cluster) {
+    return loosest[cluster];
+  }
+
+  @Override
+  public void sketches(int from, int count, long[] into, int at) {
+    long first = (long) from * words;
+    if (count == 1) {
+      // A bulk copy would keep the cache misses of scattered reads from overlapping.
+      for (int word = 0; word < words; word++) {
+        into[at + word] = sketches.getAtIndex(LONG, first + word);
+      }
+    } else {
+      MemorySegment.copy(sketches, LONG, first * Long.BYTES, into, at, count * words);
+    }
+  }
+
+  @Override
+  public Code code(int slot, byte[] into) {
+    long at = (long) slot * codeBytes;
+    MemorySegment.copy(codes, ValueLayout.JAVA_BYTE, at + Float.BYTES, into, 0, into.length);
+    return new Code(into, Float.intBitsToFloat(codes.get(INT, at)));
+  }
+
+  @Override
+  public int touch(int slot) {
+    long at = (long) slot * codeBytes;
+    return codes.get(INT, at)
+        + codes.get(INT, at + codeBytes / 2)
+        + codes.get(INT, at + codeBytes - Integer.BYTES);
+  }
+
+  @Override
+  public boolean isCurrent(int slot, long position) {
+    return position < end;
+  }
+
+  @Override
+  public Path path() {
+    return path;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,167 @@
+package io.freshet.search.vector;
+
+import io.freshet.search.vector.CentreFinder.Place;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds clusters in a sample of vectors, by k-means. Each round adds centres among the vectors that
+ * fit worst, so that a small topic is not left scattered over the clusters of others.
+ */
+final class Training {
+  private static final int CLUSTERS_PER_SQUARE_ROOT = 4;
+  private static final int LEAST_MEAN_SIZE = 32;
+
+  /** Bounds the heap that centres take, and keeps a cluster's number within a short. */
+  private static final int MOST_COMPONENTS = 1 << 20;
+
+  private static final int SAMPLES_PER_CLUSTER = 16;
+  private static final int ROUNDS = 6;
+
+  /** New centres come from the one vector in so many that fits worst. */
+  private static final int MISFITS = 4;
+
+  private static final int MOST_TRIAL_TARGETS = 96;
+  private static final int NEIGHBOURS_PER_TRIAL = 8;
+  private static final double SHARE_OF_NEIGHBOURS_TO_REACH = 0.95;
+
+  /**
+   * Targets may be unlike the stored vectors, so the leeway is at least so many deviations of the
+   * shortfall that a random target gives.
+   */
+  private static final double LEAST_DEVIATIONS = 2;
+
+  private final IntFunction<Code> codes;
+  private final int width;
+  private final int wanted;
+  private final int[] sample;
+  private final Place[] places;
+  private final Random random;
+
+  private Training(IntFunction<Code> codes, int count, int width) {
+    this.codes = codes;
+    this.width = width;
+    double bySize =
+        Math.min(CLUSTERS_PER_SQUARE_ROOT * Math.sqrt(count), (double) count / LEAST_MEAN_SIZE);
+    wanted = Math.clamp((long) bySize, 1, MOST_COMPONENTS / width);
+    random = new Random(count);
+    sample = new int[Math.min(count, SAMPLES_PER_CLUSTER * wanted)];
+    int step = count / sample.length;
+    Arrays.setAll(sample, i -> (int) ((long) i * count / sample.length) + random.nextInt(step));
+    places = new Place[sample.length];
+  }
+
+  /** Clusters the codes numbered below {@code count}, of which there is at least one. */
+  static Clusters train(IntFunction<Code> codes, int count, int width) {
+    return new Training(codes, count, width).run();
+  }
+
+  private Clusters run() {
+    Arrays.fill(places, new Place(0, 0));
+    Centre origin = means(1).getFirst();
+    List<Centre> centres = new ArrayList<>();
+    for (int round = 1; round <= ROUNDS; round++) {
+      seed(centres, Math.ceilDiv(wanted * round, ROUNDS));
+      assign(origin, centres.toArray(Centre[]::new));
+      centres = means(centres.size());
+    }
+    Centre[] found = centres.toArray(Centre[]::new);
+    double[] shortfalls = trials(new CentreFinder(origin, found), found).sorted().toArray();
+    double seen =
+        shortfalls.length == 0
+            ? 1
+            : shortfalls[(int) (SHARE_OF_NEIGHBOURS_TO_REACH * shortfalls.length)];
+    return new Clusters(
+        origin, found, (float) Math.clamp(seen, LEAST_DEVIATIONS / Math.sqrt(width), 1));
+  }
+
+  private void seed(List<Centre> centres, int upTo) {
+    float[] closeness = new float[places.length];
+    for (int i = 0; i < places.length; i++) {
+      closeness[i] = places[i].closeness();
+    }
+    Arrays.sort(closeness);
+    float poor = closeness[places.length / MISFITS];
+    while (centres.size() < upTo) {
+      int drawn = random.nextInt(places.length);
+      if (places[drawn].closeness() <= poor) {
+        centres.add(new Centre(code(drawn), 1));
+      }
+    }
+  }
+
+  private void assign(Centre origin, Centre[] centres) {
+    CentreFinder finder = new CentreFinder(origin, centres);
+    Arrays.setAll(places, i -> finder.place(code(i)));
+  }
+
+  /** The centres of the clusters that are not empty. */
+  private List<Centre> means(int clusters) {
+    float[][] sums = new float[clusters][width];
+    int[] counts = new int[clusters];
+    for (int i = 0; i < places.length; i++) {
+      float[] point = code(i).times(1);
+      float[] sum = sums[places[i].cluster()];
+      for (int component = 0; component < width; component++) {
+        sum[component] += point[component];
+      }
+      counts[places[i].cluster()]++;
+    }
+    return IntStream.range(0, clusters)
+        .filter(cluster -> counts[cluster] > 0)
+        .mapToObj(cluster -> Centre.of(sums[cluster], counts[cluster]))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private record Neighbour(int index, float cosine) {}
+
+  /** The shortfalls of the true neighbours of some vectors, by brute force within the sample. */
+  private DoubleStream trials(CentreFinder finder, Centre[] centres) {
+    DoubleStream.Builder shortfalls = DoubleStream.builder();
+    Code[] targets = new Code[Math.min(MOST_TRIAL_TARGETS, wanted)];
+    int step = sample.length / targets.length;
+    Arrays.setAll(targets, target -> code(target * step));
+    List<PriorityQueue<Neighbour>> nearest =
+        Stream.generate(() -> new PriorityQueue<>(Comparator.comparingDouble(Neighbour::cosine)))
+            .limit(targets.length)
+            .toList();
+    for (int i = 0; i < sample.length; i++) {
+      Code code = code(i);
+      for (int target = 0; target < targets.length; target++) {
+        if (i != target * step) {
+          keepNearest(nearest.get(target), i, targets[target].cosine(code));
+        }
+      }
+    }
+    for (int target = 0; target < targets.length; target++) {
+      for (Neighbour neighbour : nearest.get(target)) {
+        Place place = finder.place(code(neighbour.index()));
+        float centre = targets[target].cosine(centres[place.cluster()].direction());
+        shortfalls.add(Clusters.shortfall(centre, place.closeness(), neighbour.cosine()));
+      }
+    }
+    return shortfalls.build();
+  }
+
+  private static void keepNearest(PriorityQueue<Neighbour> worstFirst, int index, float cosine) {
+    if (worstFirst.size() < NEIGHBOURS_PER_TRIAL || cosine > worstFirst.element().cosine()) {
+      worstFirst.add(new Neighbour(index, cosine));
+      if (worstFirst.size() > NEIGHBOURS_PER_TRIAL) {
+        worstFirst.remove();
+      }
+    }
+  }
+
+  private Code code(int inSample) {
+    return codes.apply(sample[inSample]);
+  }
+}

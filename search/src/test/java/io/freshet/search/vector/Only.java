@@ -1,0 +1,18 @@
+package io.freshet.search.vector;
+
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Accepts the ordinals below a number that pass a test. */
+public record Only(int items, IntPredicate accepted) implements VectorScan.Sieve {
+  @Override
+  public IntPredicate among(int[] ordinals) {
+    return accepted;
+  }
+
+  @Override
+  public BitSet amongAll() {
+    return IntStream.range(0, items).filter(accepted).collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+}

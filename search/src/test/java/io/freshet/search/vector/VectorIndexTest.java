@@ -1,0 +1,198 @@
+package io.freshet.search.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.column.Columns;
+import io.freshet.search.index.upkeep.Buffers;
+import io.freshet.search.index.upkeep.Lanes;
+import io.freshet.search.index.upkeep.Retired;
+import io.freshet.search.index.upkeep.Workspace;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.VectorUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Restarts, damage and the disk are tested with the rest of the index, in IndexRecoveryTest. */
+class VectorIndexTest {
+  private static final FieldRef FIELD = new FieldRef(3, 1);
+  private static final int ITEMS = 20_000;
+  private static final int WRITES_PER_UPKEEP = 500;
+
+  private final Random random = new Random(5);
+  private final Map<Integer, float[]> model = new HashMap<>();
+  private final Columns columns = new Columns();
+  private final Retired retired = new Retired(columns, Runnable::run);
+  private VectorIndex index;
+
+  /** Kinds of data that each break some simpler index. */
+  enum Shape {
+    UNSTRUCTURED,
+    CLUSTERED,
+    MORE_TOPICS_THAN_CLUSTERS,
+    ALL_POSITIVE,
+    SPARSE,
+    THREE_DIMENSIONS,
+    TWELVE_DIMENSIONS;
+
+    float[] draw(Random random) {
+      float[] vector =
+          new float[this == THREE_DIMENSIONS ? 3 : this == TWELVE_DIMENSIONS ? 12 : 100];
+      Random topic = new Random(random.nextInt(this == CLUSTERED ? 30 : 900));
+      for (int i = 0; i < vector.length; i++) {
+        vector[i] =
+            switch (this) {
+              case UNSTRUCTURED, THREE_DIMENSIONS, TWELVE_DIMENSIONS ->
+                  (float) random.nextGaussian();
+              case CLUSTERED -> (float) (topic.nextGaussian() + 0.2 * random.nextGaussian());
+              case MORE_TOPICS_THAN_CLUSTERS ->
+                  (float) (topic.nextGaussian() + 0.7 * random.nextGaussian());
+              case ALL_POSITIVE -> 2 + random.nextFloat();
+              case SPARSE -> i == 0 || random.nextInt(20) == 0 ? random.nextFloat() + 0.01f : 0;
+            };
+      }
+      return vector;
+    }
+  }
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    Lanes lanes = new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run);
+    index = new VectorIndex(new Workspace(folder, columns, lanes, retired, new Buffers(200_000)));
+    index.open(null);
+    IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    IOUtils.close(index, retired);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recallOfTwentyStaysHighUnderChurnAndFilters(Shape shape) throws IOException {
+    churn(shape, ITEMS, 60_000);
+    assertThat(index.rewrites()).isPositive();
+    for (int oneIn : new int[] {1, 20, 300}) {
+      assertThat(recall(shape, ordinal -> ordinal % oneIn == 0)).isGreaterThanOrEqualTo(0.95);
+    }
+  }
+
+  @Test
+  void vectorsUnlikeThoseThatTheClustersCameFromAreFound() throws IOException {
+    churn(Shape.CLUSTERED, ITEMS, 40_000);
+    churn(Shape.MORE_TOPICS_THAN_CLUSTERS, ITEMS, 8000);
+    for (Shape target : List.of(Shape.MORE_TOPICS_THAN_CLUSTERS, Shape.UNSTRUCTURED)) {
+      assertThat(recall(target, _ -> true)).isGreaterThanOrEqualTo(0.95);
+    }
+  }
+
+  @Test
+  void aFilterThatRejectsEveryNearVectorStillGetsItsNearest() throws IOException {
+    churn(Shape.CLUSTERED, ITEMS, 40_000);
+    for (int query = 0; query < 10; query++) {
+      float[] target = Shape.CLUSTERED.draw(random);
+      IntPredicate far =
+          ordinal ->
+              model.containsKey(ordinal) && VectorUtil.cosine(model.get(ordinal), target) < 0.5;
+      assertThat(recalled(target, far)).isGreaterThanOrEqualTo(17);
+    }
+  }
+
+  @Test
+  void aViewKeepsExactlyItsVectorsThroughLaterWritesAndMerges() throws IOException {
+    Map<VectorIndex.View, Map<Integer, float[]>> views = new LinkedHashMap<>();
+    for (int round = 0; round < 12; round++) {
+      churn(round % 3 == 2 ? Shape.TWELVE_DIMENSIONS : Shape.UNSTRUCTURED, 6000, 1700);
+      views.put(index.view(columns.snapshot()), new HashMap<>(model));
+    }
+    for (Map.Entry<VectorIndex.View, Map<Integer, float[]>> view : views.entrySet()) {
+      assertHolds(view.getKey(), view.getValue());
+    }
+  }
+
+  @Test
+  void removingEveryVectorLeavesNoRunAndLaterOnesAreFound() throws IOException {
+    int ofEmpty = index.checkpoint().length;
+    churn(Shape.UNSTRUCTURED, 3000, 6000);
+    assertThat(index.checkpoint()).hasSizeGreaterThan(ofEmpty);
+    model.keySet().forEach(ordinal -> index.put(FIELD, ordinal, null));
+    model.clear();
+    index.upkeep(0);
+    index.upkeep(0);
+    assertThat(index.checkpoint()).hasSize(ofEmpty);
+    churn(Shape.UNSTRUCTURED, 3000, 700);
+    assertHolds(index.view(columns.snapshot()), model);
+  }
+
+  private void churn(Shape shape, int items, int writes) throws IOException {
+    for (int i = 1; i <= writes; i++) {
+      int ordinal = random.nextInt(items);
+      float[] vector = random.nextInt(20) == 0 ? null : shape.draw(random);
+      index.put(FIELD, ordinal, vector);
+      model.compute(ordinal, (_, _) -> vector);
+      if (i % WRITES_PER_UPKEEP == 0) {
+        index.upkeep(0);
+      }
+    }
+  }
+
+  /** The view lists each item once, and at the angle of the vector that it had then. */
+  private void assertHolds(VectorIndex.View view, Map<Integer, float[]> held) throws IOException {
+    float[] target = Shape.UNSTRUCTURED.draw(random);
+    VectorScan scan = new VectorScan(FIELD, target, 10_000);
+    scan.add(0, view, new Only(ITEMS, _ -> true));
+    List<VectorScan.Candidate> all = scan.bestFirst();
+    assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
+        .isEqualTo(
+            held.keySet().stream()
+                .filter(item -> held.get(item).length == target.length)
+                .sorted()
+                .toList());
+    for (VectorScan.Candidate found : all) {
+      assertThat(found.highestCosine() - VectorUtil.cosine(held.get(found.ordinal()), target))
+          .isBetween(-0.002f, 0.01f);
+    }
+  }
+
+  private double recall(Shape targets, IntPredicate filter) throws IOException {
+    int recalled = 0;
+    for (int query = 0; query < 20; query++) {
+      recalled += recalled(targets.draw(random), filter);
+    }
+    return recalled / 400.0;
+  }
+
+  private int recalled(float[] target, IntPredicate filter) throws IOException {
+    VectorScan scan = new VectorScan(FIELD, target, 20);
+    scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
+    List<Integer> found =
+        nearest(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal), target);
+    List<Integer> truth = nearest(model.keySet().stream().filter(filter::test), target);
+    return (int) found.stream().filter(truth::contains).count();
+  }
+
+  private List<Integer> nearest(Stream<Integer> ordinals, float[] target) {
+    return ordinals
+        .map(ordinal -> Map.entry(ordinal, -VectorUtil.cosine(model.get(ordinal), target)))
+        .sorted(
+            Map.Entry.<Integer, Float>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+        .limit(20)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}
