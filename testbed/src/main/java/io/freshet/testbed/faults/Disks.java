@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What can happen to a node's data folder. */
@@ -42,6 +43,22 @@ final class Disks {
       }
     }
     copy(copy, folder);
+  }
+
+  /** Flips one bit in the middle of each chosen file that is not empty, and counts them. */
+  static int damage(Path folder, Predicate<Path> chosen) throws IOException {
+    int damaged = 0;
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).sorted().filter(chosen).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 0) {
+          bytes[bytes.length / 2] ^= 1;
+          Files.write(file, bytes);
+          damaged++;
+        }
+      }
+    }
+    return damaged;
   }
 
   /** Grows a file until its file system has no byte left. */

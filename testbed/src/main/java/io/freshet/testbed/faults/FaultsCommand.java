@@ -49,6 +49,11 @@ public final class FaultsCommand implements Subcommand {
   private int rate = 4444;
 
   @Option(
+      names = "--items",
+      description = "How many items carry the load (default: ${DEFAULT-VALUE}).")
+  private int items = 8000;
+
+  @Option(
       names = "--seconds",
       description = "How long a fault lasts; with --url, the load (default: ${DEFAULT-VALUE}).")
   private int seconds = 10;
@@ -112,8 +117,8 @@ public final class FaultsCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    if (rate < 1 || seconds < 1) {
-      throw new InvalidInputException("--rate and --seconds must be at least 1");
+    if (rate < 1 || items < 1 || seconds < 1) {
+      throw new InvalidInputException("--rate, --items and --seconds must be at least 1");
     }
     Files.createDirectories(dir);
     if (!urls.isEmpty()) {
@@ -149,7 +154,7 @@ public final class FaultsCommand implements Subcommand {
   }
 
   private Trial.Load load() {
-    return new Trial.Load(seed, rate, Sets.complementOf(leftOut, Feature.class));
+    return new Trial.Load(seed, rate, items, Sets.complementOf(leftOut, Feature.class));
   }
 
   private boolean runLocal(Fault fault) throws IOException {

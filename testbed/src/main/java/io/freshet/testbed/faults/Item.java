@@ -27,8 +27,8 @@ record Item(String run, Pool pool, int number) {
     FOLLOWING(24),
     /** Changes its creator with each edit. */
     MOVING(12),
-    /** Carries the load and the fan-outs, and is read at the end. */
-    BACKGROUND(8000),
+    /** Carries the load and the fan-outs, and is read at the end. The trial sets its size. */
+    BACKGROUND(0),
     /** Written once, so that no later write covers up its loss. There is no end of these. */
     ONCE(0),
     CREATOR(40),
@@ -50,7 +50,11 @@ record Item(String run, Pool pool, int number) {
     }
 
     List<Item> items(String run) {
-      return IntStream.range(0, size).mapToObj(number -> new Item(run, this, number)).toList();
+      return items(run, size);
+    }
+
+    List<Item> items(String run, int count) {
+      return IntStream.range(0, count).mapToObj(number -> new Item(run, this, number)).toList();
     }
   }
 

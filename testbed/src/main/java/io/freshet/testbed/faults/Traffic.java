@@ -42,15 +42,17 @@ final class Traffic implements Client {
   /**
    * @param rate live changes a second, beside those to the watched items. Bulk rows come to as
    *     many.
+   * @param items how many items carry that load
    * @param expected about how long the run will be, so that the deletes last through it
    */
-  Traffic(Recorder recorder, Http http, String run, int rate, Duration expected) {
+  Traffic(Recorder recorder, Http http, String run, int rate, int items, Duration expected) {
     this.recorder = recorder;
     this.http = http;
     this.run = run;
     this.rate = rate;
     this.expected = expected;
     Arrays.stream(Pool.values()).forEach(pool -> pools.put(pool, pool.items(run)));
+    pools.put(Pool.BACKGROUND, Pool.BACKGROUND.items(run, items));
   }
 
   /** Writes the first version of each creator and each watched item. */
@@ -248,6 +250,6 @@ final class Traffic implements Client {
   }
 
   private Item any(Pool pool, Random random) {
-    return items(pool).get(random.nextInt(pool.size));
+    return items(pool).get(random.nextInt(items(pool).size()));
   }
 }

@@ -19,8 +19,9 @@ final class Trial implements AutoCloseable {
 
   /**
    * @param rate live changes a second
+   * @param items how many items they are spread over
    */
-  record Load(long seed, int rate, Set<Feature> features) {}
+  record Load(long seed, int rate, int items, Set<Feature> features) {}
 
   record Result(Findings findings, String summary) {}
 
@@ -53,7 +54,7 @@ final class Trial implements AutoCloseable {
    */
   Result run(Load load, Duration expected, boolean timed, Consumer<Traffic> faults)
       throws IOException {
-    Traffic traffic = new Traffic(recorder, http, run, load.rate(), expected);
+    Traffic traffic = new Traffic(recorder, http, run, load.rate(), load.items(), expected);
     List<Client> clients = new ArrayList<>(List.of(traffic));
     clients.addAll(clientsOf(load.features()));
     List<String> troubles = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.freshet.testbed.faults.Findings.Promise;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,27 +22,40 @@ class FaultsTest {
   @Test
   void promisesHoldWhenOneNodeOrAllAreKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException {
-    assertHolds(run(dir, null, Fault.KILL_SHARD_LEADER, Fault.KILL_ALL));
+    assertHolds(run(dir, Set.of(), null, Fault.KILL_SHARD_LEADER, Fault.KILL_ALL));
   }
 
   @Test
   @EnabledOnOs(value = OS.LINUX, disabledReason = "The relay needs several loopback addresses")
   void promisesHoldWhenALeaderIsFrozenOrCutOff(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException {
-    assertHolds(run(dir, null, Fault.FREEZE_CONTROL_LEADER, Fault.ISOLATE_SHARD_LEADER));
+    assertHolds(run(dir, Set.of(), null, Fault.FREEZE_CONTROL_LEADER, Fault.ISOLATE_SHARD_LEADER));
+  }
+
+  @Test
+  void everyFeatureKeepsItsPromisesWhenAConnectorLosesItsNodeAndItsSlot(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+    assertHolds(run(dir, EnumSet.allOf(Feature.class), null, Fault.LOSE_SLOT));
   }
 
   @Test
   void aPlantedBugIsCaught(@TempDir Path dir) throws IOException {
-    assertThat(run(dir, Defence.PERMANENT_TOMBSTONES, Fault.NONE).findings().broken())
+    assertThat(run(dir, Set.of(), Defence.PERMANENT_TOMBSTONES, Fault.NONE).findings().broken())
         .contains(Promise.STAYS_DELETED);
   }
 
-  private static Trial.Result run(Path dir, @Nullable Defence without, Fault... faults)
+  private static Trial.Result run(
+      Path dir, Set<Feature> features, @Nullable Defence without, Fault... faults)
       throws IOException {
-    Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.COMBINED, 0, false, without, null, null);
+    Nodes.Layout layout =
+        new Nodes.Layout(
+            Nodes.Layout.COMBINED, 0, features.contains(Feature.KEYS), without, null, null);
     return new LocalTrial(
-            List.of(faults), layout, new Trial.Load(1, 200, Set.of()), Duration.ofSeconds(3), false)
+            List.of(faults),
+            layout,
+            new Trial.Load(1, 200, 8000, features),
+            Duration.ofSeconds(3),
+            false)
         .run(dir, System.out::println);
   }
 
