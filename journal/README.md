@@ -46,5 +46,6 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
 | [Analyzers](analyzers.md) | How do fields of different languages share one query? The same words everywhere, and a marked stem beside each. |
 | [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |
-| [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load in any order and into any number of shards. |
+| [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load into any number of shards, from one snapshot a shard. |
+| [Running short](running-short.md) | Who refuses new items when heap or disk runs out? The shard's leader, before the log, and imports first. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |

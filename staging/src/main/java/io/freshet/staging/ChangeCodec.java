@@ -100,7 +100,8 @@ final class ChangeCodec {
     Version version = optionalVersion(in);
     String reason = outcome.isFailure() ? in.string() : null;
     Fields current = outcome.isFailure() && in.varint() == 1 ? fields(in) : null;
-    return new WriteResult(outcome, version, shard, sequence, current, reason);
+    long reflecting = outcome == Outcome.THROTTLED ? 0 : sequence;
+    return new WriteResult(outcome, version, shard, reflecting, current, reason);
   }
 
   private static void write(ByteWriter out, Change.WriterSeq once) {

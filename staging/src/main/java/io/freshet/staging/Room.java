@@ -63,7 +63,7 @@ public final class Room {
   public void report(Shortage shortage) {
     ClusterMap map = cluster.map();
     if (map != null) {
-      map.shards().stream()
+      map.placements().stream()
           .filter(shard -> holders(shard).anyMatch(env.self()::equals))
           .flatMap(shard -> shard.staging().stream())
           .distinct()

@@ -1,5 +1,6 @@
 package io.freshet.server.resources;
 
+import com.google.common.collect.Comparators;
 import io.freshet.runtime.Environment;
 import io.freshet.staging.Room;
 import io.freshet.staging.wire.Shortage;
@@ -25,6 +26,7 @@ public final class ResourceWatch implements AutoCloseable {
   private static final int SAMPLES_PER_FOLDER_WALK = 15;
   private static final double SHORT_HEAP = 0.75;
   private static final double OUT_OF_HEAP = 0.85;
+  private static final double MARGIN = 1.05;
 
   /** Twice what the log needs to go on. Compactions and merges need a share of the data besides. */
   private static final long DISK_RESERVE_BYTES = 256 << 20;
@@ -46,6 +48,15 @@ public final class ResourceWatch implements AutoCloseable {
     static Level ofDisk(long freeBytes, long dataBytes) {
       long reserve = DISK_RESERVE_BYTES + dataBytes / DATA_BYTES_PER_RESERVE_BYTE;
       return freeBytes < reserve ? OUT : freeBytes < 2 * reserve ? SHORT : ENOUGH;
+    }
+
+    /**
+     * Rises at once, but falls only by a margin, so that a node at a limit does not flap.
+     *
+     * @param withMargin the level that a somewhat worse reading would have
+     */
+    Level next(Level measured, Level withMargin) {
+      return Comparators.max(measured, Comparators.min(this, withMargin));
     }
 
     int severity() {
@@ -90,8 +101,17 @@ public final class ResourceWatch implements AutoCloseable {
           dataBytes = sizeOf(data);
         }
         liveShare = (double) liveHeap.sample() / Runtime.getRuntime().maxMemory();
-        heap = logged("heap", heap, Level.ofHeap(liveShare));
-        disk = logged("disk", disk, Level.ofDisk(environment.disk().freeBytes(), dataBytes));
+        heap =
+            logged(
+                "heap", heap, heap.next(Level.ofHeap(liveShare), Level.ofHeap(liveShare * MARGIN)));
+        long free = environment.disk().freeBytes();
+        disk =
+            logged(
+                "disk",
+                disk,
+                disk.next(
+                    Level.ofDisk(free, dataBytes),
+                    Level.ofDisk((long) (free / MARGIN), dataBytes)));
         if (heap != Level.ENOUGH || disk != Level.ENOUGH) {
           room.report(
               Shortage.newBuilder()

@@ -48,14 +48,9 @@ final class BackupState {
   /** The unsigned item hashes of a shard, both ends included. */
   record Range(long first, long last) {
     static Range of(ClusterMap map, int shard) {
-      long first = Integer.toUnsignedLong(map.placement(shard).firstHash());
-      long next =
-          map.shards().stream()
-              .mapToLong(other -> Integer.toUnsignedLong(other.firstHash()))
-              .filter(start -> start > first)
-              .min()
-              .orElse(1L << Integer.SIZE);
-      return new Range(first, next - 1);
+      return new Range(
+          Integer.toUnsignedLong(map.placement(shard).firstHash()),
+          Integer.toUnsignedLong(map.lastHash(shard)));
     }
 
     boolean overlaps(Range other) {

@@ -34,4 +34,12 @@ class ResourceWatchTest {
     assertThat(Level.ofDisk(GIB, 5 * GIB)).isEqualTo(Level.SHORT);
     assertThat(Level.ofDisk(GIB, 10 * GIB)).isEqualTo(Level.OUT);
   }
+
+  @Test
+  void levelRisesAtOnceAndFallsOnlyByAMargin() {
+    assertThat(Level.ENOUGH.next(Level.ENOUGH, Level.SHORT)).isEqualTo(Level.ENOUGH);
+    assertThat(Level.ENOUGH.next(Level.OUT, Level.OUT)).isEqualTo(Level.OUT);
+    assertThat(Level.OUT.next(Level.SHORT, Level.OUT)).isEqualTo(Level.OUT);
+    assertThat(Level.OUT.next(Level.SHORT, Level.SHORT)).isEqualTo(Level.SHORT);
+  }
 }
