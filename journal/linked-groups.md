@@ -53,3 +53,25 @@ three nodes of two cores of a busy machine. Each row is one run; the last two ha
 | `ban-with-crash` | 1 | | 4.4 s | 632 ms, and one of 5.6 s about when the node came back |
 
 That is inside the limit of 1 s for other changes, and far from the goal of 100 ms for takedowns.
+
+## One cut link
+
+With one link cut, a ban took 5.8 to 6.8 s while other changes took 0.5 s. A call that failed was sent again by way
+of a follower, but nothing was remembered, so each call first waited out its timeout at the dead link. That is 3.6 s
+for a round of a fan-out, and a shard's rounds follow one another. A change that came during one round waited for two.
+The test's creators are small; one with 150,000 items would have needed some 50 such rounds.
+
+A shorter timeout would give up rounds that rightly wait for the pacer. So `Detours` tells slow from silent: a call
+that is 200 ms old has its node probed, and while a node is silent, calls go round at once.
+
+## Parents behind a lookup
+
+A linked group could not have a lookup, so a service that sends only "creator 9 is at version 4" could not ban anyone.
+Three things were missing:
+
+- No list held an announced parent. Adding one to the stored debts would have left the parents that were owed before
+  the upgrade out of its counts. But the waiting items are already a durable debt, and their resolver reads the
+  parent anyway. So each leader keeps the owed parents that it has seen in memory (`OwedParents`).
+- The waiting items are bulk debts, which have no age. So a parent whose value never came hid its items while
+  `owed_ms` stayed 0 and status said healthy. Its age now counts.
+- The wake-up of the resolver took a parent's token number for a shard number.

@@ -177,7 +177,7 @@ final class Intake implements Context.Writer {
         continue;
       }
       if (change instanceof Change.Announce) {
-        wake(change.group(), results.get(i).shard());
+        wake(change.group(), Staging.shardOf(results.get(i)));
       }
       for (GroupSpec group : derived) {
         if (requireNonNull(group.derive()).inputGroup() == change.group()) {

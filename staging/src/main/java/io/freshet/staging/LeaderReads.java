@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -91,6 +92,25 @@ final class LeaderReads {
       items.add(new Staging.Item(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized())));
     }
     return new Staging.Page(items, reply.getSequence(), optionalId(reply.getNext()));
+  }
+
+  /** The items of a linked group wait for their parents, so its source owes only those. */
+  static ReadReply debts(ShardLeader leader, ReadRequest request) {
+    Shard shard = leader.shard();
+    if (shard.linkedGroups().stream().noneMatch(group -> group.id() == request.getGroup())) {
+      return debts(shard, request);
+    }
+    NavigableMap<ItemId, Version> due = leader.owedParents().due(request.getGroup());
+    ItemId after = optionalId(request.getId());
+    ByteWriter out = new ByteWriter(256);
+    (after == null ? due : due.tailMap(after, false))
+        .entrySet().stream()
+            .limit(request.getLimit())
+            .forEach(debt -> {
+              debt.getValue().writeTo(out.sized(debt.getKey().utf8()));
+              out.varint(0);
+            });
+    return reply(shard).setPayload(out.toByteString()).build();
   }
 
   static ReadReply debts(Shard shard, ReadRequest request) {

@@ -48,17 +48,25 @@ final class LinkResolver {
   private final int number;
   private final GroupSpec group;
   private final StagingClient staging;
+  private final OwedParents owedParents;
   private final Runnable wake;
   private final List<Pass> passes = List.of(new Pass(false), new Pass(true));
   private final Pass backfill = new Pass(true);
 
   LinkResolver(
-      Loop loop, Shard shard, int number, GroupSpec group, StagingClient staging, Runnable wake) {
+      Loop loop,
+      Shard shard,
+      int number,
+      GroupSpec group,
+      StagingClient staging,
+      OwedParents owedParents,
+      Runnable wake) {
     this.loop = loop;
     this.shard = shard;
     this.number = number;
     this.group = group;
     this.staging = staging;
+    this.owedParents = owedParents;
     this.wake = wake;
     backfill.busy = !shard.links.awaitsBackfill(group.id());
   }
@@ -99,6 +107,7 @@ final class LinkResolver {
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     for (Debt debt : debts) {
       Row parent = requireNonNull(parents.get(debt.parent()));
+      owedParents.saw(debt.parent(), parent, false);
       if (parent.cell(group.id()).owed() == null) {
         ByteWriter owed = new ByteWriter(16);
         debt.owed().writeTo(owed);

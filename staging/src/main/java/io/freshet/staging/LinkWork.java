@@ -15,6 +15,7 @@ final class LinkWork {
   private final int number;
   private final StagingClient staging;
   private final ParentSpreader spreader;
+  final OwedParents owedParents;
   private final Map<Integer, LinkResolver> resolvers = new HashMap<>();
   private boolean stopped;
 
@@ -23,7 +24,9 @@ final class LinkWork {
     this.shard = shard;
     this.number = number;
     this.staging = staging;
-    this.spreader = new ParentSpreader(loop, shard, number, shardCount, staging, this::step);
+    this.owedParents = new OwedParents(loop, staging);
+    this.spreader =
+        new ParentSpreader(loop, shard, number, shardCount, staging, owedParents, this::step);
   }
 
   void step() {
@@ -32,10 +35,12 @@ final class LinkWork {
       return;
     }
     spreader.step();
+    owedParents.step();
     for (GroupSpec group : shard.linkedGroups()) {
       resolvers
           .computeIfAbsent(
-              group.id(), _ -> new LinkResolver(loop, shard, number, group, staging, this::step))
+              group.id(),
+              _ -> new LinkResolver(loop, shard, number, group, staging, owedParents, this::step))
           .step(configuration);
     }
   }

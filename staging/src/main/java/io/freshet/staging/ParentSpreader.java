@@ -44,6 +44,7 @@ final class ParentSpreader {
   private final int home;
   private final int shardCount;
   private final StagingClient staging;
+  private final OwedParents owedParents;
   private final Runnable wake;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
   private final Set<Integer> busyShards = new HashSet<>();
@@ -51,12 +52,19 @@ final class ParentSpreader {
   private boolean full;
 
   ParentSpreader(
-      Loop loop, Shard shard, int home, int shardCount, StagingClient staging, Runnable wake) {
+      Loop loop,
+      Shard shard,
+      int home,
+      int shardCount,
+      StagingClient staging,
+      OwedParents owedParents,
+      Runnable wake) {
     this.loop = loop;
     this.shard = shard;
     this.home = home;
     this.shardCount = shardCount;
     this.staging = staging;
+    this.owedParents = owedParents;
     this.wake = wake;
   }
 
@@ -91,6 +99,7 @@ final class ParentSpreader {
 
   private Open start(ItemId parent) {
     Row row = shard.wholeRow(parent);
+    owedParents.saw(parent, row, true);
     Map<Integer, ByteString> places = new HashMap<>();
     IntStream.range(0, shardCount).forEach(target -> places.put(target, ByteString.EMPTY));
     return new Open(

@@ -70,6 +70,10 @@ final class ShardLeader {
     notifyAssembler(true);
   }
 
+  OwedParents owedParents() {
+    return links.owedParents;
+  }
+
   Shard shard() {
     return shard;
   }
@@ -150,7 +154,11 @@ final class ShardLeader {
       standing
           .putUnservedNanos(group.id(), Math.max(unknown, unserved.getOrDefault(group.id(), 0L)))
           .putOwed(group.id(), shard.debts.owed(group.id()))
-          .putOwedNanos(group.id(), shard.debts.oldestNanos(group.id(), now));
+          .putOwedNanos(
+              group.id(),
+              Math.max(
+                  shard.debts.oldestNanos(group.id(), now),
+                  links.owedParents.oldestNanos(group.id())));
     }
     return standing.build();
   }

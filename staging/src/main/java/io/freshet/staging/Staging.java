@@ -77,6 +77,11 @@ public interface Staging {
   CompletableFuture<List<WriteResult>> write(
       Configuration configuration, Origin origin, List<? extends Change> changes);
 
+  /** The shard that holds the row which a write went to. */
+  static int shardOf(WriteResult result) {
+    return result.shard() % Parents.SPREAD_TOKEN;
+  }
+
   /** The acknowledged row, read linearizably; {@link Row#EMPTY} if there is none. */
   CompletableFuture<Row> read(ItemId id);
 
@@ -102,7 +107,10 @@ public interface Staging {
   CompletableFuture<Page> scanWithParents(
       int shard, long changedAfter, @Nullable ItemId from, int limit);
 
-  /** Up to {@code limit} live or bulk debts of a group, in id order, above {@code after}. */
+  /**
+   * Up to {@code limit} live or bulk debts of a group, in id order, above {@code after}. Those of a
+   * linked group name parents.
+   */
   CompletableFuture<List<Debt>> debts(
       int shard, int group, boolean bulk, @Nullable ItemId after, int limit);
 

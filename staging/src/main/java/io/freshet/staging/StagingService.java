@@ -88,7 +88,7 @@ public final class StagingService {
         (leader, request) -> LeaderReads.scan(fetcher, leader.shard(), request));
     serveRead(
         StagingMethods.DEBTS,
-        (leader, request) -> completedFuture(LeaderReads.debts(leader.shard(), request)));
+        (leader, request) -> completedFuture(LeaderReads.debts(leader, request)));
     serveRead(
         StagingMethods.NOTICES,
         (leader, request) -> completedFuture(LeaderReads.notices(leader.shard(), request)));

@@ -104,6 +104,16 @@ class LinkedGroupsTest {
         .hasSize(50)
         .allMatch(cell -> Version.of(1, 3).equals(cell.owed()));
 
+    cluster.crashAndRestart(1);
+    cluster.crashAndRestart(2);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    for (int shard = 0; shard < 3; shard++) {
+      assertThat(cluster.world.await(cluster.staging().debts(shard, CREATOR, false, null, 10)))
+          .containsExactly(new Staging.Debt(ItemId.of("ada"), Version.of(3), null));
+      assertThat(cluster.world.await(cluster.staging().status(shard)).owedFor().get(CREATOR))
+          .isPositive();
+    }
+
     cluster.write(List.of(rename("ada", 3)));
     cluster.world.runFor(Duration.ofSeconds(1));
     assertThat(creatorCells(cluster))

@@ -57,6 +57,16 @@ public record Configuration(
     return ConfigurationReader.read(1, yaml, new Ids());
   }
 
+  /** Whether it has a setting that a node of release 0.1.0 could not read. */
+  public boolean needsUpgradedNodes() {
+    return sources.values().stream().anyMatch(source -> source.has("audit_per_second"))
+        || groups.stream()
+            .anyMatch(group ->
+                group.fields().stream().anyMatch(field -> field.language() != null)
+                    || (group.lookup() != null
+                        && (group.link() != null || group.lookup().has("audit_per_second"))));
+  }
+
   /** The number of the index that queries use. */
   public long index() {
     return indexing.index();

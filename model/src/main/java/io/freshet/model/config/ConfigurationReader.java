@@ -157,7 +157,7 @@ final class ConfigurationReader {
                 Stream.of("derive", "link", "lookup").filter(key -> spec.get(key).isGiven()),
                 byStaging ? Stream.of("versions: staging") : Stream.empty())
             .toList();
-    if (kinds.size() > 1) {
+    if (kinds.size() > 1 && !kinds.equals(List.of("link", "lookup"))) {
       throw spec.error("a group cannot have both " + kinds.get(0) + " and " + kinds.get(1));
     }
     return new GroupSpec(

@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The parents of the linked group: it renames them, and knows what their items must show. An item's
- * quality names its channel, so items join, change and leave channels all the time.
+ * The parents of the linked group: it renames and bans them, and knows what their items must show.
+ * An item's quality names its channel, so items join, change and leave channels all the time.
  */
 final class Channels {
   static final int COUNT = 3;

@@ -254,6 +254,8 @@ final class Checker {
     boolean hidden =
         banned
             || row.cell(Schema.CATALOG).version() == null
+            || row.cell(Schema.CHANNEL).owed() != null
+            || Schema.bans(Schema.channelVersion(row.cell(Schema.CHANNEL).fields()))
             || moderation.owed() != null
             || (moderation.version() != null && Schema.hides(moderation.version()));
     return hidden ? ItemRecord.Visibility.HIDDEN : ItemRecord.Visibility.VISIBLE;

@@ -36,7 +36,8 @@ final class Schema {
               fields: {length: long}
             channel:
               link: quality.channel
-              fields: {name: text}
+              fields: {name: text, banned: boolean}
+              hide_when: {banned: true}
           """);
 
   static final int CATALOG = 0;
@@ -104,7 +105,11 @@ final class Schema {
   static Fields channelValue(@Nullable Object channel, long version) {
     return version == 0
         ? Fields.EMPTY
-        : Fields.of(channel + ".".repeat(version % 2 == 0 ? 40 : 0) + " " + version);
+        : Fields.of(channel + ".".repeat(version % 2 == 0 ? 40 : 0) + " " + version, bans(version));
+  }
+
+  static boolean bans(long channelVersion) {
+    return channelVersion % 3 == 2;
   }
 
   /** 0 for the empty value of a parent that was never written. */
