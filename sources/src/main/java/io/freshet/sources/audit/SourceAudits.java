@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,16 +61,15 @@ public final class SourceAudits implements Running {
     return started;
   }
 
-  /** The background audits that have done a page. Blocks. */
+  /** The background audits that are switched on. Blocks. */
   public List<AuditStatus> status() throws InterruptedException {
     List<AuditStatus> statuses = new ArrayList<>();
     for (Map.Entry<Integer, Check> check : checks.entrySet()) {
       GroupSpec group = group(check.getKey());
-      AuditProgress progress =
-          check.getValue().perSecond() == 0
-              ? null
-              : AuditProgress.of(context.metadata(), group).get();
-      if (progress != null) {
+      if (check.getValue().perSecond() > 0) {
+        AuditProgress progress =
+            Objects.requireNonNullElseGet(
+                AuditProgress.of(context.metadata(), group).get(), AuditProgress::fresh);
         statuses.add(
             new AuditStatus(
                 group.name(),

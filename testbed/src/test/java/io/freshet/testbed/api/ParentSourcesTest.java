@@ -121,7 +121,9 @@ class ParentSourcesTest {
     }
     expectVisible("topic", 0);
     serve("topic", 2, "banned");
-    eventually(() -> assertThat(node.get("/v1/explain/topic0").body()).contains("matches the hide_when of topic"));
+    eventually(() ->
+        assertThat(node.get("/v1/explain/topic0").body())
+            .contains("matches the hide_when of topic"));
     assertThat(visible("topic", "")).isZero();
   }
 

@@ -48,7 +48,6 @@ class PostgresAuditTest extends PostgresFixture {
   }
 
   private AuditStatus progress() {
-    Rig.eventually(() -> assertThat(rig.sources.audits().join()).isNotEmpty());
     return rig.sources.audits().join().getFirst();
   }
 
