@@ -21,7 +21,8 @@ final class LogCleaner {
 
   private static final int BYTES_SCANNED_PER_BYTE_PUT = 4;
   private static final long BYTES_SCANNED_PER_SECOND = 1 << 20;
-  private static final int BATCH = 64;
+  private static final int BATCH_BYTES = 16 << 10;
+  private static final int BATCH = BATCH_BYTES / LogFile.HEADER_BYTES;
 
   private final RecordLog log;
   private final Shares shares;
@@ -97,8 +98,10 @@ final class LogCleaner {
     if (emptiedUpTo >= from.size) {
       throw from.damaged(emptiedUpTo);
     }
+    from.prefetch(emptiedUpTo, BATCH_BYTES);
+    int end = Math.min(from.size, emptiedUpTo + BATCH_BYTES);
     int count = 0;
-    for (offsets[0] = emptiedUpTo; count < BATCH && offsets[count] < from.size; count++) {
+    for (offsets[0] = emptiedUpTo; offsets[count] < end; count++) {
       slots[count] = from.slot(offsets[count]);
       ordinals[count] = from.ordinal(offsets[count]);
       offsets[count + 1] = offsets[count] + from.length(offsets[count]);

@@ -54,6 +54,10 @@ final class LogFile implements Retired.Stored {
   private boolean closed;
   private int durable;
 
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   private LogFile(Path folder, long id, MemorySegment content) {
     this.id = id;
     this.path = folder.resolve(Long.toString(id));
@@ -136,6 +140,16 @@ final class LogFile implements Retired.Stored {
   /** For reads that only fill the cache. */
   MemorySegment content() {
     return content;
+  }
+
+  /** Brings a range into the cache, far faster than following its entries' lengths would. */
+  void prefetch(int offset, int length) {
+    MemorySegment bytes = content;
+    int sum = 0;
+    for (long at = offset; at < Math.min(size, offset + length); at += Prefetcher.LINE_BYTES) {
+      sum += bytes.get(ValueLayout.JAVA_BYTE, at);
+    }
+    touched = sum;
   }
 
   int slot(int offset) {

@@ -8,7 +8,7 @@ import java.lang.foreign.ValueLayout;
  * loops, so that as many cache misses as possible overlap.
  */
 final class Prefetcher {
-  private static final int LINE_BYTES = 64;
+  static final int LINE_BYTES = 64;
   private static final int LINES = 5;
   private static final int MAX_ENTRIES = 64;
 

@@ -96,8 +96,8 @@ public final class RecordStore implements Closeable {
   public RecordStore(Workspace space) {
     this.space = space;
     hashes = space.columns().column("id hash");
-    heads = new RecordLog(space, "heads", new LogCleaner.Shares(0.5, 0.25));
-    values = new RecordLog(space, "values", new LogCleaner.Shares(0.8, 0.4));
+    heads = new RecordLog(space, "heads", new LogCleaner.Shares(0.5, 0.2));
+    values = new RecordLog(space, "values", new LogCleaner.Shares(0.8, 0.33));
   }
 
   /** Opens what {@link #checkpoint} described, or an empty store. */

@@ -13,6 +13,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.ReaderSlice;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +22,28 @@ import org.jspecify.annotations.Nullable;
  * as in the result. Lucene's own way passes each posting through several layers and a packed map.
  */
 final class KeptPostings extends PostingsEnum {
+  private static final int BATCH = 256;
+
   /** By doc of all the sources in a row, its doc in the result, or -1. */
   private final int[] newDocs;
 
   private MultiPostingsEnum all;
-  private int nextSource;
-  private PostingsEnum source;
-  private int base;
+  private boolean hasFrequencies;
+  private boolean hasPositions;
+  private int source;
+
+  // A batch of postings. The positions of each start at its place in the one array.
+  private final int[] docs = new int[BATCH];
+  private final int[] frequencies = new int[BATCH];
+  private final int[] places = new int[BATCH];
+  private int[] positions = {};
+  private int count;
+  private int index;
   private int doc;
 
   private KeptPostings(int[] newDocs, MultiPostingsEnum all) {
     this.newDocs = newDocs;
-    reset(all);
+    this.all = all;
   }
 
   static Fields of(MergeState merge) throws IOException {
@@ -66,42 +77,72 @@ final class KeptPostings extends PostingsEnum {
         return new FilterLeafReader.FilterTermsEnum(in.iterator()) {
           @Override
           public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-            return reuse instanceof KeptPostings kept
-                ? kept.reset((MultiPostingsEnum) in.postings(kept.all, flags))
-                : new KeptPostings(newDocs, (MultiPostingsEnum) in.postings(null, flags));
+            KeptPostings kept =
+                reuse instanceof KeptPostings used
+                    ? used
+                    : new KeptPostings(newDocs, (MultiPostingsEnum) in.postings(null, flags));
+            kept.reset((MultiPostingsEnum) in.postings(kept.all, flags), flags);
+            return kept;
           }
         };
       }
     };
   }
 
-  private KeptPostings reset(MultiPostingsEnum postings) {
+  private void reset(MultiPostingsEnum postings, int flags) {
     all = postings;
-    source = all.getSubs()[0].postingsEnum;
-    base = all.getSubs()[0].slice.start();
-    nextSource = 1;
+    hasFrequencies = featureRequested(flags, FREQS);
+    hasPositions = featureRequested(flags, POSITIONS);
+    source = 0;
+    count = 0;
+    index = -1;
     doc = -1;
-    return this;
   }
 
   @Override
   public int nextDoc() throws IOException {
-    while (true) {
-      int old = source.nextDoc();
-      if (old != NO_MORE_DOCS) {
-        doc = newDocs[base + old];
-        if (doc >= 0) {
-          return doc;
+    for (index++; index >= count && source < all.getNumSubs(); index = 0) {
+      count = keep(read());
+    }
+    doc = index < count ? docs[index] : NO_MORE_DOCS;
+    return doc;
+  }
+
+  /** Reads the next batch of one source, and returns its size. */
+  private int read() throws IOException {
+    PostingsEnum from = all.getSubs()[source].postingsEnum;
+    int base = all.getSubs()[source].slice.start();
+    int place = 0;
+    for (int read = 0; read < BATCH; read++) {
+      int old = from.nextDoc();
+      if (old == NO_MORE_DOCS) {
+        source++;
+        return read;
+      }
+      docs[read] = base + old;
+      frequencies[read] = hasFrequencies ? from.freq() : 1;
+      places[read] = place;
+      if (hasPositions && newDocs[base + old] >= 0) {
+        positions = ArrayUtil.grow(positions, place + frequencies[read]);
+        for (int left = frequencies[read]; left > 0; left--) {
+          positions[place++] = from.nextPosition();
         }
-      } else if (nextSource < all.getNumSubs()) {
-        MultiPostingsEnum.EnumWithSlice next = all.getSubs()[nextSource++];
-        source = next.postingsEnum;
-        base = next.slice.start();
-      } else {
-        doc = NO_MORE_DOCS;
-        return doc;
       }
     }
+    return BATCH;
+  }
+
+  /** Closes up the postings that are kept, with no branch, since none could be predicted. */
+  private int keep(int read) {
+    int kept = 0;
+    for (int i = 0; i < read; i++) {
+      int renumbered = newDocs[docs[i]];
+      docs[kept] = renumbered;
+      frequencies[kept] = frequencies[i];
+      places[kept] = places[i];
+      kept += ~renumbered >>> (Integer.SIZE - 1);
+    }
+    return kept;
   }
 
   @Override
@@ -120,13 +161,13 @@ final class KeptPostings extends PostingsEnum {
   }
 
   @Override
-  public int freq() throws IOException {
-    return source.freq();
+  public int freq() {
+    return frequencies[index];
   }
 
   @Override
-  public int nextPosition() throws IOException {
-    return source.nextPosition();
+  public int nextPosition() {
+    return positions[places[index]++];
   }
 
   @Override

@@ -49,6 +49,17 @@ final class Lexicon {
     Keys.read(ids.entries(), addresses[id], term);
   }
 
+  /** Brings some terms into the cache, and returns a sum that means nothing. */
+  long prefetch(int[] wanted, int from, int to) {
+    int[] known = addresses;
+    long[] entries = ids.entries();
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += entries[known[wanted[i]]];
+    }
+    return sum;
+  }
+
   int[] addresses() {
     return addresses;
   }

@@ -30,6 +30,9 @@ final class OverlayTerms extends Terms {
       long postingCount,
       long occurrenceCount) {}
 
+  /** A walk that has gone this many terms will probably go as many more. */
+  private static final int READ_AHEAD = 64;
+
   final TermField field;
   final Extent extent;
   private final Lexicon lexicon;
@@ -95,6 +98,11 @@ final class OverlayTerms extends Terms {
     private int @Nullable [] sorted;
 
     private int next;
+    private int stepsSinceSeek;
+
+    /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+    @SuppressWarnings("unused")
+    private long touched;
 
     @Override
     public boolean seekExact(BytesRef text) {
@@ -106,6 +114,7 @@ final class OverlayTerms extends Terms {
     public SeekStatus seekCeil(BytesRef text) {
       BytesRef target = BytesRef.deepCopyOf(text);
       next = indexOf(target);
+      stepsSinceSeek = 0;
       if (next() == null) {
         return SeekStatus.END;
       }
@@ -118,6 +127,10 @@ final class OverlayTerms extends Terms {
         next = indexOf(term()) + 1;
       }
       for (int[] ids = sorted(); next < ids.length; ) {
+        if (++stepsSinceSeek % READ_AHEAD == 0) {
+          int end = Math.min(ids.length, next + READ_AHEAD);
+          touched = pool.prefetch(ids, next, end) + lexicon.prefetch(ids, next, end);
+        }
         if (moveTo(ids[next++])) {
           return term();
         }

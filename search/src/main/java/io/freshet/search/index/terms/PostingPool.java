@@ -25,6 +25,7 @@ final class PostingPool {
   /** Postings in a term's first slice. Slice k starts at index {@code (FIRST << k) - FIRST}. */
   static final int FIRST = 4;
 
+  private static final int MOST_PREFETCHED = 64;
   private static final int COUNT_SHIFT = DOC_BITS;
   private static final int END_SHIFT = COUNT_SHIFT + DOC_BITS + 1;
   private static final int MAX_INTS = 1 << (Long.SIZE - END_SHIFT);
@@ -137,6 +138,34 @@ final class PostingPool {
     PostingList all = PostingList.of(pool, firstSlices[id], stride, countOf(state));
     int count = lastDocOf(state) < maxDoc ? all.count() : all.firstAtOrAfter(maxDoc, 0);
     return count == 0 ? null : all.first(count);
+  }
+
+  /**
+   * Brings the first slices of some terms into the cache, a level at a time so that the misses
+   * overlap, and returns a sum that means nothing. Any thread may call.
+   */
+  int prefetch(int[] ids, int from, int to) {
+    long[] known = states;
+    int[] left = new int[to - from];
+    for (int i = 0; i < left.length; i++) {
+      left[i] = ids[from + i] < known.length ? countOf(known[ids[from + i]]) : 0;
+    }
+    VarHandle.loadLoadFence();
+    int[] firsts = firstSlices;
+    int[] ints = pool;
+    int[] slices = new int[left.length];
+    for (int i = 0; i < left.length; i++) {
+      slices[i] = left[i] > 0 ? firsts[ids[from + i]] : 0;
+    }
+    int sum = 0;
+    for (int room = FIRST; room <= MOST_PREFETCHED; room *= 2) {
+      for (int i = 0; i < left.length; i++) {
+        sum += ints[slices[i]];
+        left[i] -= room;
+        slices[i] = left[i] > 0 ? ints[slices[i] + room * stride] : 0;
+      }
+    }
+    return sum;
   }
 
   private static int endOf(long state) {
