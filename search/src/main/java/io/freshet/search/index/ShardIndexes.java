@@ -33,16 +33,25 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     this.root = root;
     Lanes lanes =
         new Lanes(
-            lane(Thread.ofPlatform().name("index-files").daemon().factory()),
+            lane(usualPriority("index-files")),
             lane(BackgroundThreads.named("index-drains")),
             lane(BackgroundThreads.named("index-merges")),
-            lane(Thread.ofPlatform().name("index-checkpoints").daemon().factory()));
+            lane(usualPriority("index-checkpoints")),
+            keep(Executors.newFixedThreadPool(2, usualPriority("index-urgent"))));
     resources = new NodeResources(lanes, System::nanoTime, heapBytes);
   }
 
+  private static ThreadFactory usualPriority(String name) {
+    return Thread.ofPlatform().name(name).daemon().factory();
+  }
+
   private Executor lane(ThreadFactory thread) {
-    threads.add(Executors.newSingleThreadExecutor(thread));
-    return threads.getLast();
+    return keep(Executors.newSingleThreadExecutor(thread));
+  }
+
+  private Executor keep(ExecutorService executor) {
+    threads.add(executor);
+    return executor;
   }
 
   @Override

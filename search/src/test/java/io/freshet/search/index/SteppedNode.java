@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** A node whose clock and background work move only when a test says so, in a seeded order. */
 final class SteppedNode {
   private final List<ArrayDeque<Runnable>> lanes =
-      Stream.generate(ArrayDeque<Runnable>::new).limit(4).toList();
+      Stream.generate(ArrayDeque<Runnable>::new).limit(5).toList();
   private final NodeResources resources;
   private final Random random;
   private long now;
@@ -23,7 +23,12 @@ final class SteppedNode {
     this.random = random;
     resources =
         new NodeResources(
-            new Lanes(lanes.get(0)::add, lanes.get(1)::add, lanes.get(2)::add, lanes.get(3)::add),
+            new Lanes(
+                lanes.get(0)::add,
+                lanes.get(1)::add,
+                lanes.get(2)::add,
+                lanes.get(3)::add,
+                lanes.get(4)::add),
             () -> now,
             heapBytes);
   }

@@ -13,7 +13,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -33,6 +32,11 @@ public final class TermIndex implements Closeable {
 
   private static final int MAX_SEGMENTS = 32;
 
+  /** With more segments than this, a merge that has had to wait for spare time gets help. */
+  private static final int SEGMENTS_THAT_CANNOT_WAIT = 10;
+
+  private static final int INSTALL_BATCH = 64;
+
   /** A drain or a merge that is under way. */
   private record Rewrite(List<Segment> sources, Job<Segment> result) {}
 
@@ -45,11 +49,17 @@ public final class TermIndex implements Closeable {
   /** The overlay is the last. */
   private final List<Segment> segments = new ArrayList<>();
 
-  private final ArrayDeque<Rewrite> drains = new ArrayDeque<>();
-  private @Nullable Rewrite merge;
+  // At most two of each: one that runs in spare time, and an urgent one if there was none.
+  private final List<Rewrite> drains = new ArrayList<>();
+  private final List<Rewrite> merges = new ArrayList<>();
+
   private int nextId = 1;
   private long rewrites;
   private final DrainTiming timing = new DrainTiming();
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   public TermIndex(Workspace space, String name) {
     this.space = space;
@@ -183,14 +193,16 @@ public final class TermIndex implements Closeable {
 
   private void drain(Overlay next) throws IOException {
     if (drains.size() == MAX_DRAINS) {
-      install(drains.remove());
+      install(drains.removeLast());
     }
     Segment full = segments.getLast();
     startOverlay(next);
     if (full.currentCount() == 0) {
       retire(full);
     } else {
-      drains.add(rewrite(space.lanes().drains(), List.of(full)));
+      drains.add(
+          rewrite(
+              drains.isEmpty() ? space.lanes().drains() : space.lanes().urgent(), List.of(full)));
     }
   }
 
@@ -206,21 +218,37 @@ public final class TermIndex implements Closeable {
       // Its size says nothing of what the next overlay will need.
       drain(timing.isIdle() ? new Overlay() : overlay().successor());
     }
-    while (!drains.isEmpty() && drains.getFirst().result().isDone()) {
-      install(drains.remove());
+    installEnded(drains);
+    installEnded(merges);
+    if (segments.size() > MAX_SEGMENTS && !merges.isEmpty()) {
+      install(merges.removeLast());
     }
-    if (merge != null && (merge.result().isDone() || segments.size() > MAX_SEGMENTS)) {
-      Rewrite ended = merge;
-      merge = null;
-      install(ended);
+    boolean urgent = segments.size() > SEGMENTS_THAT_CANNOT_WAIT;
+    if (merges.size() < (urgent ? 2 : 1)) {
+      startMerge(urgent ? space.lanes().urgent() : space.lanes().merges(), nowNanos);
     }
-    if (merge == null) {
-      onDisk().stream().filter(segment -> segment.currentCount() == 0).forEach(this::retire);
-      List<Segment> chosen =
-          timing.isIdle() && drains.isEmpty()
-              ? MergeChoice.whileIdle(onDisk(), nowNanos)
-              : MergeChoice.among(onDisk(), nowNanos);
-      merge = chosen.isEmpty() ? null : rewrite(space.lanes().merges(), chosen);
+  }
+
+  private void installEnded(List<Rewrite> running) throws IOException {
+    for (int i = running.size() - 1; i >= 0; i--) {
+      if (running.get(i).result().isDone()) {
+        install(running.remove(i));
+      }
+    }
+  }
+
+  private void startMerge(Executor lane, long nowNanos) {
+    List<Segment> free = new ArrayList<>(onDisk());
+    merges.forEach(merge -> free.removeAll(merge.sources()));
+    List<Segment> empty = free.stream().filter(segment -> segment.currentCount() == 0).toList();
+    empty.forEach(this::retire);
+    free.removeAll(empty);
+    List<Segment> chosen =
+        timing.isIdle() && drains.isEmpty()
+            ? MergeChoice.whileIdle(free, nowNanos)
+            : MergeChoice.among(free, nowNanos);
+    if (!chosen.isEmpty()) {
+      merges.add(rewrite(lane, chosen));
     }
   }
 
@@ -254,6 +282,9 @@ public final class TermIndex implements Closeable {
   private void install(Rewrite rewrite) throws IOException {
     Segment written = rewrite.result().await();
     for (int doc = 0; doc < written.maxDoc(); doc++) {
+      if (doc % INSTALL_BATCH == 0) {
+        prefetch(written, doc, Math.min(written.maxDoc(), doc + INSTALL_BATCH));
+      }
       int ordinal = written.ordinal(doc);
       long location = locations.get(ordinal);
       Segment source = holder(rewrite.sources(), location);
@@ -266,6 +297,14 @@ public final class TermIndex implements Closeable {
     rewrites++;
     // Largest first, so that a top-k search raises its bar early. The sort is stable.
     segments.sort(Comparator.comparingInt(s -> s.postings instanceof Overlay ? 0 : -s.maxDoc()));
+  }
+
+  private void prefetch(Segment segment, int from, int to) {
+    long sum = 0;
+    for (int doc = from; doc < to; doc++) {
+      sum += locations.get(segment.ordinal(doc)) + space.columns().touch(segment.ordinal(doc));
+    }
+    touched = sum;
   }
 
   private void retire(Segment segment) {
@@ -297,7 +336,7 @@ public final class TermIndex implements Closeable {
 
   @Override
   public void close() throws IOException {
-    Stream.concat(drains.stream(), Stream.ofNullable(merge))
+    Stream.concat(drains.stream(), merges.stream())
         .flatMap(rewrite -> Stream.ofNullable(rewrite.result().abandon()))
         .forEach(segments::add);
     IOUtils.close(stored());
