@@ -37,6 +37,10 @@ final class ColumnarIndex implements ShardIndex {
    */
   private static final int ITEMS_PER_CHANGE_THAT_IS_DUE = 8;
 
+  /** Files that were given up stay on the disk until a checkpoint no longer names them. */
+  private static final int LEAST_FILES_WORTH_A_CHECKPOINT = 16;
+
+  private static final int ITEMS_PER_FILE_THAT_IS_DUE = 20_000;
   private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
 
@@ -161,12 +165,14 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   private boolean isCheckpointDue() {
-    Duration gap =
-        changesSinceCheckpoint > columns.items() / ITEMS_PER_CHANGE_THAT_IS_DUE
-            ? LEAST_CHECKPOINT_GAP
-            : MOST_CHECKPOINT_GAP;
-    return changesSinceCheckpoint > 0
-        && node.nanoTime.getAsLong() - checkpointedAt >= gap.toNanos();
+    long waited = node.nanoTime.getAsLong() - checkpointedAt;
+    if (waited < LEAST_CHECKPOINT_GAP.toNanos()) {
+      return false;
+    }
+    long freed = retired.waitingAfter(durableSnapshot);
+    return changesSinceCheckpoint > columns.items() / ITEMS_PER_CHANGE_THAT_IS_DUE
+        || freed > LEAST_FILES_WORTH_A_CHECKPOINT + columns.items() / ITEMS_PER_FILE_THAT_IS_DUE
+        || (changesSinceCheckpoint + freed > 0 && waited >= MOST_CHECKPOINT_GAP.toNanos());
   }
 
   private Job<Snapshot> startCheckpoint() throws IOException {

@@ -12,9 +12,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,11 +112,54 @@ class IndexRecoveryTest {
       for (int generation = 0; generation < 300; generation++) {
         advance(index, shard.change(100)).view().release();
         node.step();
-        long bytes = files(root).stream().mapToLong(file -> file.toFile().length()).sum();
-        peaks[generation / 150] = Math.max(peaks[generation / 150], bytes);
+        peaks[generation / 150] = Math.max(peaks[generation / 150], bytes(root));
       }
     }
     assertThat(peaks[1]).isLessThan(peaks[0] * 5 / 4);
+  }
+
+  @Test
+  void withoutSpareTimeSegmentsStayFewAndTheWriterWritesNone() throws IOException {
+    Random random = new Random(18);
+    ModelShard shard = new ModelShard(random, 3000);
+    SteppedNode node = new SteppedNode(random, TINY_HEAP / 2);
+    Set<Path> written = new HashSet<>();
+    try (ShardIndex index = node.open(root)) {
+      for (int generation = 0; generation < 150; generation++) {
+        ViewCheck check = advance(index, shard.change(100));
+        assertThat(written).containsAll(files(root.resolve("text")));
+        // Those of the merge that waits, as many again, and three overlays.
+        assertThat(check.view().reader().leaves()).hasSizeLessThanOrEqualTo(20);
+        check.view().release();
+        node.stepWithoutSpareTime();
+        written.addAll(files(root.resolve("text")));
+      }
+      assertThat(written.stream().map(Path::getParent).distinct()).hasSizeGreaterThan(20);
+      advance(index, shard.change(0)).run(shard);
+    }
+  }
+
+  @Test
+  void aQuietIndexCleansItsLogsTightly() throws IOException {
+    Random random = new Random(19);
+    ModelShard shard = new ModelShard(random, 1000);
+    SteppedNode node = new SteppedNode(random, 4 * TINY_HEAP);
+    try (ShardIndex index = node.open(root.resolve("aged"))) {
+      for (int generation = 0; generation < 100; generation++) {
+        advance(index, shard.change(300)).view().release();
+      }
+      for (int second = 0; second < 400; second++) {
+        node.stepWithoutSpareTime();
+        index.tidy();
+      }
+      try (ShardIndex fresh = node.open(root.resolve("fresh"))) {
+        advance(fresh, shard.change(0)).view().release();
+      }
+      assertThat(bytes(root.resolve("aged/values")))
+          .isLessThan(bytes(root.resolve("fresh/values")) * 3 / 2);
+      assertThat(bytes(root.resolve("aged/heads")))
+          .isLessThan(bytes(root.resolve("fresh/heads")) * 2);
+    }
   }
 
   @ParameterizedTest
@@ -164,6 +209,10 @@ class IndexRecoveryTest {
     Files.write(root.resolve("checkpoint"), bytes);
     assertThatThrownBy(() -> node.open(root))
         .hasMessageContaining("Format version is not supported");
+  }
+
+  private static long bytes(Path under) throws IOException {
+    return files(under).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   private static List<Path> files(Path under) throws IOException {

@@ -47,6 +47,16 @@ final class SteppedNode {
     }
   }
 
+  /** Lets a second pass on a machine so busy that the lanes of low priority get nothing done. */
+  void stepWithoutSpareTime() {
+    now += Duration.ofSeconds(1).toNanos();
+    for (int lane : new int[] {0, 3, 4}) {
+      while (!lanes.get(lane).isEmpty()) {
+        lanes.get(lane).remove().run();
+      }
+    }
+  }
+
   /** What a crash at this moment would leave: every finished write is synced. */
   static Path crashImage(Path folder, Path image) throws IOException {
     try (Stream<Path> files = Files.walk(folder)) {

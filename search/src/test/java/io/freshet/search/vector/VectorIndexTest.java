@@ -71,7 +71,8 @@ class VectorIndexTest {
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
-    Lanes lanes = new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run);
+    Lanes lanes =
+        new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     index = new VectorIndex(new Workspace(folder, columns, lanes, retired, new Buffers(200_000)));
     index.open(null);
     IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());

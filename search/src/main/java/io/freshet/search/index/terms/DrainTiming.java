@@ -18,12 +18,18 @@ final class DrainTiming {
   private long periodStartNanos;
   private int docsAtPeriodStart;
   private int periods;
+  private boolean quiet;
   private boolean idle;
 
   /** A new overlay has begun. */
   void restart() {
     started = false;
     periods = 0;
+  }
+
+  /** Whether little was written in the last period. */
+  boolean isQuiet() {
+    return quiet;
   }
 
   /** Whether next to nothing was written in the last period. */
@@ -37,7 +43,7 @@ final class DrainTiming {
       if (nowNanos - periodStartNanos < PERIOD.toNanos()) {
         return false;
       }
-      boolean quiet = docs - docsAtPeriodStart <= MOST_DOCS_IN_A_QUIET_PERIOD;
+      quiet = docs - docsAtPeriodStart <= MOST_DOCS_IN_A_QUIET_PERIOD;
       idle = docs - docsAtPeriodStart <= MOST_DOCS_IN_AN_IDLE_PERIOD;
       periods = quiet ? periods : periods + 1;
       due = docs >= LEAST_DOCS && (quiet || periods >= MOST_PERIODS);

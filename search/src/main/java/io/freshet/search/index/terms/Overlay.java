@@ -23,20 +23,28 @@ final class Overlay implements Segment.Postings {
     this.lexicon = lexicon;
   }
 
-  /**
-   * An empty overlay with room for about as much as this full one holds. It starts without the
-   * lexicon if that is a large part of what filled this one.
-   */
+  /** It starts without the lexicon if that is a large part of what filled this one. */
   Overlay successorWhenFull() {
-    Overlay next = lexicon.bytes() < bytes(0) / 4 ? successor() : new Overlay();
-    fields.forEach(
-        (name, held) -> next.fields.put(name, new OverlayField(held.field, next.lexicon, held)));
-    return next;
+    return next(lexicon.bytes() < bytes(0) / 4, /* sameRoom= */ true);
   }
 
-  /** An empty overlay that need not learn the same words again. */
-  Overlay successor() {
-    return lexicon.bytes() < MAX_INHERITED_BYTES ? new Overlay(lexicon) : new Overlay();
+  /**
+   * An empty overlay that need not learn the same words again.
+   *
+   * @param sameRoom whether it starts with room for about as much as this one holds
+   */
+  Overlay successor(boolean sameRoom) {
+    return next(/* inherits= */ true, sameRoom);
+  }
+
+  private Overlay next(boolean inherits, boolean sameRoom) {
+    Overlay next =
+        inherits && lexicon.bytes() < MAX_INHERITED_BYTES ? new Overlay(lexicon) : new Overlay();
+    if (sameRoom) {
+      fields.forEach(
+          (name, held) -> next.fields.put(name, new OverlayField(held.field, next.lexicon, held)));
+    }
+    return next;
   }
 
   OverlayField field(TermField field) {

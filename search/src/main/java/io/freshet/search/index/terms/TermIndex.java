@@ -192,6 +192,7 @@ public final class TermIndex implements Closeable {
   }
 
   private void drain(Overlay next) throws IOException {
+    installEnded(drains);
     if (drains.size() == MAX_DRAINS) {
       install(drains.removeLast());
     }
@@ -211,12 +212,11 @@ public final class TermIndex implements Closeable {
     segments.add(new Segment(nextId++, overlay, new int[0]));
   }
 
-  /** Takes in the drains and the merge that have ended, and starts those that are due. */
+  /** Takes in the drains and merges that have ended, and starts those that are due. */
   public void upkeep(long nowNanos) throws IOException {
     segments.forEach(segment -> segment.seenAt(nowNanos));
     if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
-      // Its size says nothing of what the next overlay will need.
-      drain(timing.isIdle() ? new Overlay() : overlay().successor());
+      drain(timing.isIdle() ? new Overlay() : overlay().successor(!timing.isQuiet()));
     }
     installEnded(drains);
     installEnded(merges);

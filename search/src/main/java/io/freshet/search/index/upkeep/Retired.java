@@ -40,6 +40,13 @@ public final class Retired implements Closeable {
     waiting.add(new Entry(columns.nextSnapshot(), stored));
   }
 
+  /**
+   * How many files and folders a checkpoint taken now would free, beyond the one of this number.
+   */
+  public long waitingAfter(long snapshot) {
+    return waiting.stream().filter(entry -> entry.firstSnapshotWithout() > snapshot).count();
+  }
+
   /** Removes what only snapshots below this number knew. */
   public void removeBefore(long snapshot) throws IOException {
     while (!waiting.isEmpty() && waiting.getFirst().firstSnapshotWithout() <= snapshot) {

@@ -2,10 +2,18 @@ package io.freshet.search.index.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.IOConsumer;
 import org.junit.jupiter.api.Test;
 
 class ColumnsTest {
@@ -30,6 +38,46 @@ class ColumnsTest {
       }
     }
     assertThat(listed).isBetween(1000, 9000);
+  }
+
+  @Test
+  void aCheckpointHoldsItsSnapshotWhateverChangedSince() throws IOException {
+    int items = 10_000;
+    Random random = new Random(1);
+    List<Column> saved = List.of(column, columns.column("b"), columns.column("blank"));
+    long[][] expected = new long[saved.size()][items];
+    for (int item = 0; item < items; item++) {
+      columns.addItem();
+      // Each page has another width.
+      expected[0][item] = random.nextLong() >>> (item / 4096 * 27);
+      expected[1][item] = 7;
+      saved.get(0).set(item, expected[0][item]);
+      saved.get(1).set(item, expected[1][item]);
+    }
+    IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, columns.snapshot());
+    Column later = columns.column("later");
+    for (int change = 0; change < 50_000; change++) {
+      int item = random.nextBoolean() ? 0 : random.nextInt(columns.addItem());
+      (change % 4 == 0 ? later : saved.get(change % 3)).set(item, change);
+    }
+    ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+    saver.accept(out);
+    Columns read = ColumnFormat.read(out.toDataInput());
+    assertThat(read.items()).isEqualTo(items);
+    assertThat(Stream.of("a", "b", "blank").map(name -> values(read, name)))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void theColumnsOfAFirstReleaseAreRead() throws IOException {
+    byte[] saved = {3, 2, 1, 'a', 3, 5, 3, 6, 1, 'b', 0};
+    Columns read = ColumnFormat.readByColumn(new ByteArrayDataInput(saved));
+    assertThat(values(read, "a")).containsExactly(5, 6, 0);
+    assertThat(values(read, "b")).containsExactly(0, 0, 0);
+  }
+
+  private static long[] values(Columns from, String name) {
+    return IntStream.range(0, from.items()).mapToLong(from.column(name)::get).toArray();
   }
 
   @Test
