@@ -5,6 +5,7 @@ import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION
 
 import com.google.common.base.Throwables;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -71,8 +72,20 @@ public final class Main {
       command.usage(err);
       return ExitCode.USAGE;
     }
-    err.println("freshet: " + refusal.getMessage());
-    UnmatchedArgumentException.printSuggestions(refusal, err);
+    if (refusal instanceof UnmatchedArgumentException unmatched
+        && !unmatched.isUnknownOption()
+        && !command.getSubcommands().isEmpty()) {
+      // picocli's own suggestions go by pairs of letters, and miss two that were swapped.
+      err.println(
+          "freshet: "
+              + Names.unknown(
+                  "command",
+                  unmatched.getUnmatched().getFirst(),
+                  command.getSubcommands().keySet()));
+    } else {
+      err.println("freshet: " + refusal.getMessage());
+      UnmatchedArgumentException.printSuggestions(refusal, err);
+    }
     err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
     return ExitCode.USAGE;
   }

@@ -37,7 +37,7 @@ class MainTest {
   @Test
   void aMisspeltCommandGetsASuggestion() {
     assertThat(run("clustre")).isEqualTo(2);
-    assertThat(err.toString()).startsWith("freshet: ").contains("Did you mean: freshet cluster");
+    assertThat(err.toString()).startsWith("freshet: ").contains("did you mean 'cluster'?");
   }
 
   @Test
@@ -52,5 +52,17 @@ class MainTest {
     Files.writeString(dir.resolve("cluster.json"), "{\"format\": 9}");
     assertThat(run("cluster", "stop", "--dir", dir.toString())).isEqualTo(2);
     assertThat(err.toString()).contains("cluster.json is not in format 1");
+  }
+
+  @Test
+  void swappedLettersLeadToTheRightCommand() {
+    assertThat(run("stauts")).isEqualTo(2);
+    assertThat(err.toString()).contains("did you mean 'status'?");
+  }
+
+  @Test
+  void everyCommandsHelpStartsWithAnExample() {
+    assertThat(Main.commandLine().getSubcommands())
+        .allSatisfy((_, command) -> assertThat(command.getUsageMessage()).startsWith("Example: "));
   }
 }

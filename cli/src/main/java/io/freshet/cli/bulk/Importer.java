@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +27,7 @@ final class Importer {
   private static final int BATCHES_UNDER_WAY = 6;
   private static final int MAX_REPORTED_ROWS = 1000;
   private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
+  private static final Duration LONG_WAIT = Duration.ofSeconds(15);
 
   /**
    * Where a row stands in the input.
@@ -150,6 +152,7 @@ final class Importer {
   private List<WriteResult> await(Batch batch) {
     List<WriteResult> answers;
     try {
+      noteIfHeldBack(batch);
       answers = batch.answers().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -160,6 +163,19 @@ final class Importer {
       }
     }
     return answers;
+  }
+
+  private void noteIfHeldBack(Batch batch) {
+    boolean answered =
+        batch
+            .answers()
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, LONG_WAIT.toSeconds(), TimeUnit.SECONDS)
+            .join();
+    if (!answered) {
+      bar.note(
+          "The cluster is holding rows back, and the import waits. `freshet status` says why.");
+    }
   }
 
   private void reportBadRow(Place place, WriteResult result) {

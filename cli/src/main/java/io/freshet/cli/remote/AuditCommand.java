@@ -17,8 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
     name = "audit",
     header = "Compares every search replica with staging, and rebuilds those that differ.",
     description = {
+      "Example: freshet audit --url http://127.0.0.1:7400",
       "Exits with 0 only if every replica was compared and is equal.",
-      "Example: freshet audit --url http://127.0.0.1:7400"
+      ""
     })
 public final class AuditCommand extends RemoteCommand {
   private static final int EXAMPLES = 10;
