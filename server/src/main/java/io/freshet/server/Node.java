@@ -16,6 +16,7 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.QueryServer;
+import io.freshet.search.query.Rehearsal;
 import io.freshet.search.replica.SearchReplicas;
 import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
@@ -60,8 +61,9 @@ public final class Node {
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
-    new QueryServer(env, search);
+    QueryServer server = new QueryServer(env, search);
     queries = new QueryCoordinator(env, view, control.cuts(), staging::settle);
+    new Rehearsal(loop, view, server, queries, search::items).start();
   }
 
   public Consensus consensus() {

@@ -46,6 +46,7 @@ public final class QueryServer {
   private final SegmentCache cache;
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
+  private long searches;
 
   /** Starts to serve. */
   public QueryServer(Environment environment, Views views) {
@@ -61,6 +62,11 @@ public final class QueryServer {
             Scatter.QUERY,
             (_, request) ->
                 request.getHoldMillis() > 0 ? completedFuture(hold(request)) : admit(request));
+  }
+
+  /** How many searches it has taken, not counting reads by id. On the loop only. */
+  long searches() {
+    return searches;
   }
 
   private QueryReply hold(QueryRequest request) {
@@ -113,6 +119,7 @@ public final class QueryServer {
           }
         };
     if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
+      searches++;
       queue.addSearch(deadline, request.getLot(), work);
     } else {
       queue.addRead(work);

@@ -95,6 +95,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
   final class Node implements Views, Cuts, Workers {
     final SimulatedNode process;
     final QueryCoordinator queries;
+    final QueryServer server;
     final Map<Integer, NavigableMap<Long, IndexView>> views = new TreeMap<>();
     Duration queryTime = Duration.ZERO;
     private final ShardIndexes factory;
@@ -110,16 +111,17 @@ final class TestCluster implements AutoCloseable, ClusterView {
               this,
               (token, _) -> CompletableFuture.completedFuture(token));
       Environment real = process.environment();
-      new QueryServer(
-          new Environment(
-              real.loop(),
-              this,
-              real.rpc(),
-              real.disk(),
-              real.heapBytes(),
-              real.meters(),
-              real.defences()),
-          this);
+      server =
+          new QueryServer(
+              new Environment(
+                  real.loop(),
+                  this,
+                  real.rpc(),
+                  real.disk(),
+                  real.heapBytes(),
+                  real.meters(),
+                  real.defences()),
+              this);
     }
 
     @Override
