@@ -1,5 +1,6 @@
 package io.freshet.model.json;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Floats;
 import io.freshet.model.InvalidInputException;
@@ -8,16 +9,14 @@ import io.freshet.model.config.Names;
 import java.io.StringWriter;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoField;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -35,22 +34,11 @@ public final class ValueReader {
   private static final Instant FIRST_TIME = Instant.parse("0000-01-01T00:00:00Z");
   private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
-  private static final DateTimeFormatter TIMESTAMP =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE)
-          .optionalStart()
-          .appendLiteral('T')
-          .append(DateTimeFormatter.ISO_LOCAL_TIME)
-          .optionalStart()
-          .parseLenient()
-          .appendOffset("+HH", "Z")
-          .optionalEnd()
-          .optionalEnd()
-          .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
-          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
+  /** A DateTimeFormatter with these optional parts takes as long as the rest of a catalog line. */
+  private static final Pattern TIMESTAMP =
+      Pattern.compile(
+          "(\\d{4})-(\\d\\d)-(\\d\\d)"
+              + "(?:[Tt ](\\d\\d):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{0,9}))?)?(?:[Zz]|([+-]\\d\\d[:\\d]*))?)?");
 
   private ValueReader() {}
 
@@ -77,12 +65,34 @@ public final class ValueReader {
 
   /** Reads an ISO 8601 date or time. A space may stand for the T, and no offset means UTC. */
   public static Instant timestamp(String text) {
-    try {
-      return inRange(TIMESTAMP.parse(text.replace(' ', 'T'), OffsetDateTime::from).toInstant());
-    } catch (DateTimeException e) {
-      throw new InvalidInputException(
-          "expected a time such as 2026-03-01T09:30:00Z, but found " + Names.quote(text));
+    Matcher time = TIMESTAMP.matcher(text);
+    if (!time.matches()) {
+      throw notATime(text);
     }
+    try {
+      int nanos = time.start(7) < 0 ? 0 : Integer.parseInt(Strings.padEnd(time.group(7), 9, '0'));
+      return inRange(
+          LocalDateTime.of(
+                  part(time, 1),
+                  part(time, 2),
+                  part(time, 3),
+                  part(time, 4),
+                  part(time, 5),
+                  part(time, 6),
+                  nanos)
+              .toInstant(time.start(8) < 0 ? ZoneOffset.UTC : ZoneOffset.of(time.group(8))));
+    } catch (DateTimeException e) {
+      throw notATime(text);
+    }
+  }
+
+  private static int part(Matcher time, int group) {
+    return time.start(group) < 0 ? 0 : Integer.parseInt(time.group(group));
+  }
+
+  private static InvalidInputException notATime(String text) {
+    return new InvalidInputException(
+        "expected a time such as 2026-03-01T09:30:00Z, but found " + Names.quote(text));
   }
 
   static String string(JsonParser in, String kind, int maxBytes) {
