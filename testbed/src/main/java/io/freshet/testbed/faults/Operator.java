@@ -18,6 +18,7 @@ final class Operator {
   /** How long a cluster without faults gets to do what it must in the end. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  private static final int CONNECTIONS_TO_A_NODE = 150;
   private static final int FINAL_READERS = 32;
 
   private final Http http;
@@ -93,6 +94,19 @@ final class Operator {
         && groups.valueStream().allMatch(group -> group.path("owed").asLong(0) == 0)
         && fence.isString()
         && http.get(http.pick(), "/v1/cut?wait_for=" + fence.asString()).isOk();
+  }
+
+  /**
+   * Opens the connections that the load will use. Hundreds of TLS handshakes at once hold up this
+   * program's one network thread for seconds, which would be taken for the cluster's delay.
+   */
+  void openConnections() {
+    try (Tasks requests = new Tasks()) {
+      for (int i = 0; i < CONNECTIONS_TO_A_NODE * http.nodes(); i++) {
+        int node = i % http.nodes();
+        requests.start(() -> http.get(node, "/health/live"));
+      }
+    }
   }
 
   List<Integer> liveNodes() {

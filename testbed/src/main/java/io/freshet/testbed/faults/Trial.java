@@ -60,6 +60,7 @@ final class Trial implements AutoCloseable {
     List<String> troubles = new ArrayList<>();
     try {
       try (Pacer pacer = new Pacer(recorder, load.seed())) {
+        operator.openConnections();
         clients.forEach(Client::create);
         clients.forEach(Client::awaitArrival);
         operator.await("the first items to be served", operator::isSettled);
