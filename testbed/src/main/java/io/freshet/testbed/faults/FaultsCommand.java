@@ -5,6 +5,13 @@ import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Defence;
+import io.freshet.testbed.faults.clients.Access;
+import io.freshet.testbed.faults.clients.Feature;
+import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.outside.Outside;
+import io.freshet.testbed.faults.strike.Disks;
+import io.freshet.testbed.faults.strike.Fault;
+import io.freshet.testbed.faults.strike.Nodes;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,7 +187,7 @@ public final class FaultsCommand implements Subcommand {
     // Their servers listen only on this machine.
     leftOut.add(Feature.CONNECTORS);
     Path folder = Files.createTempDirectory(dir, "faults-remote-").toRealPath();
-    try (Outside outside = new Outside(HostAndPort.fromString(lookupAddress), load().features());
+    try (Outside outside = new Outside(HostAndPort.fromString(lookupAddress), false);
         Trial trial = new Trial(new Access(urls, authority, null), outside, folder)) {
       trial.operator.configure(outside.configuration());
       Duration length = Duration.ofSeconds(seconds);

@@ -1,6 +1,12 @@
 package io.freshet.testbed.faults;
 
 import com.google.common.net.HostAndPort;
+import io.freshet.testbed.faults.clients.Feature;
+import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.outside.Outside;
+import io.freshet.testbed.faults.strike.Fault;
+import io.freshet.testbed.faults.strike.Nemesis;
+import io.freshet.testbed.faults.strike.Nodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +26,9 @@ record LocalTrial(
   /** Strikes with the faults in turn. If a promise breaks, the history is saved beside the logs. */
   Trial.Result run(Path dir, Consumer<String> progress) throws IOException {
     boolean relayed = faults.stream().anyMatch(Fault::needsRelay);
-    try (Outside outside = new Outside(HostAndPort.fromHost("127.0.0.1"), load.features());
+    try (Outside outside =
+            new Outside(
+                HostAndPort.fromHost("127.0.0.1"), load.features().contains(Feature.CONNECTORS));
         Nodes nodes = new Nodes(dir, layout, relayed, outside.configuration());
         Trial trial = new Trial(nodes.access(), outside, dir)) {
       BiConsumer<String, List<Integer>> note =

@@ -1,13 +1,26 @@
 package io.freshet.testbed.faults;
 
 import io.freshet.cli.CommandException;
+import io.freshet.testbed.faults.check.Checker;
+import io.freshet.testbed.faults.check.Findings;
+import io.freshet.testbed.faults.check.Summary;
+import io.freshet.testbed.faults.clients.Access;
+import io.freshet.testbed.faults.clients.Client;
+import io.freshet.testbed.faults.clients.Feature;
+import io.freshet.testbed.faults.clients.FeatureClients;
+import io.freshet.testbed.faults.clients.Operator;
+import io.freshet.testbed.faults.clients.OwnAudit;
+import io.freshet.testbed.faults.clients.Pacer;
+import io.freshet.testbed.faults.clients.Recorder;
+import io.freshet.testbed.faults.clients.Traffic;
+import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -56,7 +69,9 @@ final class Trial implements AutoCloseable {
       throws IOException {
     Traffic traffic = new Traffic(recorder, http, run, load.rate(), load.items(), expected);
     List<Client> clients = new ArrayList<>(List.of(traffic));
-    clients.addAll(clientsOf(load.features()));
+    clients.addAll(
+        new FeatureClients(recorder, operator, http, access, outside, dir, run)
+            .of(load.features()));
     List<String> troubles = new ArrayList<>();
     try {
       try (Pacer pacer = new Pacer(recorder, load.seed())) {
@@ -75,30 +90,6 @@ final class Trial implements AutoCloseable {
       clients.forEach(Client::close);
     }
     return judge(timed, troubles);
-  }
-
-  private List<Client> clientsOf(Set<Feature> features) {
-    List<Client> clients = new ArrayList<>();
-    if (!Collections.disjoint(
-        features, Set.of(Feature.DERIVED, Feature.CONNECTORS, Feature.CLIENT))) {
-      clients.add(new StitchedItems(recorder, http, run));
-    }
-    for (Feature feature : features.stream().sorted().toList()) {
-      if (feature != Feature.KEYS || access.authority() != null) {
-        clients.add(
-            switch (feature) {
-              case DERIVED -> new StoryTeller(recorder, operator, run);
-              case CONNECTORS -> new SourceWriter(recorder, operator, outside.servers(), run);
-              case CLIENT -> new JavaClientUser(recorder, access, run);
-              case PAGING -> new Pager(recorder, http, run);
-              case FEED -> new FeedFollower(recorder, http, run);
-              case IMPORT -> new FileImporter(recorder, access, dir, run);
-              case BACKUP -> new BackupTaker(recorder, access, dir);
-              case KEYS -> new KeyHolder(recorder, http, operator, run);
-            });
-      }
-    }
-    return clients;
   }
 
   private void drain(Pacer pacer, List<Client> clients) {

@@ -3,7 +3,10 @@ package io.freshet.testbed.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.Defence;
-import io.freshet.testbed.faults.Findings.Promise;
+import io.freshet.testbed.faults.check.Findings.Promise;
+import io.freshet.testbed.faults.clients.Feature;
+import io.freshet.testbed.faults.strike.Fault;
+import io.freshet.testbed.faults.strike.Nodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

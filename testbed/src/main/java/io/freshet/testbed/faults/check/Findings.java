@@ -1,0 +1,66 @@
+package io.freshet.testbed.faults.check;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The broken promises of one history: how often each, with its first examples. */
+public final class Findings {
+  public enum Promise {
+    DURABLE("an acknowledged write is never lost"),
+    BULK_LOSES("a bulk row never replaces a newer value"),
+    MONOTONIC("reads never go back"),
+    EXACT_CUT("a search answers at exactly the cut that it names"),
+    TRUE_ANSWERS("an answer holds only what was written, and agrees with its query"),
+    NOT_OLDER_THAN_ANNOUNCED("a value is never older than announced"),
+    STAYS_DELETED("a deleted item never returns"),
+    LINKS("an item shows its own creator, and is hidden by a ban"),
+    WAIT_FOR("a read with a token sees that write"),
+    LINEARIZABLE("expect is linearizable"),
+    EXACT_COUNTERS("each add counts exactly once"),
+    DERIVED("a derived value is never served beside other inputs"),
+    NEIGHBOURS("a vector search scores and orders by the vectors that it shows"),
+    PAGING("an unchanged item is on exactly one page"),
+    FEED("the feed is current, and skips no item's last change"),
+    IMPORT("an import is searchable when it returns"),
+    CLIENT_ORDER("the Java client keeps the order of one item's changes"),
+    BACKUP("a restore holds all that was acknowledged before the backup"),
+    KEYS("a key does what its role allows, until it is revoked"),
+    FRESH("an acknowledged change is searchable within 5 s"),
+    CONVERGES("the final state is what was acknowledged"),
+    RECOVERS("the cluster recovers, and refuses only with a reason to retry");
+
+    final String text;
+
+    Promise(String text) {
+      this.text = text;
+    }
+  }
+
+  private static final int EXAMPLES = 4;
+
+  private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);
+  private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
+
+  public void add(Promise promise, String evidence) {
+    if (counts.merge(promise, 1, Integer::sum) <= EXAMPLES) {
+      examples.computeIfAbsent(promise, _ -> new ArrayList<>()).add(evidence);
+    }
+  }
+
+  public Set<Promise> broken() {
+    return counts.keySet();
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    examples.forEach((promise, some) -> {
+      text.append("BROKEN %d times: %s\n".formatted(counts.get(promise), promise.text));
+      some.forEach(example -> text.append("    ").append(example).append('\n'));
+    });
+    return text.toString();
+  }
+}

@@ -1,0 +1,72 @@
+package io.freshet.testbed.faults.clients;
+
+import io.freshet.cli.Main;
+import io.freshet.client.ClientBuilder;
+import io.freshet.client.FreshetClient;
+import io.freshet.testbed.load.Http;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ways into a cluster: plain HTTP, the Java client and the command line.
+ *
+ * @param authority null for a cluster without credentials
+ * @param keyFile holds an admin key. Without it, the key is that in {@code FRESHET_API_KEY}.
+ */
+public record Access(List<String> urls, @Nullable Path authority, @Nullable Path keyFile) {
+  /** How long a client waits for an answer. It is above the longest wait that a node makes. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
+
+  record Exit(int code, String output) {
+    /** Whether it is the tidy failure of a command that could not reach the cluster. */
+    boolean asksForRerun() {
+      return code == 1 && output.contains("freshet: ") && !output.contains("which is a bug");
+    }
+  }
+
+  public Http http() {
+    return new Http(urls, authority, key(), TIMEOUT);
+  }
+
+  FreshetClient client() {
+    ClientBuilder builder = FreshetClient.builder(urls.toArray(String[]::new));
+    if (authority != null) {
+      builder.trust(authority);
+    }
+    String key = key();
+    return (key == null ? builder : builder.apiKey(key)).build();
+  }
+
+  /** Runs a {@code freshet} command against the cluster, in this process. */
+  public Exit run(String... command) {
+    List<String> arguments = new ArrayList<>(List.of(command));
+    arguments.add("--url=" + String.join(",", urls));
+    if (authority != null) {
+      arguments.add("--ca=" + authority);
+    }
+    if (keyFile != null) {
+      arguments.add("--key-file=" + keyFile);
+    }
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int code =
+        Main.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+    return new Exit(code, output.toString().strip());
+  }
+
+  private @Nullable String key() {
+    try {
+      return keyFile == null ? System.getenv("FRESHET_API_KEY") : Files.readString(keyFile).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.freshet.testbed.faults.clients;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.load.Http;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Adds to one backup all through the run. In the end it restores that into a new cluster, which has
+ * one node and another number of shards, and reads everything there.
+ */
+final class BackupTaker implements Client {
+  private final Recorder recorder;
+  private final Access access;
+  private final Path backup;
+  private final Path restored;
+
+  BackupTaker(Recorder recorder, Access access, Path dir) {
+    this.recorder = recorder;
+    this.access = access;
+    backup = dir.resolve("backup");
+    restored = dir.resolve("restored");
+  }
+
+  @Override
+  public void start(Pacer pacer) {
+    pacer.writeSingly(Duration.ofSeconds(4), _ -> this::backUp);
+  }
+
+  private void backUp() {
+    long start = recorder.now();
+    Access.Exit exit = access.run("backup", backup.toString());
+    recorder.add(new Event.Backup(start, recorder.now(), exit.code() == 0, exit.output()));
+    if (exit.code() != 0 && !exit.asksForRerun()) {
+      recorder.failed("backup: " + exit);
+    }
+  }
+
+  @Override
+  public void finish() {
+    try (LocalCluster cluster =
+        LocalCluster.builder(restored)
+            .nodes(1)
+            .nodeFlags("--shards=2")
+            .jvmOptions("-Xmx1g")
+            .config(backup.resolve("groups.yaml"))
+            .start()) {
+      restore(new Access(cluster.urls(), null, null));
+    } catch (IOException e) {
+      throw new CommandException("there is no backup to restore: " + e);
+    }
+  }
+
+  private void restore(Access target) {
+    long start = recorder.now();
+    Access.Exit exit = target.run("restore", backup.toString());
+    if (exit.code() != 0) {
+      throw new CommandException("restore: " + exit);
+    }
+    try (Http http = target.http()) {
+      Recorder reads = recorder.forAnother(http);
+      Operator operator = new Operator(http, reads);
+      operator.awaitConnectors(recorder.writes());
+      operator.await("the restored cluster to settle", operator::isSettled);
+      operator.readFinalState(recorder.writes());
+      recorder.add(
+          new Event.Restored(start, recorder.now(), Event.only(Event.Read.class, reads.history())));
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.freshet.testbed.faults.clients;
+
+import java.util.Locale;
+
+/** What a trial exercises beside plain writes and queries over HTTP. */
+public enum Feature {
+  /** Tokens, embeddings, and queries on them. */
+  DERIVED,
+  /** A real PostgreSQL server and a real Kafka broker. */
+  CONNECTORS,
+  /** The Java client. */
+  CLIENT,
+  PAGING,
+  FEED,
+  IMPORT,
+  /** Backups under load, and a restore of the last one. */
+  BACKUP,
+  /** API keys, where the cluster has credentials. */
+  KEYS;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

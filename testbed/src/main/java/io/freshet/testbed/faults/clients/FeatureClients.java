@@ -1,0 +1,52 @@
+package io.freshet.testbed.faults.clients;
+
+import io.freshet.testbed.faults.outside.Outside;
+import io.freshet.testbed.load.Http;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes the clients that exercise features.
+ *
+ * @param dir for their files
+ * @param run the prefix of the trial's ids
+ */
+public record FeatureClients(
+    Recorder recorder,
+    Operator operator,
+    Http http,
+    Access access,
+    Outside outside,
+    Path dir,
+    String run) {
+  private static final Set<Feature> ON_STITCHED_ITEMS =
+      Set.of(Feature.DERIVED, Feature.CONNECTORS, Feature.CLIENT);
+
+  public List<Client> of(Set<Feature> features) {
+    List<Client> clients = new ArrayList<>();
+    if (!Collections.disjoint(features, ON_STITCHED_ITEMS)) {
+      clients.add(new StitchedItems(recorder, http, run));
+    }
+    features.stream()
+        .sorted()
+        .filter(feature -> feature != Feature.KEYS || access.authority() != null)
+        .forEach(feature -> clients.add(clientOf(feature)));
+    return clients;
+  }
+
+  private Client clientOf(Feature feature) {
+    return switch (feature) {
+      case DERIVED -> new StoryTeller(recorder, operator, run);
+      case CONNECTORS -> new SourceWriter(recorder, operator, outside.servers(), run);
+      case CLIENT -> new JavaClientUser(recorder, access, run);
+      case PAGING -> new Pager(recorder, http, run);
+      case FEED -> new FeedFollower(recorder, http, run);
+      case IMPORT -> new FileImporter(recorder, access, dir, run);
+      case BACKUP -> new BackupTaker(recorder, access, dir);
+      case KEYS -> new KeyHolder(recorder, http, operator, run);
+    };
+  }
+}

@@ -1,0 +1,43 @@
+package io.freshet.testbed.faults.outside;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.freshet.testbed.faults.history.Group;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The systems around the cluster of a trial, and the configuration that names them. */
+public final class Outside implements AutoCloseable {
+  private final Services services;
+  private final @Nullable SourceServers servers;
+
+  /**
+   * @param address where the nodes reach the stand-in services
+   * @param withServers whether to run PostgreSQL and Kafka
+   */
+  public Outside(HostAndPort address, boolean withServers) throws IOException {
+    servers = withServers ? new SourceServers() : null;
+    services = new Services(address);
+  }
+
+  public Services services() {
+    return services;
+  }
+
+  public SourceServers servers() {
+    return requireNonNull(servers, "the connectors were left out");
+  }
+
+  public String configuration() {
+    return Group.configuration(services.url()) + (servers == null ? "" : servers.configuration());
+  }
+
+  @Override
+  public void close() {
+    services.close();
+    if (servers != null) {
+      servers.close();
+    }
+  }
+}

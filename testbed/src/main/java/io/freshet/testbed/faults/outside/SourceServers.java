@@ -1,0 +1,99 @@
+package io.freshet.testbed.faults.outside;
+
+import io.freshet.cli.CommandException;
+import io.freshet.testbed.faults.history.Change;
+import io.freshet.testbed.faults.history.Group;
+import io.freshet.testbed.sources.KafkaBroker;
+import io.freshet.testbed.sources.PostgresServer;
+import io.freshet.testbed.sources.SqlClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** The database and the broker that the connectors read. Writes wait out a server's restart. */
+public final class SourceServers implements AutoCloseable {
+  public static final String DATABASE_SOURCE = "database";
+  public static final String BROKER_SOURCE = "broker";
+  public static final int PARTITIONS = 3;
+  private static final String TOPIC = "events";
+
+  public final PostgresServer postgres = PostgresServer.start("max_connections=300");
+  public final KafkaBroker kafka = new KafkaBroker();
+
+  private final SqlClient sql = new SqlClient(postgres);
+  private final KafkaProducer<String, String> producer;
+
+  public SourceServers() throws IOException {
+    postgres.execute(
+        PostgresServer.DATABASE,
+        """
+        create table ranks (id text primary key, rank bigint, body text);
+        alter table ranks alter body set storage external;
+        """);
+    kafka.createTopic(TOPIC, PARTITIONS);
+    producer = kafka.producer();
+  }
+
+  public String configuration() {
+    return """
+    sources:
+      %s:
+        type: postgres
+        url: "%s"
+        tables: [{table: ranks, group: table}]
+      %s: {type: kafka, brokers: "%s", topic: %s, group: topic}
+    """
+        .formatted(
+            DATABASE_SOURCE,
+            postgres.url(PostgresServer.DATABASE),
+            BROKER_SOURCE,
+            kafka.address(),
+            TOPIC);
+  }
+
+  /** An update leaves the body alone, so the change log omits a large one. */
+  public void commit(Change change) {
+    String id = change.item().toString();
+    if (change.version() == Group.EMPTIED) {
+      sql.query("delete from ranks where id = ? returning 1", id);
+    } else {
+      sql.query(
+          """
+          insert into ranks values (?, ?::bigint, ?)
+          on conflict (id) do update set rank = excluded.rank where ranks.rank < excluded.rank
+          returning 1
+          """,
+          id,
+          Long.toString(change.version()),
+          Group.body(change.item()));
+    }
+  }
+
+  public void publish(Change change, int partition) {
+    try {
+      producer.send(new ProducerRecord<>(TOPIC, partition, null, change.toJson().toString())).get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new CommandException("Kafka did not take an event: " + e.getMessage());
+    }
+  }
+
+  /** Drops the replication slots that nobody is reading, and says whether there was one. */
+  public boolean dropIdleSlots() {
+    return !sql.query(
+            """
+            select slot_name, pg_drop_replication_slot(slot_name)
+            from pg_replication_slots where not active
+            """)
+        .isEmpty();
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+    sql.close();
+    kafka.close();
+    postgres.close();
+  }
+}

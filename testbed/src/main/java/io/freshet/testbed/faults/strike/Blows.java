@@ -1,0 +1,119 @@
+package io.freshet.testbed.faults.strike;
+
+import io.freshet.cli.CommandException;
+import io.freshet.testbed.faults.clients.Operator;
+import io.freshet.testbed.load.Tasks;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import tools.jackson.databind.JsonNode;
+
+/** The single steps that faults are made of. Each is noted in the history. */
+final class Blows {
+  private static final Duration CALM = Duration.ofSeconds(3);
+
+  private final Nodes nodes;
+  private final Operator operator;
+  private final BiConsumer<String, List<Integer>> notes;
+  private final Duration hold;
+
+  /**
+   * @param hold how long a fault lasts
+   */
+  Blows(Nodes nodes, Operator operator, BiConsumer<String, List<Integer>> notes, Duration hold) {
+    this.nodes = nodes;
+    this.operator = operator;
+    this.notes = notes;
+    this.hold = hold;
+  }
+
+  void note(String what, Integer... struck) {
+    notes.accept(what, List.of(struck));
+  }
+
+  void hold() {
+    Tasks.sleep(hold);
+  }
+
+  void rest() {
+    Tasks.sleep(CALM);
+  }
+
+  void awaitHealth() {
+    operator.await(
+        "the cluster to be healthy",
+        () -> {
+          nodes.requireRunning();
+          JsonNode status = operator.status();
+          return status.path("healthy").asBoolean(false)
+              && status.path("control").path("moving").asInt(0) == 0;
+        });
+  }
+
+  void crash(Integer... victims) {
+    kill(victims);
+    hold();
+    start(victims);
+  }
+
+  void kill(Integer... victims) {
+    nodes.requireRunning();
+    note("kill", victims);
+    nodes.kill(List.of(victims));
+  }
+
+  void start(Integer... victims) {
+    note("start", victims);
+    List.of(victims).forEach(nodes::start);
+  }
+
+  void freeze(int victim) {
+    pause(victim);
+    hold();
+    wake(victim);
+  }
+
+  void pause(int victim) {
+    note("freeze", victim);
+    nodes.signal(victim, "STOP");
+  }
+
+  void wake(int victim) {
+    note("wake", victim);
+    nodes.signal(victim, "CONT");
+  }
+
+  void restartGently(int node) {
+    note("stop", node);
+    if (!nodes.stop(node)) {
+      throw new CommandException("node " + node + " did not stop when it was asked to");
+    }
+    start(node);
+    rest();
+    awaitHealth();
+  }
+
+  /** Clients still reach the victim. */
+  void partition(int victim, boolean outgoing, boolean incoming) {
+    cutOff(victim, outgoing, incoming);
+    hold();
+    heal();
+  }
+
+  void cutOff(int victim, boolean outgoing, boolean incoming) {
+    note(outgoing && incoming ? "isolate" : outgoing ? "mute" : "deafen", victim);
+    for (int peer : nodes.all()) {
+      if (outgoing) {
+        nodes.relay().cut(victim, peer);
+      }
+      if (incoming) {
+        nodes.relay().cut(peer, victim);
+      }
+    }
+  }
+
+  void heal() {
+    note("heal the network");
+    nodes.relay().heal();
+  }
+}

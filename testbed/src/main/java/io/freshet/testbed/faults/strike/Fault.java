@@ -1,0 +1,61 @@
+package io.freshet.testbed.faults.strike;
+
+import java.util.EnumSet;
+import java.util.Locale;
+
+/** The faults that a local trial can run. */
+public enum Fault {
+  NONE,
+  KILL_SHARD_LEADER,
+  FREEZE_SHARD_LEADER,
+  KILL_CONTROL_LEADER,
+  FREEZE_CONTROL_LEADER,
+  KILL_ASSEMBLER,
+  FREEZE_ASSEMBLER,
+  KILL_CONNECTOR,
+  FREEZE_CONNECTOR,
+  KILL_SEARCH,
+  FREEZE_SEARCH,
+  KILL_MAJORITY,
+  KILL_ALL,
+  ROLLING_RESTART,
+  UPGRADE,
+  KILL_POSTGRES,
+  KILL_KAFKA,
+  LOSE_SLOT,
+  OVERLOAD,
+  CRASH_IN_REBUILD,
+  WIPED_DISK,
+  OLD_FILES,
+  OLD_SNAPSHOT,
+  DAMAGED_LOG,
+  DAMAGED_INDEX,
+  CRASH_IN_TRANSFER,
+  FULL_DISK,
+  ISOLATE_SHARD_LEADER,
+  ISOLATE_CONTROL_LEADER,
+  MUTE_LEADER,
+  DEAFEN_LEADER,
+  CUT_ONE_LINK,
+  CUT_ALL_LINKS,
+  RANDOM;
+
+  /** Whether changes must stay searchable within 5 s. */
+  public boolean isTimed() {
+    return compareTo(FREEZE_SEARCH) <= 0;
+  }
+
+  public boolean needsConnectors() {
+    return EnumSet.of(KILL_CONNECTOR, FREEZE_CONNECTOR, KILL_POSTGRES, KILL_KAFKA, LOSE_SLOT)
+        .contains(this);
+  }
+
+  public boolean needsRelay() {
+    return compareTo(ISOLATE_SHARD_LEADER) >= 0;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,180 @@
+package io.freshet.testbed.faults.strike;
+
+import io.freshet.testbed.faults.clients.Operator;
+import io.freshet.testbed.faults.clients.Traffic;
+import io.freshet.testbed.faults.outside.Outside;
+import io.freshet.testbed.load.Tasks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+
+/** Strikes the nodes of a trial. Each fault ends with all of them back, and the cluster healthy. */
+public final class Nemesis {
+  private static final int SURGE = 5;
+  private static final int RANDOM_ACTS = 12;
+
+  private final Nodes nodes;
+  private final Operator operator;
+  private final Random random;
+  private final Duration hold;
+  private final Blows blows;
+  private final Victims victims;
+  private final DiskFaults disks;
+  private final SourceFaults sources;
+
+  /**
+   * @param hold how long a fault lasts
+   */
+  public Nemesis(
+      Nodes nodes,
+      Outside outside,
+      Operator operator,
+      BiConsumer<String, List<Integer>> notes,
+      long seed,
+      Duration hold) {
+    this.nodes = nodes;
+    this.operator = operator;
+    this.hold = hold;
+    // Neighbouring seeds would give Random the same first draw.
+    random = new Random(new SplittableRandom(seed).nextLong());
+    blows = new Blows(nodes, operator, notes, hold);
+    victims = new Victims(nodes, operator, random);
+    disks = new DiskFaults(nodes, blows, victims);
+    sources = new SourceFaults(outside, operator, blows, victims);
+  }
+
+  public void awaitHealth() {
+    blows.awaitHealth();
+  }
+
+  public void strike(Fault fault, Traffic traffic) {
+    blows.rest();
+    try {
+      cause(fault, traffic);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    blows.awaitHealth();
+    blows.note("healthy");
+    blows.rest();
+    nodes.requireRunning();
+  }
+
+  private void cause(Fault fault, Traffic traffic) throws IOException {
+    switch (fault) {
+      case NONE -> blows.hold();
+      case KILL_SHARD_LEADER -> blows.crash(victims.shardLeader());
+      case FREEZE_SHARD_LEADER -> blows.freeze(victims.shardLeader());
+      case KILL_CONTROL_LEADER -> blows.crash(victims.controlLeader());
+      case FREEZE_CONTROL_LEADER -> blows.freeze(victims.controlLeader());
+      case KILL_ASSEMBLER -> blows.crash(victims.withRole("assembler"));
+      case FREEZE_ASSEMBLER -> blows.freeze(victims.withRole("assembler"));
+      case KILL_CONNECTOR -> sources.strikeConnectors(blows::crash);
+      case FREEZE_CONNECTOR -> sources.strikeConnectors(blows::freeze);
+      case KILL_SEARCH -> blows.crash(victims.withRole("search"));
+      case FREEZE_SEARCH -> blows.freeze(victims.withRole("search"));
+      case KILL_MAJORITY -> blows.crash(victims.majority().toArray(Integer[]::new));
+      case KILL_ALL -> blows.crash(nodes.all().toArray(Integer[]::new));
+      case ROLLING_RESTART -> nodes.all().forEach(blows::restartGently);
+      case UPGRADE -> nodes.all().forEach(this::upgrade);
+      case KILL_POSTGRES -> sources.crashPostgres();
+      case KILL_KAFKA -> sources.crashKafka();
+      case LOSE_SLOT -> sources.loseSlot();
+      case OVERLOAD -> overload(traffic);
+      case CRASH_IN_REBUILD -> crashInRebuild();
+      case WIPED_DISK -> disks.wipe();
+      case OLD_FILES, OLD_SNAPSHOT -> disks.restoreOld(fault == Fault.OLD_SNAPSHOT);
+      case DAMAGED_LOG -> disks.damage(victims.shardLeader(), "raft/log", _ -> true);
+      case DAMAGED_INDEX ->
+          disks.damage(victims.withRole("search"), "search", _ -> random.nextInt(8) == 0);
+      case CRASH_IN_TRANSFER -> disks.crashInTransfer();
+      case FULL_DISK -> disks.fill();
+      case ISOLATE_SHARD_LEADER -> blows.partition(victims.shardLeader(), true, true);
+      case ISOLATE_CONTROL_LEADER -> blows.partition(victims.controlLeader(), true, true);
+      case MUTE_LEADER -> blows.partition(victims.shardLeader(), true, false);
+      case DEAFEN_LEADER -> blows.partition(victims.shardLeader(), false, true);
+      case CUT_ONE_LINK -> cutOneLink();
+      case CUT_ALL_LINKS -> {
+        nodes.all().forEach(node -> blows.cutOff(node, true, true));
+        holdAndHeal();
+      }
+      case RANDOM -> strikeAtRandom();
+    }
+  }
+
+  private void upgrade(int node) {
+    nodes.upgrade(node);
+    blows.restartGently(node);
+    Tasks.sleep(hold.dividedBy(2));
+  }
+
+  private void overload(Traffic traffic) {
+    blows.note("raise the load " + SURGE + " times");
+    traffic.surge(SURGE);
+    blows.hold();
+    blows.note("lower the load");
+    traffic.surge(1);
+  }
+
+  /** Builds a second index while a search node dies, and a third while the control leader does. */
+  private void crashInRebuild() throws IOException {
+    String first = nodes.configuration();
+    String second = first.replace("title: text", "title: {type: text, phrases: false}");
+    rebuild(second, victims.withRole("search"));
+    blows.awaitHealth();
+    rebuild(first, victims.controlLeader());
+  }
+
+  private void rebuild(String configuration, int victim) {
+    long index = operator.configure(configuration);
+    blows.note("build index " + index);
+    blows.crash(victim);
+    operator.awaitIndex(index);
+  }
+
+  private void cutOneLink() {
+    int leader = victims.shardLeader();
+    int follower = victims.stagingOtherThan(leader);
+    blows.note("cut the link between", leader, follower);
+    nodes.relay().cut(leader, follower);
+    nodes.relay().cut(follower, leader);
+    holdAndHeal();
+  }
+
+  private void holdAndHeal() {
+    blows.hold();
+    blows.heal();
+  }
+
+  /** Short faults that overlap, with no wait for recovery between them. */
+  private void strikeAtRandom() {
+    for (int i = 0; i < RANDOM_ACTS; i++) {
+      int victim = victims.any();
+      Duration time = Duration.ofMillis(random.nextLong(100, hold.toMillis() / 2));
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          blows.kill(victim);
+          blows.start(victim);
+        }
+        case 1 -> {
+          blows.pause(victim);
+          Tasks.sleep(time);
+          blows.wake(victim);
+        }
+        case 2 -> blows.cutOff(victim, random.nextBoolean(), true);
+        case 3 -> blows.cutOff(victim, true, false);
+        default -> blows.note("rest");
+      }
+      Tasks.sleep(time);
+      nodes.requireRunning();
+      if (random.nextBoolean()) {
+        blows.heal();
+      }
+    }
+    holdAndHeal();
+  }
+}
