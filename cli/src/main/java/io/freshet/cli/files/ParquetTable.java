@@ -1,12 +1,15 @@
 package io.freshet.cli.files;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
@@ -19,10 +22,12 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -43,7 +48,8 @@ final class ParquetTable implements Table {
   private final List<String> header;
   private final int[] decoded;
   private final Sign[] signs;
-  private final RowReader rows;
+  private final Iterator<ParquetFileReader.RowReaderBuilder> parts;
+  private @Nullable RowReader rows;
   private long number;
 
   ParquetTable(Path path, Predicate<String> wanted) throws IOException {
@@ -60,11 +66,9 @@ final class ParquetTable implements Table {
               .map(ParquetTable::sign)
               .toArray(Sign[]::new);
       String[] names = IntStream.of(decoded).mapToObj(header::get).toArray(String[]::new);
-      rows =
-          file.buildRowReader()
-              .projection(
-                  names.length == 0 ? ColumnProjection.all() : ColumnProjection.columns(names))
-              .build();
+      ColumnProjection projection =
+          names.length == 0 ? ColumnProjection.all() : ColumnProjection.columns(names);
+      parts = parts(file).map(part -> part.projection(projection)).iterator();
     } catch (IOException | RuntimeException e) {
       throw unreadable(e);
     }
@@ -78,8 +82,13 @@ final class ParquetTable implements Table {
   @Override
   public @Nullable Row next() {
     try {
-      if (!rows.hasNext()) {
-        return null;
+      while (rows == null || !rows.hasNext()) {
+        if (!parts.hasNext()) {
+          verify(number == file.getFileMetaData().numRows(), "it has not as many rows as it says");
+          return null;
+        }
+        closeRows();
+        rows = parts.next().build();
       }
       rows.next();
       number++;
@@ -107,8 +116,32 @@ final class ParquetTable implements Table {
 
   @Override
   public void close() throws IOException {
-    rows.close();
+    closeRows();
     file.close();
+  }
+
+  private void closeRows() {
+    if (rows != null) {
+      rows.close();
+    }
+  }
+
+  /** The reader fails on a list in a row group without rows, so such groups are left out. */
+  private static Stream<ParquetFileReader.RowReaderBuilder> parts(ParquetFileReader file) {
+    List<RowGroup> groups = file.getFileMetaData().rowGroups();
+    if (groups.stream().allMatch(group -> group.numRows() > 0)) {
+      return Stream.of(file.buildRowReader());
+    }
+    return groups.stream()
+        .filter(group -> group.numRows() > 0)
+        .map(group -> {
+          long start = group.columns().getFirst().chunkStartOffset();
+          long bytes =
+              group.columns().stream()
+                  .mapToLong(column -> column.metaData().totalCompressedSize())
+                  .sum();
+          return file.buildRowReader().filter(RowGroupPredicate.byteRange(start, start + bytes));
+        });
   }
 
   private static JsonNode toJson(@Nullable Object value, Sign sign) {

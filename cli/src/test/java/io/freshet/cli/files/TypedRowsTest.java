@@ -181,6 +181,13 @@ class TypedRowsTest {
   }
 
   @Test
+  void readsParquetWhoseRowGroupsMayBeEmpty() throws Exception {
+    assertThat(read(resource("no-rows.parquet"), "tags:keyword")).isEmpty();
+    assertThat(read(resource("empty-groups.parquet"), "tags:keyword"))
+        .containsExactly("[\"1\", [\"a\"]]", "[\"2\", [\"b\"]]");
+  }
+
+  @Test
   void proposesTypesFromASample() throws IOException {
     Path file =
         write(
