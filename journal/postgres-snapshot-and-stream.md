@@ -80,3 +80,19 @@ real sources, 600 probes of each kind), in milliseconds until a search shows it:
 |---|---|---|
 | First, seed 1 | 49, 181, 357 | 49, 308, 509 |
 | At commit 2eab833, seed 20417 | 44, 133, 188 | 45, 146, 201 |
+
+## What the log does not say
+
+A second reading of the connector against PostgreSQL's behaviour found tables that were accepted, and then
+served wrongly. Each now has a test on a real server.
+
+| Case | Trouble | Now |
+|---|---|---|
+| A partition is attached, detached, dropped or truncated | No event names the root table | The partitions' files are part of the epoch's fingerprint. The sweep asks before it removes any row, since a truncated partition may be about to be loaded again. |
+| Inheritance | The snapshot reads the children, and the stream ignores them | Refused |
+| A deferrable unique id | Two rows that swap ids read as a final delete of one | Refused |
+| A partition without a replica identity | Publishing it breaks the user's own updates | Refused, with the fix |
+| `extra_float_digits` below 1, or nodes in different time zones | The same row has different text | Each connection sets both |
+
+The fingerprint is blunt: a new empty partition, or a `VACUUM FULL` of one, costs a snapshot. The id must be
+unique by itself, so only tables partitioned by id are concerned, and those seldom change their partitions.

@@ -29,7 +29,8 @@ final class Catalog {
       select c.oid, format('%I.%I', n.nspname, c.relname), c.relpersistence = 'p'
           and c.relkind in ('r', 'p'), c.relreplident = 'f',
         has_table_privilege(c.oid, 'select'), pg_has_role(c.relowner, 'usage'),
-        row_security_active(c.oid)
+        row_security_active(c.oid), c.relkind = 'p',
+        c.relkind = 'r' and exists (select from pg_inherits where inhparent = c.oid)
       from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = to_regclass(?)
       """;
 
@@ -38,7 +39,7 @@ final class Catalog {
       select a.attname, quote_ident(a.attname), coalesce(b.typname, t.typname),
         concat_ws(':', a.attnum, a.atttypid, a.atttypmod), a.attgenerated <> '',
         exists (select from pg_index i where i.indrelid = c.oid and i.indisunique and i.indisvalid
-          and i.indnkeyatts = 1 and i.indkey[0] = a.attnum and i.indpred is null),
+          and i.indimmediate and i.indnkeyatts = 1 and i.indkey[0] = a.attnum and i.indpred is null),
         c.relreplident = 'f' or exists (select from pg_index i where i.indrelid = c.oid
           and a.attnum = any(i.indkey[0:i.indnkeyatts - 1])
           and (c.relreplident = 'd' and i.indisprimary or c.relreplident = 'i' and i.indisreplident))
@@ -59,6 +60,20 @@ final class Catalog {
       where p.pubname = ? and c.oid = ?
       """;
 
+  /** Each partition, what tells its rows from those before a truncation, and if it logs its key. */
+  private static final String PARTITIONS =
+      """
+      select c.oid::regclass::text, concat_ws(':', c.oid, c.relfilenode), c.relpersistence = 'p',
+        c.relreplident = 'f' or not ? and exists (select from pg_index i join pg_attribute a
+          on a.attrelid = c.oid and a.attnum = any(i.indkey[0:i.indnkeyatts - 1])
+          where i.indrelid = c.oid and a.attname = ? and (c.relreplident = 'd' and i.indisprimary
+            or c.relreplident = 'i' and i.indisreplident))
+      from pg_partition_tree(?::oid::regclass) t join pg_class c on c.oid = t.relid
+      where t.isleaf order by c.oid
+      """;
+
+  private record Partition(String name, String identity, boolean logged, boolean identifies) {}
+
   private record Relation(
       long oid,
       String name,
@@ -66,20 +81,24 @@ final class Catalog {
       boolean fullIdentity,
       boolean readable,
       boolean owned,
-      boolean filtered) {}
+      boolean filtered,
+      boolean partitioned,
+      boolean inherited) {}
 
   private record Attribute(
       Table.Column column, boolean generated, boolean unique, boolean identifies) {}
 
   private final Connection connection;
   private final String publication;
-  private final boolean managed;
-  private final List<Source.Problem> problems = new ArrayList<>();
+
+  private final Set<Source.Problem> problems = new LinkedHashSet<>();
   private final List<Table> tables = new ArrayList<>();
   private final Set<String> unpublished = new LinkedHashSet<>();
   private final List<Object> identities = new ArrayList<>();
+  private final List<String> partitions = new ArrayList<>();
   private final String role;
   private final boolean publicationExists;
+  private boolean mayPublish;
 
   /**
    * @param managed whether the connector may create the publication, and add tables to it
@@ -88,17 +107,29 @@ final class Catalog {
       throws SQLException {
     this.connection = connection;
     this.publication = publication;
-    this.managed = managed;
+
     role = value("select quote_ident(current_user)");
     checkServer();
     publicationExists = checkPublication();
+    mayPublish =
+        managed
+            && (publicationExists
+                || holds("select has_database_privilege(current_database(), 'create')"));
     for (TableMapping mapping : mappings) {
       readTable(mapping);
     }
+    // One statement for all the tables, since a publication can be created only once.
+    require(
+        unpublished.isEmpty() || mayPublish,
+        String.join(", ", unpublished)
+            + (unpublished.size() == 1 ? " is" : " are")
+            + " not in publication "
+            + publication,
+        "as the owner: " + publishing() + ";");
   }
 
   List<Source.Problem> problems() {
-    return problems;
+    return List.copyOf(problems);
   }
 
   List<Table> tables() {
@@ -107,7 +138,11 @@ final class Catalog {
 
   /** Changes whenever rows that staging holds may differ from what a snapshot would now give. */
   String fingerprint() {
-    return Hashing.farmHashFingerprint64().hashString(identities.toString(), UTF_8).toString();
+    return hash(identities) + (partitions.isEmpty() ? "" : Epoch.PARTITIONS + hash(partitions));
+  }
+
+  private static String hash(List<?> parts) {
+    return Hashing.farmHashFingerprint64().hashString(parts.toString(), UTF_8).toString();
   }
 
   /** Adds the tables that the connector's own publication lacks, and says if there were any. */
@@ -116,7 +151,7 @@ final class Catalog {
       return false;
     }
     try (Statement statement = connection.createStatement()) {
-      statement.execute(publishing(String.join(", ", unpublished)));
+      statement.execute(publishing());
     }
     return true;
   }
@@ -188,7 +223,9 @@ final class Catalog {
                     row.getBoolean(4),
                     row.getBoolean(5),
                     row.getBoolean(6),
-                    row.getBoolean(7)),
+                    row.getBoolean(7),
+                    row.getBoolean(8),
+                    row.getBoolean(9)),
             mapping.table());
     if (found.isEmpty()) {
       require(false, "there is no table " + mapping.table(), "create it, or correct its name");
@@ -209,12 +246,46 @@ final class Catalog {
         table.fullIdentity() || mapping.group().link() == null,
         name + " feeds a linked group, which needs whole rows in the log",
         "ALTER TABLE " + name + " REPLICA IDENTITY FULL;");
+    require(
+        !table.inherited(),
+        "other tables inherit from "
+            + name
+            + ", and the log does not count their changes as its own",
+        "map a table without children, or use declarative partitions");
+    if (table.partitioned()) {
+      readPartitions(mapping, table);
+    }
     List<Table.Column> columns = readColumns(mapping, table);
     tables.add(new Table(mapping, table.oid(), name, columns));
     identities.add(List.of(table.oid(), mapping.group().id(), membership(table, columns)));
     columns.forEach(column -> identities.add(column.identity()));
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
+    }
+  }
+
+  /** The log says nothing when a partition is attached, detached, dropped or truncated. */
+  private void readPartitions(TableMapping mapping, Relation table) throws SQLException {
+    for (Partition partition :
+        Database.query(
+            connection,
+            PARTITIONS,
+            row ->
+                new Partition(
+                    row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
+            Boolean.toString(mapping.group().link() != null),
+            mapping.idColumn(),
+            Long.toString(table.oid()))) {
+      String name = partition.name();
+      require(
+          partition.logged(),
+          name + " is not a logged table",
+          "ALTER TABLE " + name + " SET LOGGED;");
+      require(
+          partition.identifies(),
+          "the change log would say too little of the rows of the partition " + name,
+          "ALTER TABLE " + name + " REPLICA IDENTITY FULL;");
+      partitions.add(partition.identity());
     }
   }
 
@@ -257,7 +328,7 @@ final class Catalog {
       String column = id.column().quoted();
       require(
           id.unique(),
-          table.name() + "." + column + " is not unique",
+          table.name() + "." + column + " is not unique, or only at commit",
           "CREATE UNIQUE INDEX ON " + table.name() + " (" + column + ");");
       require(
           id.identifies(),
@@ -283,20 +354,23 @@ final class Catalog {
           "publish the table without a WHERE clause or a column list");
       return found.getFirst().getKey();
     }
-    boolean allowed =
-        managed
-            && table.owned()
-            && (publicationExists
-                || holds("select has_database_privilege(current_database(), 'create')"));
-    require(
-        allowed,
-        table.name() + " is not in publication " + publication,
-        "as the table's owner: " + publishing(table.name()) + ";");
-    unpublished.add(table.name());
+    if (table.partitioned()
+        && Database.column(
+                connection, "select pubviaroot from pg_publication where pubname = ?", publication)
+            .contains("f")) {
+      require(
+          false,
+          "publication " + publication + " reports partitions, not their table " + table.name(),
+          "ALTER PUBLICATION " + publication + " SET (publish_via_partition_root = true);");
+    } else {
+      mayPublish &= table.owned();
+      unpublished.add(table.name());
+    }
     return "";
   }
 
-  private String publishing(String names) {
+  private String publishing() {
+    String names = String.join(", ", unpublished);
     return publicationExists
         ? "ALTER PUBLICATION " + publication + " ADD TABLE " + names
         : "CREATE PUBLICATION %s FOR TABLE %s WITH (publish_via_partition_root = true)"

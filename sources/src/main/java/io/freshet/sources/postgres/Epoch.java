@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the server's identity and timeline, and the fingerprint of the tables
  * @param start the position at which the slot began, which is the snapshot's version
  * @param acknowledged a recent position, to notice a server that was put back in time
- * @param note in a paused phase, what happened
+ * @param note in a paused phase, what happened; until the sweep, why it may remove nothing unasked
  */
 record Epoch(
     long number,
@@ -21,6 +21,9 @@ record Epoch(
     Phase phase,
     Cursor cursor,
     String note) {
+
+  /** In an origin, comes before the fingerprint of the tables' partitions. */
+  static final String PARTITIONS = "+";
 
   enum Phase {
     /** It has no slot, or is not to be used any more. */
@@ -41,8 +44,19 @@ record Epoch(
    */
   record Cursor(List<Integer> done, @Nullable String after) {}
 
-  static Epoch unborn(long number, String origin) {
-    return new Epoch(number, origin, 0, 0, Phase.VOID, new Cursor(List.of(), null), "");
+  static Epoch unborn(long number, String origin, @Nullable Epoch before) {
+    boolean doubtful =
+        before != null
+            && (!partitionsOf(before.origin).equals(partitionsOf(origin))
+                || (!before.note.isEmpty()
+                    && (before.phase == Phase.SNAPSHOT || before.phase == Phase.SWEEP)));
+    String note = doubtful ? "A partition was truncated, detached or dropped. " : "";
+    return new Epoch(number, origin, 0, 0, Phase.VOID, new Cursor(List.of(), null), note);
+  }
+
+  private static String partitionsOf(String origin) {
+    int start = origin.indexOf(PARTITIONS);
+    return start < 0 ? "" : origin.substring(start);
   }
 
   Version snapshotVersion() {

@@ -122,7 +122,7 @@ final class Slots {
   private Epoch begin(Connection replication, String origin)
       throws SQLException, InterruptedException {
     long number = lastEpoch.update(last -> last == null ? 1 : last + 1);
-    Epoch unborn = Epoch.unborn(number, origin);
+    Epoch unborn = Epoch.unborn(number, origin, current());
     stored.update(old -> old != null && old.number() > number ? old : unborn);
     dropBefore(replication, number);
     String start =

@@ -36,7 +36,7 @@ final class Snapshot {
       switch (epoch.phase()) {
         case SNAPSHOT -> {
           copyTables(epoch.cursor());
-          session.update(now -> now.moved(Epoch.Phase.SNAPSHOT, Epoch.Phase.SWEEP, ""));
+          session.update(now -> now.moved(Epoch.Phase.SNAPSHOT, Epoch.Phase.SWEEP, now.note()));
         }
         case SWEEP, SWEEP_APPROVED -> sweep(epoch.phase());
         case SWEEP_PAUSED -> session.pause(epoch);

@@ -50,11 +50,13 @@ final class Sweep {
       }
     });
     for (int i = 0; i < tables.size(); i++) {
-      if (2 * gone[i] > held[i]) {
-        return ("%d of the %d items that came from %s are no longer in it. Live changes go on, but"
-                + " nothing was removed. Put the rows back, or accept that they are gone for good;"
-                + " then resume the source")
-            .formatted(gone[i], held[i], tables.get(i).name());
+      String caution = session.epoch.note();
+      if (2 * gone[i] > held[i] || (gone[i] > 0 && !caution.isEmpty())) {
+        return caution
+            + ("%d of the %d items that came from %s are no longer in it. Live changes go on, but"
+                    + " nothing was removed. Put the rows back, or accept that they are gone for good;"
+                    + " then resume the source")
+                .formatted(gone[i], held[i], tables.get(i).name());
       }
     }
     return null;

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,8 +95,17 @@ public final class Database {
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("assumeMinServerVersion", "10");
     properties.putAll(needed);
-    return requireNonNull(
-        new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
+    Connection connection =
+        requireNonNull(
+            new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
+    // The text of a value must depend neither on the node's time zone nor on the server's rounding.
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("set timezone = 'UTC'; set extra_float_digits = 1");
+    } catch (SQLException e) {
+      abort(connection);
+      throw e;
+    }
+    return connection;
   }
 
   private static String unescape(String part) {

@@ -153,7 +153,7 @@ class PostgresAuditTest extends PostgresFixture {
   }
 
   @Test
-  void theItemsOfADetachedPartitionAreDeletedOnlyWhenTheAuditIsAskedFor() {
+  void theItemsOfAPartitionedTableAreDeletedOnlyWhenTheAuditIsAskedFor() {
     sql(
         """
         drop table videos;
@@ -163,7 +163,7 @@ class PostgresAuditTest extends PostgresFixture {
         """);
     sql(ROWS);
     start(5000);
-    sql("alter table videos detach partition few");
+    withNoEvent("delete from few");
 
     Rig.eventually(() -> assertThat(progress().unchecked()).isGreaterThanOrEqualTo(4));
     expectTitle("v1", "title 1");

@@ -241,4 +241,85 @@ class PostgresSnapshotTest extends PostgresFixture {
     Files.writeString(secret, server.password());
     catchUp();
   }
+
+  @Test
+  void statementsThatTheCheckPrintsCanAllBePasted() {
+    sql(
+        "create table ratings (id text primary key, stars bigint);"
+            + "create role pasting login password '%s'".formatted(server.password()));
+    String yaml =
+        yaml()
+                .replace(server.url(database), server.url("pasting", database))
+                .replace(
+                    "groups:",
+                    "groups:\n  rating: {fields: {stars: long}}\n  name: {fields: {name: text}}")
+            + "      - {table: ratings, group: rating}\n      - {table: videos, group: name}\n";
+
+    List<Finding> findings = Sources.check(Configuration.parse(yaml));
+    findings.forEach(finding -> sql(finding.fix().replace("as the owner: ", "")));
+
+    assertThat(findings).hasSize(4);
+    assertThat(Sources.check(Configuration.parse(yaml))).isEmpty();
+  }
+
+  @Test
+  void checkRefusesTablesWhoseChangesTheLogWouldMisreport() {
+    sql("create table child () inherits (videos)");
+    assertThat(problems()).contains("other tables inherit from public.videos");
+
+    // Two rows may swap such ids, which would read as a delete of one.
+    sql(
+        "drop table videos cascade; create table videos (id text unique deferrable, name text, body text);"
+            + "alter table videos replica identity full");
+    assertThat(problems()).contains("is not unique, or only at commit");
+
+    sql(
+        """
+        drop table videos;
+        create table videos (id text unique, name text, body text) partition by range (id);
+        create unlogged table rest partition of videos default;
+        alter table videos replica identity full;
+        create publication freshet_db for table videos
+        """);
+    assertThat(problems())
+        .contains(
+            "ALTER TABLE rest SET LOGGED",
+            "ALTER TABLE rest REPLICA IDENTITY FULL",
+            "SET (publish_via_partition_root = true)")
+        .doesNotContain("ADD TABLE");
+  }
+
+  @Test
+  void partitionsThatComeAndGoAreNoticedThoughTheLogIsSilent() {
+    sql(
+        """
+        drop table videos;
+        create table videos (id text primary key, name text, body text) partition by range (id);
+        create table low partition of videos for values from ('a') to ('b');
+        create table rest partition of videos for values from ('b') to ('x');
+        insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old');
+        create table high (like videos including all);
+        insert into high values ('x', 'attached')
+        """);
+    startStreaming();
+
+    sql("alter table videos attach partition high for values from ('x') to ('z')");
+    expectTitle("x", "attached");
+    rig.expectState("db", "running", "");
+
+    sql("truncate low");
+    rig.expectState("db", "paused", "A partition was truncated, detached or dropped. 1 of the 4");
+    expectTitle("a", "old");
+    rig.sources.resume("db").join();
+    rig.expect("a", "catalog", "deleted");
+    rig.expectState("db", "running", "");
+
+    sql("alter table videos detach partition high");
+    rig.expectState("db", "paused", "1 of the 3");
+    expectTitle("x", "attached");
+  }
+
+  private String problems() {
+    return Sources.check(Configuration.parse(yaml())).toString();
+  }
 }
