@@ -65,3 +65,16 @@ the first and the fourth round of 5,000, on a heavily loaded machine:
 
 `HttpURLConnection` keeps five idle connections to a host unless a JVM-wide property says otherwise, and
 has no deadline for a whole request. Apache's client has both, at nearly the same cost.
+
+## Who goes first at the primary
+
+In 0.1.0 each group had its own budget, so a takedown could wait while a backlog of harmless lookups spent
+another group's share of the same server. Groups that name one server now pool their rates, and a group that can
+hide an item takes the next turn whenever it is waiting. A separate setting that names the pool would be more
+explicit, but the default would have stayed wrong. The price: one group may use more than its own
+`primary_per_second`, though the server never sees more than the sum.
+
+## HTTPS
+
+It had never been run. It worked, but a private authority could only be trusted through the JVM's options, and
+the refusal was a line of PKIX class names. Hence `ca_file`, and a message that names it.

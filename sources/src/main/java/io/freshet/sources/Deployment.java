@@ -7,9 +7,11 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.SourceAudits;
+import io.freshet.sources.resolve.Budget;
 import io.freshet.sources.resolve.Deriver;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.resolve.LookupCheck;
+import io.freshet.sources.resolve.LookupSettings;
 import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +52,12 @@ final class Deployment implements Running {
     this.context = context;
     meters = environment.meters();
     blocks = new Blocks(context.configuration());
+    Function<LookupSettings, Budget> budgets =
+        Budget.byPrimary(blocks.lookups.values(), this::share);
     blocks.lookups.forEach((group, settings) ->
         lookups.put(
-            group, new Lookup(environment, context.configuration(), settings, this::share)));
+            group,
+            new Lookup(environment, context.configuration(), settings, budgets.apply(settings))));
     blocks.derivations.forEach(
         (group, settings) -> derivers.put(group, new Deriver(settings, meters)));
     audits = new SourceAudits(context, checks(), meters);

@@ -49,6 +49,7 @@ public final class DeriveSettings {
         "builtin",
         "url",
         "headers",
+        "ca_file",
         "paths",
         "batch_size",
         "concurrency",
@@ -61,8 +62,7 @@ public final class DeriveSettings {
     }
     Duration timeout =
         Duration.ofMillis(Settings.integer(block.get("timeout_ms"), 1, 60_000, 10_000));
-    HttpService.Address address =
-        HttpService.Address.read(block.get("url"), block.get("headers"), timeout);
+    HttpService.Address address = HttpService.Address.read(block.get("url"), block, timeout);
     Setting paths = Settings.optionalBlock(block.get("paths"), "items", "id", "fields");
     HttpDeriver.Exchange exchange =
         new HttpDeriver.Exchange(

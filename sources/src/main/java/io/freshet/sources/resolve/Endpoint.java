@@ -69,7 +69,7 @@ public final class Endpoint<Q, R> implements Running {
   private final String name;
   private final Transport<Q, R> transport;
   private final Limits limits;
-  private final Budget budget;
+  private final Budget.Account budget;
   private final Semaphore openRequests;
   private final CircuitBreaker<Object> breaker =
       CircuitBreaker.builder().withFailureThreshold(12).withDelay(Duration.ofMillis(500)).build();
@@ -81,7 +81,7 @@ public final class Endpoint<Q, R> implements Running {
   private volatile String lastFailure = "";
   private boolean closed;
 
-  public Endpoint(String name, Transport<Q, R> transport, Limits limits, Budget budget) {
+  public Endpoint(String name, Transport<Q, R> transport, Limits limits, Budget.Account budget) {
     this.name = name;
     this.transport = transport;
     this.limits = limits;
@@ -120,9 +120,12 @@ public final class Endpoint<Q, R> implements Running {
         boolean affordable = budget.awaitTurn();
         List<Ask<Q, R>> batch = nextBatch();
         if (affordable && !batch.isEmpty() && breaker.tryAcquirePermit()) {
-          budget.sent();
+
           Thread.startVirtualThread(() -> request(batch));
         } else {
+          if (affordable) {
+            budget.unused();
+          }
           openRequests.release();
           fail(batch, affordable ? new UnavailableException(lastFailure) : busy());
         }

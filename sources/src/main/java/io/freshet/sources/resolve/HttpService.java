@@ -26,11 +26,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
-import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.impl.classic.HttpClients;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -40,28 +38,28 @@ import tools.jackson.databind.JsonNode;
 final class HttpService {
   static final String ID = "{id}";
   private static final int MAX_REPLY_BYTES = 32 << 20;
+  private static final Duration REREAD = Duration.ofSeconds(10);
   private static final PercentEscaper ESCAPER = new PercentEscaper("-_.~", false);
   private static final Set<Integer> ABOUT_THE_CONTENT = Set.of(400, 413, 422, 500);
   private static final Set<String> RESERVED_HEADERS = Set.of("content-length", "transfer-encoding");
 
-  /** It follows no redirect and retries nothing. Endpoints bound the open requests. */
-  private static final Supplier<CloseableHttpClient> CLIENT =
-      Suppliers.memoize(() ->
-          HttpClients.createMinimal(
-              PoolingHttpClientConnectionManagerBuilder.create()
-                  .setMaxConnTotal(Integer.MAX_VALUE)
-                  .setMaxConnPerRoute(Integer.MAX_VALUE)
-                  .setDefaultConnectionConfig(
-                      ConnectionConfig.custom()
-                          .setConnectTimeout(10, TimeUnit.SECONDS)
-                          .setValidateAfterInactivity(1, TimeUnit.SECONDS)
-                          .build())
-                  .build()));
-
-  /** Where a service is. The URL and the headers may refer to secrets. */
-  record Address(String url, Map<String, String> headers, Duration timeout) {
-    static Address read(Setting url, Setting headers, Duration timeout) {
-      Address address = new Address(url.text(), Settings.textMap(headers), timeout);
+  /**
+   * Where a service is. The URL and the headers may refer to secrets.
+   *
+   * @param caFile holds the authorities to trust; if empty, the JVM's are
+   */
+  record Address(String url, Map<String, String> headers, String caFile, Duration timeout) {
+    /**
+     * @param block may hold {@code headers} and {@code ca_file}
+     */
+    static Address read(Setting url, Setting block, Duration timeout) {
+      Setting headers = block.get("headers");
+      Address address =
+          new Address(
+              url.text(),
+              Settings.textMap(headers),
+              Settings.text(block.get("ca_file"), ""),
+              timeout);
       try {
         if (!Secrets.startsWithReference(address.url)) {
           uri(Secrets.withStandIns(address.url).replace(ID, "a"));
@@ -100,11 +98,13 @@ final class HttpService {
 
   private final Duration timeout;
   private final Supplier<Address> expanded;
+  private final Supplier<CloseableHttpClient> client;
 
   HttpService(Address address, Secrets secrets) {
     timeout = address.timeout();
-    expanded =
-        Suppliers.memoizeWithExpiration(() -> expand(address, secrets), Duration.ofSeconds(10));
+    expanded = Suppliers.memoizeWithExpiration(() -> expand(address, secrets), REREAD);
+    client =
+        Suppliers.memoizeWithExpiration(() -> HttpClientPool.trusting(address.caFile()), REREAD);
   }
 
   Reply get(ItemId id) throws IOException {
@@ -147,17 +147,20 @@ final class HttpService {
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
         .exceptionallyAsync(_ -> request.cancel(), Thread::startVirtualThread);
     try {
-      return CLIENT.get().execute(request, HttpService::read);
+      return client.get().execute(request, HttpService::read);
     } catch (ConnectException e) {
       throw new IOException("cannot connect");
+    } catch (SSLException e) {
+      throw new IOException(request.isCancelled() ? silence() : HttpClientPool.explain(e));
     } catch (IOException | IllegalStateException e) {
-      throw new IOException(
-          request.isCancelled()
-              ? "no answer within " + timeout.toMillis() + " ms"
-              : Activity.describe(e));
+      throw new IOException(request.isCancelled() ? silence() : Activity.describe(e));
     } finally {
       ended.complete(true);
     }
+  }
+
+  private String silence() {
+    return "no answer within " + timeout.toMillis() + " ms";
   }
 
   private static Reply read(ClassicHttpResponse response) throws IOException {
@@ -176,7 +179,7 @@ final class HttpService {
     Map<String, String> headers = new LinkedHashMap<>();
     address.headers().forEach((name, value) -> headers.put(name, secrets.expand(value)));
     headers.forEach(HttpService::checkHeader);
-    return new Address(secrets.expand(address.url()), headers, address.timeout());
+    return new Address(secrets.expand(address.url()), headers, address.caFile(), address.timeout());
   }
 
   private static void checkHeader(String name, String value) {

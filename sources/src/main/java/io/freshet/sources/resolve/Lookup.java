@@ -13,7 +13,6 @@ import io.freshet.sources.support.Running;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,26 +37,26 @@ public final class Lookup implements Payer, Running {
   private final ReplicaLag lag = new ReplicaLag();
 
   /**
-   * @param share the part of the primary's budget that is this node's
+   * @param budget this node's, for the group's primary
    */
   public Lookup(
       Environment environment,
       Configuration configuration,
       LookupSettings settings,
-      DoubleSupplier share) {
+      Budget budget) {
     this.configuration = configuration;
     group = settings.group.id();
     fenced = environment.has(Defence.LOOKUP_FENCE);
     activity = new Activity(settings.group.name(), "lookup", environment.meters());
     activity.enter("running", "");
     replica = open("url", settings.replica, Budget.UNLIMITED, activity);
-    Budget budget = new Budget(() -> settings.primaryPerSecond * share.getAsDouble());
+    Budget.Account account = budget.account(settings.group.canHide());
     primary =
-        settings.primary == null ? null : open("primary_url", settings.primary, budget, activity);
+        settings.primary == null ? null : open("primary_url", settings.primary, account, activity);
   }
 
   private static Endpoint<ItemId, Found> open(
-      String name, LookupSettings.Copy copy, Budget budget, Activity activity) {
+      String name, LookupSettings.Copy copy, Budget.Account budget, Activity activity) {
     return new Endpoint<>(name, copy.transport().apply(activity.secrets()), copy.limits(), budget);
   }
 

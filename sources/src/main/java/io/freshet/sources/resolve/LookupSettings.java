@@ -11,6 +11,9 @@ import io.freshet.sources.support.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A group's {@code lookup} block. */
@@ -21,11 +24,18 @@ public final class LookupSettings {
 
   private static final int MAX_BATCH = 10_000;
 
+  /** A reference to a secret is taken whole, since the path of a file has slashes. */
+  private static final Pattern AUTHORITY =
+      Pattern.compile("(?:[a-z:]+://)?((?:\\$\\{[^}]*}|[^/?])++)");
+
   final GroupSpec group;
   final Copy replica;
   final @Nullable Copy primary;
   final int primaryPerSecond;
   final int auditPerSecond;
+
+  /** The primary's host and port, as written; empty if there is no primary. */
+  final String primaryServer;
 
   /**
    * @throws InvalidInputException naming the cause and the place
@@ -33,18 +43,18 @@ public final class LookupSettings {
   public LookupSettings(Setting block, GroupSpec group) {
     this.group = group;
     boolean sql = block.get("query").isGiven();
-    List<String> own = sql ? List.of("user", "password") : List.of("headers", "paths");
-    block.allowOnly(
-        "url",
-        "primary_url",
-        "primary_per_second",
-        "audit_per_second",
-        "batch_size",
-        "concurrency",
-        "timeout_ms",
-        "query",
-        own.get(0),
-        own.get(1));
+    List<String> own = sql ? List.of("user", "password") : List.of("headers", "paths", "ca_file");
+    List<String> common =
+        List.of(
+            "url",
+            "primary_url",
+            "primary_per_second",
+            "audit_per_second",
+            "batch_size",
+            "concurrency",
+            "timeout_ms",
+            "query");
+    block.allowOnly(Stream.concat(common.stream(), own.stream()).toArray(String[]::new));
     Setting primaryUrl = block.get("primary_url");
     Setting budget = block.get("primary_per_second");
     if (budget.isGiven() && !primaryUrl.isGiven()) {
@@ -56,6 +66,13 @@ public final class LookupSettings {
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     primaryPerSecond = Settings.integer(budget, 1, 1_000_000, 100);
     auditPerSecond = Settings.auditRate(block);
+    primaryServer = primaryUrl.isGiven() ? serverOf(primaryUrl.text()) : "";
+  }
+
+  private static String serverOf(String url) {
+    Matcher authority = AUTHORITY.matcher(url);
+    String server = authority.lookingAt() ? authority.group(1) : url;
+    return server.substring(server.lastIndexOf('@') + 1);
   }
 
   private static Copy sqlCopy(Setting block, Setting url, GroupSpec group) {
@@ -72,8 +89,7 @@ public final class LookupSettings {
     if (url.text().matches("(jdbc:)?postgres.*")) {
       throw block.get("query").error("missing; a lookup in PostgreSQL needs a query");
     }
-    HttpService.Address address =
-        HttpService.Address.read(url, block.get("headers"), timeout(block));
+    HttpService.Address address = HttpService.Address.read(url, block, timeout(block));
     Setting paths =
         Settings.optionalBlock(block.get("paths"), "items", "id", "version", "fields", "deleted");
     JsonMapping mapping = JsonMapping.read(paths, group, "fields");

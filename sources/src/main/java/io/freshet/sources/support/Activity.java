@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -88,6 +89,12 @@ public final class Activity {
   public synchronized State state() {
     boolean recent = System.nanoTime() - problemAt < PROBLEM_SHOWN_NANOS;
     return recent && !state.name().equals("paused") ? new State("retrying", problem) : state;
+  }
+
+  /** Whether TLS failed because no trusted authority had signed the server's certificate. */
+  public static boolean isUntrustedServer(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(CertPathBuilderException.class::isInstance);
   }
 
   /** The messages of a failure and its causes, without the wrappers that futures add. */

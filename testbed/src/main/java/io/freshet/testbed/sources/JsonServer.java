@@ -3,7 +3,9 @@ package io.freshet.testbed.sources;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,31 @@ public final class JsonServer implements AutoCloseable {
   private final Vertx vertx =
       Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
   private final Function<Request, Reply> handler;
+  private final String scheme;
   private final int port;
 
   public JsonServer(Function<Request, Reply> handler) {
+    this(handler, new HttpServerOptions());
+  }
+
+  /** Serves HTTPS. */
+  public JsonServer(Function<Request, Reply> handler, Certificates certificates) {
+    this(
+        handler,
+        new HttpServerOptions()
+            .setSsl(true)
+            .setKeyCertOptions(
+                new PemKeyCertOptions()
+                    .setCertPath(certificates.certificate().toString())
+                    .setKeyPath(certificates.key().toString())));
+  }
+
+  private JsonServer(Function<Request, Reply> handler, HttpServerOptions options) {
     this.handler = handler;
+    scheme = options.isSsl() ? "https" : "http";
     port =
         vertx
-            .createHttpServer()
+            .createHttpServer(options)
             .requestHandler(request ->
                 request
                     .body()
@@ -44,7 +64,7 @@ public final class JsonServer implements AutoCloseable {
   }
 
   public String url() {
-    return "http://127.0.0.1:" + port;
+    return scheme + "://127.0.0.1:" + port;
   }
 
   private void answer(HttpServerRequest request, Buffer body) {

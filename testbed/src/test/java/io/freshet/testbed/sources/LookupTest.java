@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -254,6 +255,35 @@ class LookupTest {
         rig.expect(awkward, "moderation", "{'state':'new'}");
       }
     }
+  }
+
+  @Test
+  void groupThatCanHideAnItemGoesFirstOnASharedPrimary() {
+    handler = request -> request.uri().startsWith("/replica") ? found(6, "stale") : found(7, "ok");
+    String lookup = BOTH + ", primary_per_second: ";
+    String labels =
+        "  labels: {fields: {state: keyword}, lookup: {%s}}\n"
+            .formatted((lookup + 39).replace("SERVICE", service.url()));
+    rig = new Rig(yaml(lookup + 1) + labels, folder).start();
+    List<Change.Announce> backlog =
+        IntStream.range(0, 2000)
+            .mapToObj(n ->
+                new Change.Announce(ItemId.of("label" + n), rig.group("labels"), Version.of(7)))
+            .toList();
+    rig.sources.write(rig.node.configuration(), Origin.live("test"), backlog).join();
+    Rig.eventually(() -> assertThat(count("/primary/label")).isPositive());
+
+    announceAndAwait("verdict", 40);
+
+    String order =
+        requests.stream()
+            .filter(request -> request.uri().startsWith("/primary/"))
+            .map(request -> request.uri().contains("verdict") ? "v" : "l")
+            .collect(Collectors.joining());
+    String meanwhile = order.substring(order.indexOf('v'), order.lastIndexOf('v'));
+    assertThat(meanwhile.replace("v", "").length()).as(order).isLessThan(20);
+    long labelled = count("/primary/label");
+    Rig.eventually(() -> assertThat(count("/primary/label")).isGreaterThan(labelled));
   }
 
   private void start(String lookup) {
