@@ -35,13 +35,52 @@ When only the item can be read (broken JSON under a good key), there is nothing 
 | Announce a fifth part above the stored version | Sources have at most four parts, so it is below anything they can send next. But a replay after a crash would withhold whatever newer value had arrived since. |
 | **The same, recorded in the letter first** | Chosen. A replay finds the letter, and announces the same version again. |
 
-## The cap
+## Where letters live
 
-Letters were first capped at 100,000 a source, which would have filled the control group's 32 MiB and
-left no room for new checkpoints, jobs and keys. One wrong path in a mapping makes every event a dead letter, so
-that is an ordinary mistake. The caps are now 2,500 and 5,000, with long events for the first 500
-only. Past them the value is still withheld, but the event is only in its source. That is a real
-limit on "kept durably"; the way out would be to keep letters in staging's shards.
+One wrong path in a mapping makes every event a dead letter, so a flood is an ordinary mistake. 0.1.0 kept
+letters in the control group's 32 MiB, capped them at 2,500 a source, and dropped the rest.
+
+| Option (weighed; only the last was built) | Trouble |
+|---|---|
+| Keep only ranges of offsets, and read the topic again | Retention deletes the events, and a change log cannot be read twice. |
+| A Raft group of their own | It needs its own placement, healing and upgrade. |
+| Rows with reserved ids | Each takes a sequence and wakes the assembler, and a row can never be removed. |
+| Side keys, spread over all shards | Every list and every `status` asks every shard. |
+| **Side keys in the shard of the source's name** | Chosen. One shard's disks carry a source's flood. |
+
+Letters ride in the shard's log as one more source of live writes, so admission keeps them fair. They take
+no sequence. An ordinary change pays one test of a flag for each batch.
+
+Some bound is needed, or a mistake fills a shard's disks. At the bound, "never blocks" and "never lost"
+cannot both hold. The source waits, at 8 GiB, since being throttled is allowed and dropping is not.
+
+A replica on 0.1.0 would skip the new entries, and could lead the shard after its upgrade without them. So
+letters go to the old place until every member is upgraded, and move at the first use after that.
+
+## What real Debezium sends
+
+The first tests used events written by hand. Debezium 3.2.2's embedded engine, run against PostgreSQL 15
+with four sets of settings, showed these faults. Its output is now the tests' input.
+
+| Column or event | It sends | 0.1.0 did |
+|---|---|---|
+| `date` | `20513`, in days | served 20 seconds past 1970 |
+| `timestamp` | microseconds | refused most, and put 1971 in the year 3131 |
+| `date` as `isostring` | `2026-03-01Z` | refused it |
+| `numeric` | base64 | refused it, or served the base64 as a keyword |
+| unchanged `int[]`, `bytea`, `uuid[]` | three more placeholders | stored the placeholder |
+| a delete, by default | the row at revision 7 as `"rev": 1`, the column's default | lost to version 7, and served the deleted value for good |
+| unchanged `real[]` | `null` | cleared the field. It still does: nothing tells this from a real NULL. |
+
+Treating every delete that loses as suspect would withhold good values whenever a crash replays a delete
+and a later insert. So only one at version 0 or 1 is.
+
+## A topic that was created again
+
+A consumer keeps its position when a topic is replaced. If the new topic has already passed it, the first
+events are skipped with no error. The consumer does not show topic ids, so an admin client fetches them, and
+each committed offset carries its topic's id. The same check replaced the ping for dead brokers. Positions
+repeat in the new topic too, and an old letter there would have stood in for a new one.
 
 ## An unexplained failure
 

@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Small, linearizable, durable values in the control group: checkpoints, jobs, keys, dead letters.
- * Any thread may call. Futures fail with {@link io.freshet.runtime.UnavailableException}.
+ * Small, linearizable, durable values in the control group: checkpoints, jobs and keys. Any thread
+ * may call. Futures fail with {@link io.freshet.runtime.UnavailableException}.
  */
 public interface Metadata {
   /** A stored value. Its revision is above 0, and rises with each write. */

@@ -18,10 +18,28 @@ public record DeadLetter(
     String event,
     Instant at) {
   /**
+   * The letters that a replay or a discard is about.
+   *
+   * @param position names one letter; if it is null, they are the first {@code limit} above {@code
+   *     after}
+   */
+  public record Selection(@Nullable String position, String after, long limit) {
+    public static final Selection ALL = new Selection(null, "", Long.MAX_VALUE);
+  }
+
+  /**
    * What a replay did.
    *
    * @param replayed letters that staging has now, and that are gone
    * @param remaining letters that still cannot be used
+   * @param next where to go on, if it stopped at its limit
    */
-  public record Replay(long replayed, long remaining) {}
+  public record Replay(long replayed, long remaining, @Nullable String next) {}
+
+  /**
+   * What a discard did.
+   *
+   * @param next where to go on, if it stopped at its limit
+   */
+  public record Discard(long discarded, @Nullable String next) {}
 }

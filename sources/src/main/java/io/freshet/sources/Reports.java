@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
-import io.freshet.control.Metadata;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.sources.stream.DeadLetters;
@@ -33,11 +32,9 @@ final class Reports {
   private record Line(NodeId node, Report.Entry entry) {}
 
   private final Rpc rpc;
-  private final Metadata metadata;
 
-  Reports(Rpc rpc, Metadata metadata) {
+  Reports(Rpc rpc) {
     this.rpc = rpc;
-    this.metadata = metadata;
   }
 
   /** Call it on the loop. */
@@ -65,7 +62,7 @@ final class Reports {
   List<SourceStatus> gather(ClusterMap map, Deployment deployment) throws InterruptedException {
     Map<String, CompletableFuture<Long>> letters = new HashMap<>();
     for (String name : deployment.blocks.sources.keySet()) {
-      letters.put(name, DeadLetters.count(metadata, name));
+      letters.put(name, DeadLetters.count(deployment.context, name));
     }
     List<Activity> resolving = deployment.resolving();
     List<Line> lines = letters.isEmpty() && resolving.isEmpty() ? List.of() : ask(map);

@@ -6,6 +6,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import io.freshet.sources.kafka.Checkpoint;
 import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public final class SourceBackups {
    */
   public List<JsonNode> letters(String source, String after) throws InterruptedException {
     List<JsonNode> page = new ArrayList<>();
-    for (DeadLetters.Letter letter : letters.apply(source).list(after, LETTERS_PER_PAGE)) {
+    for (Letter letter : letters.apply(source).list(after, LETTERS_PER_PAGE)) {
       GroupSpec group = configuration.group(letter.group());
       page.add(
           Json.MAPPER
@@ -65,13 +66,12 @@ public final class SourceBackups {
 
   /** A letter whose group has left the configuration can never be replayed, and is dropped. */
   public void restoreLetters(String source, List<JsonNode> values) throws InterruptedException {
-    List<DeadLetters.Letter> page = new ArrayList<>();
+    List<Letter> page = new ArrayList<>();
     for (JsonNode value : values) {
       GroupSpec group = configuration.group(value.path("group").asString(""));
       if (group != null) {
         page.add(
-            Json.MAPPER.treeToValue(
-                ((ObjectNode) value).put("group", group.id()), DeadLetters.Letter.class));
+            Json.MAPPER.treeToValue(((ObjectNode) value).put("group", group.id()), Letter.class));
       }
     }
     letters.apply(source).restore(page);

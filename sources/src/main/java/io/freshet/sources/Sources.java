@@ -14,6 +14,7 @@ import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.LetterPass;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -55,7 +56,7 @@ public final class Sources implements AutoCloseable {
     this.metadata = metadata;
     this.view = view;
     intake = new Intake(environment.rpc(), staging, view, this::lookupsOf);
-    reports = new Reports(environment.rpc(), metadata);
+    reports = new Reports(environment.rpc());
   }
 
   /**
@@ -136,27 +137,38 @@ public final class Sources implements AutoCloseable {
   /** Up to {@code limit} dead letters, at most 1,000, whose positions are above {@code after}. */
   public CompletableFuture<List<DeadLetter>> deadLetters(String source, String after, int limit) {
     return inBackground(() ->
-        lettersOf(source).list(after, Math.clamp(limit, 1, MAX_LISTED)).stream()
-            .map(letter ->
-                new DeadLetter(
-                    source,
-                    letter.position(),
-                    letter.item(),
-                    letter.reason(),
-                    letter.event(),
-                    Instant.ofEpochMilli(letter.atMillis())))
-            .toList());
+        new DeadLetters(deployed().context, activityOf(source))
+            .list(after, Math.clamp(limit, 1, MAX_LISTED)).stream()
+                .map(letter ->
+                    new DeadLetter(
+                        source,
+                        letter.position(),
+                        letter.item(),
+                        letter.reason(),
+                        letter.event(),
+                        Instant.ofEpochMilli(letter.atMillis())))
+                .toList());
   }
 
-  /** Tries a dead letter again under the present configuration; all of them if none is named. */
-  public CompletableFuture<DeadLetter.Replay> replay(String source, @Nullable String position) {
-    return inBackground(() -> lettersOf(source).replay(deployed().blocks.source(source), position))
-        .thenApply(tally -> new DeadLetter.Replay(tally.removed(), tally.left()));
+  /** Tries dead letters again under the present configuration. */
+  public CompletableFuture<DeadLetter.Replay> replay(String source, DeadLetter.Selection which) {
+    return inBackground(() -> settle(source, deployed().blocks.source(source), which))
+        .thenApply(tally -> new DeadLetter.Replay(tally.removed(), tally.left(), tally.next()));
   }
 
-  /** Removes a dead letter, or all if none is named, and says how many. */
-  public CompletableFuture<Long> discard(String source, @Nullable String position) {
-    return inBackground(() -> lettersOf(source).discard(position).removed());
+  /** Removes dead letters. A version that an event named stays owed. */
+  public CompletableFuture<DeadLetter.Discard> discard(String source, DeadLetter.Selection which) {
+    return inBackground(() -> settle(source, null, which))
+        .thenApply(tally -> new DeadLetter.Discard(tally.removed(), tally.next()));
+  }
+
+  private LetterPass.Tally settle(
+      String source, @Nullable Source reader, DeadLetter.Selection which)
+      throws InterruptedException {
+    LetterPass pass = new LetterPass(deployed().context, activityOf(source), reader);
+    return which.position() != null
+        ? pass.one(which.position())
+        : pass.after(which.after(), which.limit());
   }
 
   public SourceBackups backups() {
@@ -223,10 +235,8 @@ public final class Sources implements AutoCloseable {
     return current;
   }
 
-  private DeadLetters lettersOf(String source) {
-    Deployment current = deployed();
-    String kind = current.blocks.source(source).kind();
-    return new DeadLetters(current.context, new Activity(source, kind, environment.meters()));
+  private Activity activityOf(String source) {
+    return new Activity(source, deployed().blocks.source(source).kind(), environment.meters());
   }
 
   /** Runs work that blocks. */

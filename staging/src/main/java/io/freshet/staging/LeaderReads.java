@@ -49,6 +49,17 @@ final class LeaderReads {
         });
   }
 
+  static CompletableFuture<ReadReply> letters(ShardLeader leader, ReadRequest request) {
+    Shard shard = leader.shard();
+    String source = request.getId().toStringUtf8();
+    return leader
+        .readBarrier()
+        .thenApply(_ ->
+            reply(shard)
+                .setPayload(shard.letters.read(source, request.getPosition(), request.getLimit()))
+                .build());
+  }
+
   static CompletableFuture<ReadReply> head(ShardLeader leader) {
     return leader.readBarrier().thenApply(_ -> reply(leader.shard()).build());
   }

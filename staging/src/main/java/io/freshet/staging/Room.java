@@ -81,6 +81,9 @@ public final class Room {
   CompletableFuture<WriteReply> write(ShardLeader leader, WriteRequest request) {
     Limit limit = limit(request.getShard());
     Batch batch = request.getBatch();
+    if (limit != null && limit.live() && batch.getLetters().getKeepCount() > 0) {
+      return completedFuture(WriteReply.newBuilder().setThrottled(limit.reason()).build());
+    }
     Configuration configuration = leader.shard().configuration();
     if (limit == null
         || configuration == null

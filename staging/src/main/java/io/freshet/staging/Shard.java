@@ -48,6 +48,7 @@ final class Shard implements StateMachine<List<ByteString>> {
   final ChangeLog changes;
   final DebtIndex debts;
   final LinkIndex links;
+  final ShardLetters letters;
   final KeyValueStore store;
 
   private final Environment env;
@@ -80,6 +81,7 @@ final class Shard implements StateMachine<List<ByteString>> {
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys);
     this.links = new LinkIndex(sideKeys);
+    this.letters = new ShardLetters(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
   }
@@ -128,7 +130,7 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   /** Whether rows change faster than the store takes them, so that writers must wait. */
   boolean isBehindOnWriteBack() {
-    return rows.changedBytes() > cacheBytes.getAsLong();
+    return rows.changedBytes() + letters.changedBytes() > cacheBytes.getAsLong();
   }
 
   /** Gives each batch's decisions, encoded. */
@@ -159,10 +161,13 @@ final class Shard implements StateMachine<List<ByteString>> {
         new LinkApplier(this, now).apply(batch.getLinks(), out);
         rows.shrinkTo(budget);
       }
+      if (batch.hasLetters()) {
+        letters.apply(batch.getLetters(), out);
+      }
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
-    if (rows.isDueForWriteBack(budget)) {
+    if (rows.isDueForWriteBack(budget) || letters.changedBytes() > budget / 8) {
       writeBack.request();
     }
 
@@ -301,7 +306,8 @@ final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
-    long bytes = rows.changedBytes();
+    long bytes = rows.changedBytes() + letters.changedBytes();
+    letters.markTaken();
     OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(
         first,

@@ -27,6 +27,7 @@ import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -215,8 +216,20 @@ final class StagingClient implements Staging {
         });
   }
 
-  /** Rows of any shards, read linearizably. */
-  CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
+  @Override
+  public Optional<LetterStore> letters() {
+    return Optional.ofNullable(cluster.map())
+        .filter(ClusterMap::isUpgraded)
+        .map(map -> new LetterClient(this, map));
+  }
+
+  /** Sends a write that is safe to repeat. */
+  CompletableFuture<WriteReply> send(WriteRequest request) {
+    return router.call(ShardWrite.call(request, true));
+  }
+
+  @Override
+  public CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
     ClusterMap map = requireNonNull(cluster.map());
     Map<ItemId, Row> rows = new HashMap<>();
     return CompletableFuture.allOf(
@@ -254,8 +267,7 @@ final class StagingClient implements Staging {
             .setConfiguration(configuration)
             .setBatch(batch)
             .build();
-    return router
-        .call(ShardWrite.call(request, true))
+    return send(request)
         .handle((reply, failure) ->
             failure == null && reply.getThrottled().isEmpty()
                 ? Optional.of(reply.getDecisions())

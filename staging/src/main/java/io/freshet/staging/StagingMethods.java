@@ -40,6 +40,9 @@ public final class StagingMethods {
   static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
   static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
   static final Rpc.Method<ReadRequest, ReadReply> AGE = read("staging.age", false);
+  static final Rpc.Method<ReadRequest, ReadReply> LETTERS = read("staging.letters", true);
+  static final Rpc.Method<ReadRequest, ReadReply> LETTER_COUNT =
+      read("staging.letter-count", false);
   static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
 
   private StagingMethods() {}

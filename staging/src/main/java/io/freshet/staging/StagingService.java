@@ -81,6 +81,8 @@ public final class StagingService {
           }
         });
     serveRead(StagingMethods.ROWS, LeaderReads::rows);
+    serveRead(StagingMethods.LETTERS, LeaderReads::letters);
+    serveRead(StagingMethods.LETTER_COUNT, LeaderReads::letters);
     serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(

@@ -3,11 +3,13 @@ package io.freshet.cli.remote;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "dead-letters",
@@ -20,6 +22,26 @@ import tools.jackson.databind.JsonNode;
     })
 public final class DeadLettersCommand extends CommandGroup {
   private static final String PATH = "/v1/sources/%s/dead-letters";
+  private static final int LETTERS_A_CALL = 10_000;
+
+  /** Works through any number of letters in calls that each end soon, and adds up their counts. */
+  private static JsonNode inSteps(
+      FreshetClient client, Request request, @Nullable String position) {
+    if (position != null) {
+      return client.call(request.with("position", position));
+    }
+    ObjectNode total = Json.MAPPER.createObjectNode();
+    for (String after = ""; after != null; ) {
+      JsonNode step = client.call(request.with("after", after).with("limit", LETTERS_A_CALL));
+      step.forEachEntry((name, count) -> {
+        if (count.isNumber()) {
+          total.put(name, total.path(name).asLong(0) + count.asLong());
+        }
+      });
+      after = step.path("next").isString() ? step.path("next").stringValue() : null;
+    }
+    return total;
+  }
 
   @Command(
       name = "list",
@@ -61,8 +83,7 @@ public final class DeadLettersCommand extends CommandGroup {
 
     @Override
     protected int run(FreshetClient client) {
-      JsonNode replay =
-          client.call(Request.of("POST", PATH + "/replay", source).with("position", position));
+      JsonNode replay = inSteps(client, Request.of("POST", PATH + "/replay", source), position);
       print(
           replay,
           _ ->
@@ -96,7 +117,7 @@ public final class DeadLettersCommand extends CommandGroup {
         throw new InvalidInputException("give either --position or --all");
       }
       return print(
-          client.call(Request.of("DELETE", PATH, source).with("position", position)),
+          inSteps(client, Request.of("DELETE", PATH, source), position),
           reply -> say("Discarded " + reply.path("discarded") + "."));
     }
   }

@@ -4,6 +4,7 @@ import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
+import io.freshet.sources.DeadLetter;
 import io.freshet.sources.Sources;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +29,13 @@ final class SourceRoutes {
         Route.delete(
                 "/v1/sources/{source}/dead-letters",
                 call ->
-                    named(
-                        "discarded",
-                        sources.discard(call.path("source"), call.parameter("position"))))
-            .taking("position"),
+                    sources.discard(call.path("source"), selection(call)).thenApply(Reply::value))
+            .taking("position", "after", "limit"),
         Route.post(
                 "/v1/sources/{source}/dead-letters/replay",
                 call ->
-                    sources
-                        .replay(call.path("source"), call.parameter("position"))
-                        .thenApply(Reply::value))
-            .taking("position"));
+                    sources.replay(call.path("source"), selection(call)).thenApply(Reply::value))
+            .taking("position", "after", "limit"));
   }
 
   private CompletableFuture<Reply> list(Call call) {
@@ -46,6 +43,13 @@ final class SourceRoutes {
     return named(
         "dead_letters",
         sources.deadLetters(call.path("source"), after, call.number("limit", 100, 1, 1000)));
+  }
+
+  private static DeadLetter.Selection selection(Call call) {
+    return new DeadLetter.Selection(
+        call.parameter("position"),
+        Objects.requireNonNullElse(call.parameter("after"), ""),
+        call.number("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE));
   }
 
   private static <T> CompletableFuture<Reply> named(String name, CompletableFuture<T> value) {

@@ -417,6 +417,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/source"}
         - {$ref: "#/components/parameters/position"}
+        - {name: after, in: query, schema: {type: string}, description: Starts after this position.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "Stops after so many letters, and answers with `next` for `after`."}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -429,6 +431,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/source"}
         - {$ref: "#/components/parameters/position"}
+        - {name: after, in: query, schema: {type: string}, description: Starts after this position.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "Stops after so many letters, and answers with `next` for `after`."}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

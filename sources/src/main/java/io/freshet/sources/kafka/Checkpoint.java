@@ -85,6 +85,18 @@ public final class Checkpoint {
     stored.update(_ -> new Saved(context.clusterId(), offsets));
   }
 
+  /** The offsets of the stored copy. */
+  Map<TopicPartition, OffsetAndMetadata> offsets() throws InterruptedException {
+    Saved found = new Stored<>(context.metadata(), key, Saved.class).get();
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    for (Offset offset : found == null ? List.<Offset>of() : found.offsets()) {
+      offsets.put(
+          new TopicPartition(offset.topic(), offset.partition()),
+          new OffsetAndMetadata(offset.next(), offset.metadata()));
+    }
+    return offsets;
+  }
+
   /** A copy that fails to be made leaves an older one, which only costs a longer replay. */
   void saveNowAndThen(KafkaConsumer<byte[], byte[]> consumer) {
     if (System.nanoTime() - triedAt < PERIOD.toNanos() || consumer.assignment().isEmpty()) {

@@ -18,7 +18,6 @@ import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,8 +26,6 @@ import tools.jackson.databind.JsonNode;
 final class EventReader {
   /** A delete is final whatever follows it, so one that names no version may have the highest. */
   private static final Version LAST_VERSION = Version.of(Long.MAX_VALUE);
-
-  private static final String UNAVAILABLE_VALUE = "__debezium_unavailable_value";
 
   enum Format {
     VALUES,
@@ -64,12 +61,12 @@ final class EventReader {
       // Debezium's tombstone follows a delete event, and is only there for compaction.
       return format == Format.DEBEZIUM ? null : removal(keyId(event), headerVersion(event));
     }
-    JsonNode document = document(event.value());
+    JsonNode document = object(event.value());
+    if (format == Format.DEBEZIUM) {
+      return debezium(event, new Envelope(document));
+    }
     ItemId id = id(event, document);
     Version version = version(event, document);
-    if (format == Format.DEBEZIUM) {
-      return debezium(document, id, version);
-    }
     if (mapping.isDeleted(document)) {
       return removal(id, version);
     }
@@ -85,53 +82,49 @@ final class EventReader {
         Objects.requireNonNullElse(
             value == null ? null : orNull(() -> document(value)), Json.MAPPER.missingNode());
     ItemId id = orNull(() -> id(event, document));
-    return new Rejection(
-        id, group, id == null ? null : orNull(() -> version(event, document)), reason);
+    Version version = id == null ? null : orNull(() -> version(event, document));
+    boolean doubtful =
+        format == Format.DEBEZIUM && Envelope.isDelete(document) && mayBeADefault(version);
+    return new Rejection(id, group, doubtful ? null : version, reason);
+  }
+
+  /** Whether the change is a delete that may carry its column's default in place of a version. */
+  boolean isDoubtful(Change change) {
+    return format == Format.DEBEZIUM
+        && change instanceof Change.Put put
+        && put.version().size() > VersionJson.MAX_SOURCE_PARTS
+        && mayBeADefault(put.version());
+  }
+
+  private static boolean mayBeADefault(@Nullable Version version) {
+    return version != null && version.part(0) <= 1;
   }
 
   private JsonNode document(byte[] value) {
+    return format == Format.DEBEZIUM ? new Envelope(object(value)).payload : object(value);
+  }
+
+  private static JsonNode object(byte[] value) {
     JsonNode document = Json.readTree(value);
     if (!document.isObject()) {
       throw new InvalidInputException("the event is not a JSON object");
     }
-    if (format != Format.DEBEZIUM) {
-      return document;
-    }
-    JsonNode envelope = document.has("schema") ? document.path("payload") : document;
-    String op = envelope.path("op").asString("");
-    if (!Set.of("c", "r", "u", "d").contains(op)) {
-      throw new InvalidInputException(
-          op.equals("t")
-              ? "the table was truncated. Deletes are final, so no item was removed"
-              : "expected Debezium's op to be c, r, u or d, but found " + Names.quote(op));
-    }
-    if (op.equals("d")) {
-      // So that paths into the row hold for a delete too.
-      envelope.asObject().set("after", envelope.path("before"));
-    }
-    return envelope;
+    return document;
   }
 
-  private Change debezium(JsonNode envelope, ItemId id, @Nullable Version version) {
-    if (envelope.path("op").asString().equals("d")) {
-      // The row's last version is all that a delete carries, and without the full old row, not
-      // even.
+  private Change debezium(KafkaEvent event, Envelope envelope) {
+    ItemId id = id(event, envelope.payload);
+    Version version = version(event, envelope.payload);
+    if (Envelope.isDelete(envelope.payload)) {
+      // A delete carries at best the row's last version, so it goes just above that.
+      boolean needsVersion = version != null && group != configuration.owner();
       return removal(
-          id,
-          version == null || group == configuration.owner()
-              ? null
-              : version.withPart(VersionJson.MAX_SOURCE_PARTS, 1));
+          id, needsVersion ? required(version).withPart(VersionJson.MAX_SOURCE_PARTS, 1) : null);
     }
-    Fields fields = mapping.fieldsOf(envelope, EventReader::isUnavailable);
+    Fields fields = envelope.fields(mapping);
     return Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)
         ? new Change.Amend(id, group, required(version), fields)
         : new Change.Put(id, group, required(version), fields);
-  }
-
-  /** Debezium's stand-in for a large value that an update left as it was. */
-  private static boolean isUnavailable(JsonNode value) {
-    JsonNode text = value.isArray() && value.size() == 1 ? value.get(0) : value;
-    return text.isString() && text.stringValue().equals(UNAVAILABLE_VALUE);
   }
 
   private Change removal(ItemId id, @Nullable Version version) {
@@ -154,9 +147,19 @@ final class EventReader {
     if (key == null || !Utf8.isWellFormed(key)) {
       throw new InvalidInputException("its key is missing or is not text, so it names no item");
     }
-    return idInKey == null
-        ? ItemId.of(new String(key, UTF_8))
-        : JsonMapping.toId(idInKey.require(Json.readTree(key), "id in the key"));
+    if (idInKey != null) {
+      return JsonMapping.toId(idInKey.require(Json.readTree(key), "id in the key"));
+    }
+    // Taken as they are, such keys would name no real item, and their deletes would be lost.
+    String text = new String(key, UTF_8);
+    if (text.chars().anyMatch(Character::isISOControl)) {
+      throw new InvalidInputException("its key is binary, so it names no item");
+    }
+    if ((text.startsWith("{") || text.startsWith("\""))
+        && orNull(() -> Json.readTree(key)) != null) {
+      throw new InvalidInputException("its key is JSON; say where the id is in it with paths.key");
+    }
+    return ItemId.of(text);
   }
 
   private @Nullable Version version(KafkaEvent event, JsonNode document) {

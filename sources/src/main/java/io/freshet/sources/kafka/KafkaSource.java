@@ -20,9 +20,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -35,6 +37,7 @@ public final class KafkaSource implements Source {
 
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
   private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
+  private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
   private static final Map<String, String> DEFAULTS =
       Map.of(
           "isolation.level", "read_committed",
@@ -124,7 +127,13 @@ public final class KafkaSource implements Source {
   @Override
   public Running start(Context context, Activity activity) {
     return Task.heavy(
-        "kafka-" + activity.name(), activity, () -> new TopicReader(this, context, activity).run());
+        "kafka-" + activity.name(),
+        activity,
+        () -> {
+          while (true) {
+            new TopicReader(this, context, activity).run();
+          }
+        });
   }
 
   @Override
@@ -143,7 +152,7 @@ public final class KafkaSource implements Source {
     } catch (KafkaException | InvalidInputException e) {
       return List.of(
           new Problem(
-              "cannot read from the brokers: " + Activity.describe(e),
+              "cannot read from the brokers: " + explain(e),
               "check brokers, and the security settings under properties"));
     }
   }
@@ -151,6 +160,9 @@ public final class KafkaSource implements Source {
   @Override
   public List<Change> reread(JsonNode event) {
     Change change = reader.read(KafkaEvent.of(event));
+    if (change != null && reader.isDoubtful(change)) {
+      throw new InvalidInputException(DoubtfulDelete.REASON);
+    }
     return change == null ? List.of() : List.of(change);
   }
 
@@ -160,6 +172,23 @@ public final class KafkaSource implements Source {
   KafkaConsumer<byte[], byte[]> connect(Secrets secrets, Map<String, String> membership) {
     Map<String, Object> settings = new HashMap<>(DEFAULTS);
     settings.putAll(membership);
+    settings.putAll(expand(secrets));
+    settings.putAll(FIXED);
+    return new KafkaConsumer<>(settings);
+  }
+
+  Admin admin(Secrets secrets) {
+    return Admin.create(expand(secrets));
+  }
+
+  static String explain(Throwable failure) {
+    return Activity.isUntrustedServer(failure)
+        ? "the broker's certificate is not from a trusted authority; name its authority in ssl.truststore.location"
+        : Activity.describe(failure);
+  }
+
+  private Map<String, Object> expand(Secrets secrets) {
+    Map<String, Object> settings = new HashMap<>();
     properties.forEach((key, text) -> {
       String value = secrets.expand(text);
       if (SECRET_PROPERTY.matcher(key).find()) {
@@ -167,8 +196,7 @@ public final class KafkaSource implements Source {
       }
       settings.put(key, value);
     });
-    settings.putAll(FIXED);
-    return new KafkaConsumer<>(settings);
+    return settings;
   }
 
   private static void hide(Secrets secrets, String key, String value) {
@@ -176,7 +204,7 @@ public final class KafkaSource implements Source {
     if (key.contains("jaas")) {
       // An error about a malformed login quotes single words of it.
       Stream.of(value.split("[\\s=;\"']+"))
-          .filter(word -> word.length() > 3)
+          .filter(word -> word.length() > 3 && !LOGIN_WORDS.contains(word))
           .forEach(secrets::hide);
     }
   }

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.json.Json;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
@@ -23,14 +23,12 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One consumer's life. It reads one poll's events while those of the last are being staged, and
@@ -40,25 +38,6 @@ final class TopicReader {
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final long COMMIT_GAP_NANOS = Duration.ofMillis(500).toNanos();
   private static final int SMALL_BATCH = 500;
-  private static final int IDLE_POLLS_BETWEEN_PINGS = 3;
-
-  /** Offsets that the broker no longer has. */
-  private record Gap(TopicPartition partition, long offset) implements Event {
-    @Override
-    public String position() {
-      return KafkaEvent.position(partition.topic(), partition.partition(), offset) + "-gap";
-    }
-
-    @Override
-    public JsonNode content() {
-      return Json.MAPPER.createObjectNode();
-    }
-
-    @Override
-    public boolean canBeReadAgain() {
-      return false;
-    }
-  }
 
   /** An event with its change, or with why it has none, or with neither if it is to be skipped. */
   private record Reading(Event event, @Nullable Change change, @Nullable Rejection rejection) {}
@@ -66,6 +45,8 @@ final class TopicReader {
   private final KafkaSource source;
   private final Activity activity;
   private final Sink sink;
+  private final Sink gaps;
+
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Checkpoint checkpoint;
   private final String groupId;
@@ -75,9 +56,10 @@ final class TopicReader {
   TopicReader(KafkaSource source, Context context, Activity activity) {
     this.source = source;
     this.activity = activity;
-    sink = new Sink(context, Origin.live(activity.name()), activity);
     checkpoint = new Checkpoint(context, activity.name());
+    sink = new Sink(context, Origin.live(activity.name()), activity);
     groupId = "freshet-" + context.clusterId() + "-" + activity.name();
+    gaps = new Sink(context, Origin.live(activity.name()), activity);
     // As a static member, a successor replaces a dead node at once, not after its session ends.
     consumer =
         source.connect(
@@ -88,19 +70,20 @@ final class TopicReader {
                 "client.id", "freshet-" + activity.name()));
   }
 
+  /** Reads until something fails, or until a topic is found to have been replaced. */
   void run() throws InterruptedException {
     ExecutorService stager = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
-    try {
+    try (Topics topics = new Topics(source.admin(activity.secrets()), source.topics, activity)) {
       checkpoint.rewindIfRestored(
           source.topics, () -> source.connect(activity.secrets(), Map.of("group.id", groupId)));
-      consumer.subscribe(source.topics);
+      consumer.subscribe(
+          source.topics, new StartingPoints(consumer, topics, checkpoint, gaps, source.group.id()));
       Future<Map<TopicPartition, OffsetAndMetadata>> staging = completedFuture(Map.of());
-      int idlePolls = 0;
-      while (true) {
+      while (!topics.isAnyReplaced()) {
         List<Reading> readings = new ArrayList<>();
         Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>(poll(POLL, readings));
         boolean hadToWait = !staging.isDone();
-        commitNowAndThen(Task.await(staging));
+        commitNowAndThen(Task.await(staging), topics);
         if (hadToWait && readings.size() < SMALL_BATCH) {
           // What came meanwhile would otherwise wait for two batches.
           reached.putAll(poll(Duration.ZERO, readings));
@@ -110,12 +93,10 @@ final class TopicReader {
         if (!consumer.assignment().isEmpty()) {
           activity.enter("running", "");
         }
-        idlePolls = readings.isEmpty() ? idlePolls + 1 : 0;
-        if (idlePolls == IDLE_POLLS_BETWEEN_PINGS) {
-          idlePolls = 0;
-          ping();
-        }
       }
+      Task.await(staging);
+    } catch (AuthenticationException e) {
+      throw new UnavailableException(KafkaSource.explain(e));
     } finally {
       stager.shutdownNow();
       KafkaSource.close(consumer);
@@ -128,16 +109,14 @@ final class TopicReader {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
       records.forEach(record -> readings.add(read(record)));
       return records.nextOffsets();
-    } catch (NoOffsetForPartitionException e) {
-      consumer.seekToBeginning(e.partitions());
     } catch (OffsetOutOfRangeException e) {
       Rejection missed =
           new Rejection(
               null,
               source.group.id(),
               null,
-              "the broker no longer has the events from here on, so some changes were missed;"
-                  + " reading goes on from its oldest. Load the group again with an import");
+              "the broker no longer has the events from here on, so some changes were missed"
+                  + Gap.ADVICE);
       e.offsetOutOfRangePartitions()
           .forEach((partition, offset) ->
               readings.add(new Reading(new Gap(partition, offset), null, missed)));
@@ -158,7 +137,9 @@ final class TopicReader {
             record.value(),
             source.group.lookup() != null);
     try {
-      return new Reading(event, source.reader.read(event), null);
+      Change change = source.reader.read(event);
+      boolean doubtful = change != null && source.reader.isDoubtful(change);
+      return new Reading(doubtful ? new DoubtfulDelete(event) : event, change, null);
     } catch (InvalidInputException e) {
       return new Reading(event, null, source.reader.reject(event, Activity.describe(e)));
     }
@@ -179,27 +160,16 @@ final class TopicReader {
     return offsets;
   }
 
-  private void commitNowAndThen(Map<TopicPartition, OffsetAndMetadata> staged) {
-    uncommitted.putAll(staged);
+  private void commitNowAndThen(Map<TopicPartition, OffsetAndMetadata> staged, Topics topics) {
+    staged.forEach((partition, at) ->
+        uncommitted.put(
+            partition,
+            new OffsetAndMetadata(at.offset(), at.leaderEpoch(), topics.stamp(partition.topic()))));
     if (!uncommitted.isEmpty() && System.nanoTime() - committedAt > COMMIT_GAP_NANOS) {
       uncommitted.keySet().retainAll(consumer.assignment());
       consumer.commitAsync(Map.copyOf(uncommitted), null);
       uncommitted.clear();
       committedAt = System.nanoTime();
-    }
-  }
-
-  /** A poll is as quiet when the brokers are gone as when there is nothing to read. */
-  private void ping() {
-    try {
-      for (String topic : source.topics) {
-        if (consumer.partitionsFor(topic, POLL).isEmpty()) {
-          activity.problem("there is no topic " + topic);
-        }
-      }
-      consumer.endOffsets(consumer.assignment(), POLL);
-    } catch (TimeoutException e) {
-      activity.problem("the brokers do not answer");
     }
   }
 }

@@ -28,8 +28,6 @@ public final class Sink {
   private static final int MAX_CHANGES = 4000;
   private static final int MAX_BYTES = 1 << 20;
 
-  private record Key(ItemId id, int group) {}
-
   private record Entry(Change change, Version version, Event event) {}
 
   private final Context context;
@@ -37,9 +35,9 @@ public final class Sink {
   private final Activity activity;
   private final DeadLetters deadLetters;
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<Key, Integer> newestEntry = new HashMap<>();
+  private final Map<Target, Integer> newestEntry = new HashMap<>();
   private final Map<Event, Rejection> rejections = new LinkedHashMap<>();
-  private final Set<Key> rejectedWithoutVersion = new HashSet<>();
+  private final Set<Target> rejectedWithoutVersion = new HashSet<>();
   private long bytes;
   private @Nullable Version highestRival;
 
@@ -52,7 +50,7 @@ public final class Sink {
 
   /** Adds a put, an amendment, an announcement or a delete. A full batch is flushed. */
   public void add(Change change, Event event) throws InterruptedException {
-    Key key = new Key(change.id(), change.group());
+    Target key = new Target(change.id(), change.group());
     if (rejectedWithoutVersion.contains(key)) {
       // What that event withholds is the value from before it, not this one.
       flush();
@@ -83,7 +81,7 @@ public final class Sink {
     if (id != null && rejection.version() != null) {
       add(new Change.Announce(id, rejection.group(), rejection.version()), event);
     } else if (id != null) {
-      rejectedWithoutVersion.add(new Key(id, rejection.group()));
+      rejectedWithoutVersion.add(new Target(id, rejection.group()));
     }
     rejections.put(event, rejection);
     flushIfFull();
@@ -109,6 +107,11 @@ public final class Sink {
       Version held = result.version();
       if (result.outcome() == Outcome.SUPERSEDED && held != null && held.isAfter(highestRival)) {
         highestRival = held;
+      }
+      String doubt = entry.event().doubtAboutVersion();
+      if (doubt != null && result.outcome() == Outcome.SUPERSEDED) {
+        rejections.put(
+            entry.event(), new Rejection(entry.change().id(), entry.change().group(), null, doubt));
       }
       String reason = reasonToKeep(entry, result);
       if (reason != null) {

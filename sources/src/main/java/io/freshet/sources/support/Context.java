@@ -47,8 +47,13 @@ public record Context(
 
   /** The row that a write to this id and group goes to: an item's, or a parent's. */
   public CompletableFuture<Row> read(ItemId id, int group) {
+    return isLinked(group) ? staging.readParent(group, id) : staging.read(id);
+  }
+
+  /** Whether writes to the group name parents, and not items. */
+  public boolean isLinked(int group) {
     GroupSpec spec = configuration.group(group);
-    return spec != null && spec.link() != null ? staging.readParent(group, id) : staging.read(id);
+    return spec != null && spec.link() != null;
   }
 
   /** Sends the changes until staging has decided each one, however long that takes. */

@@ -13,7 +13,6 @@ import io.freshet.model.json.ValueReader;
 import io.freshet.model.json.VersionJson;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -32,6 +31,11 @@ public record JsonMapping(
     JsonPath container,
     Map<FieldSpec, JsonPath> places,
     GroupSpec group) {
+
+  /** Reads a value that is not null, from its place in the container. */
+  public interface Decoder {
+    Object read(JsonNode value, FieldSpec field, JsonPath place);
+  }
 
   /** Reads a {@code paths} block, whose keys the caller has checked. */
   public static JsonMapping read(Setting paths, GroupSpec group, String usualContainer) {
@@ -86,13 +90,10 @@ public record JsonMapping(
   }
 
   public Fields fieldsOf(JsonNode document) {
-    return fieldsOf(document, _ -> false);
+    return fieldsOf(document, (value, field, _) -> ValueReader.read(value, field));
   }
 
-  /**
-   * @param unchanged picks the values that stand for "as before", which become {@code KEEP}
-   */
-  public Fields fieldsOf(JsonNode document, Predicate<JsonNode> unchanged) {
+  public Fields fieldsOf(JsonNode document, Decoder decoder) {
     JsonNode object = container.require(document, "object of fields");
     if (!object.isObject()) {
       throw new InvalidInputException("expected an object at " + Names.quote(container.text()));
@@ -102,8 +103,7 @@ public record JsonMapping(
       JsonNode value = place.find(object);
       try {
         if (value != null) {
-          values[field.id()] =
-              unchanged.test(value) ? Fields.Marker.KEEP : ValueReader.read(value, field);
+          values[field.id()] = decoder.read(value, field, place);
         }
       } catch (InvalidInputException e) {
         throw new InvalidInputException(group.name() + "." + field.name() + ": " + e.getMessage());

@@ -33,11 +33,18 @@ public final class Stored<T> {
   }
 
   public static <T> T decode(Metadata.Entry entry, Class<T> type) {
-    JsonNode envelope = Json.MAPPER.readTree(entry.value().toByteArray());
+    return decode(entry.key(), entry.value(), type);
+  }
+
+  /**
+   * @param name what an error calls the value
+   */
+  public static <T> T decode(String name, ByteString value, Class<T> type) {
+    JsonNode envelope = Json.MAPPER.readTree(value.toByteArray());
     if (envelope.path("format").asInt() != FORMAT) {
       throw new IllegalStateException(
           "%s has format %s, but this release reads %d"
-              .formatted(entry.key(), envelope.path("format"), FORMAT));
+              .formatted(name, envelope.path("format"), FORMAT));
     }
     return Json.MAPPER.treeToValue(envelope.path("value"), type);
   }

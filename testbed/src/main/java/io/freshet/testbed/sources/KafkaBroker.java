@@ -33,6 +33,28 @@ public final class KafkaBroker implements AutoCloseable {
 
   /** Starts the broker. */
   public KafkaBroker() throws IOException {
+    this("");
+  }
+
+  /** Starts a broker whose {@link #saslAddress} speaks TLS, and takes SCRAM-SHA-512 as well. */
+  public KafkaBroker(Certificates certificates) throws IOException {
+    this(
+        """
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,LOGIN:SASL_SSL,CONTROLLER:PLAINTEXT
+        sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-512
+        listener.name.login.scram-sha-512.sasl.jaas.config=\
+        org.apache.kafka.common.security.scram.ScramLoginModule required;
+        ssl.keystore.type=PEM
+        ssl.keystore.key=%s
+        ssl.keystore.certificate.chain=%s
+        """
+            .formatted(oneLine(certificates.key()), oneLine(certificates.certificate())));
+  }
+
+  /**
+   * @param settings replace the usual ones
+   */
+  private KafkaBroker(String settings) throws IOException {
     Files.writeString(
         process.folder.resolve("server.properties"),
         """
@@ -40,10 +62,10 @@ public final class KafkaBroker implements AutoCloseable {
         node.id=1
         controller.quorum.voters=1@127.0.0.1:%3$d
         controller.listener.names=CONTROLLER
-        listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
+        listeners=PLAINTEXT://127.0.0.1:%1$d,LOGIN://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,LOGIN:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
         sasl.enabled.mechanisms=PLAIN
-        listener.name.sasl_plaintext.plain.sasl.jaas.config=\
+        listener.name.login.plain.sasl.jaas.config=\
         org.apache.kafka.common.security.plain.PlainLoginModule required user_freshet="%4$s";
         log.dirs=data
         log.cleaner.enable=false
@@ -56,7 +78,8 @@ public final class KafkaBroker implements AutoCloseable {
         broker.heartbeat.interval.ms=500
         broker.session.timeout.ms=4000
         """
-            .formatted(port, saslPort, ServerProcess.freePort(), password));
+                .formatted(port, saslPort, ServerProcess.freePort(), password)
+            + settings);
     restart();
   }
 
@@ -131,6 +154,10 @@ public final class KafkaBroker implements AutoCloseable {
             classPath,
             KafkaBroker.class.getName()),
         this::listens);
+  }
+
+  private static String oneLine(Path pem) throws IOException {
+    return Files.readString(pem).replace('\n', ' ');
   }
 
   private boolean listens() {

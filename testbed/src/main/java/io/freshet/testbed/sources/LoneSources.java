@@ -46,6 +46,10 @@ public final class LoneSources implements ClusterView, AutoCloseable {
     configuration = Configuration.parse(yaml);
   }
 
+  public Metadata metadata() {
+    return metadata;
+  }
+
   public Configuration configuration() {
     return configuration;
   }

@@ -54,6 +54,7 @@ final class MemoryMetadata implements Metadata {
   }
 
   private Stream<Entry> under(String prefix) {
-    return entries.values().stream().filter(entry -> entry.key().startsWith(prefix));
+    return entries.tailMap(prefix).values().stream()
+        .takeWhile(entry -> entry.key().startsWith(prefix));
   }
 }

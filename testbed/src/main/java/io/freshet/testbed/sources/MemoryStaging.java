@@ -14,6 +14,8 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.NodeId;
+import io.freshet.sources.stream.MetadataLetters;
+import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import io.freshet.staging.WriteRules;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One shard of staging in memory, with the real write rules, to try a source on its own. */
@@ -35,6 +38,7 @@ public class MemoryStaging implements Staging {
   private final Supplier<Configuration> configuration;
   private final NavigableMap<ItemId, Row> rows = new TreeMap<>();
   private final Set<ItemId> owing = new TreeSet<>();
+  private final LetterStore letters = new MetadataLetters(new MemoryMetadata());
   private long sequence;
 
   public MemoryStaging(Supplier<Configuration> configuration) {
@@ -82,6 +86,16 @@ public class MemoryStaging implements Staging {
   @Override
   public CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids) {
     return completedFuture(ids.stream().map(id -> new Item(id, row(id))).toList());
+  }
+
+  @Override
+  public CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
+    return completedFuture(ids.stream().distinct().collect(Collectors.toMap(id -> id, this::row)));
+  }
+
+  @Override
+  public Optional<LetterStore> letters() {
+    return Optional.of(letters);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.freshet.testbed.sources;
 
+import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.Finding;
@@ -18,11 +20,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -146,6 +150,116 @@ class KafkaTest {
   }
 
   @Test
+  void keyThatIsNotAPlainIdIsADeadLetterAndDeletesNoOtherItem() {
+    start("group: catalog");
+    send(0, "{'id':'a'}", null);
+    send(0, "\0\0\0\7", null);
+
+    Rig.eventually(() ->
+        assertThat(rig.letters("events").toString())
+            .contains("with paths.key", "its key is binary"));
+    assertThat(rig.applied).isEmpty();
+  }
+
+  @Test
+  void recreatedTopicIsReadFromItsStartThoughItHasPassedTheOldOffset() throws Exception {
+    start("group: catalog");
+    send(0, "a", "{'version':1,'fields':{}}");
+    send(0, "a", "{broken before");
+    rig.expect("a", "catalog", "pending");
+    // The connector stops polling, and so misses the moment at which the topic is empty.
+    rig.throttle = _ -> true;
+    send(0, "held", "{'version':1,'fields':{}}");
+    Rig.eventually(() -> assertThat(rig.throttledBatches).hasValueGreaterThan(15));
+    try (Admin admin = broker.admin()) {
+      admin.deleteTopics(List.of(topic)).all().get();
+    }
+    broker.createTopic(topic, 2);
+    try (KafkaProducer<String, String> fresh = broker.producer()) {
+      for (int n = 0; n < 10; n++) {
+        fresh
+            .send(
+                new ProducerRecord<>(
+                    topic,
+                    0,
+                    "new" + n,
+                    n == 1 ? "{broken after" : "{\"version\":1,\"fields\":{}}"))
+            .get();
+      }
+    }
+    rig.throttle = _ -> false;
+
+    rig.expect("new0", "catalog", "{}");
+    rig.expect("new1", "catalog", "pending");
+    assertThat(rig.letters("events").toString())
+        .contains("broken before", "broken after", "created again");
+  }
+
+  @Test
+  void eventsDroppedAfterTheGroupsOffsetsExpiredAreReported() throws Exception {
+    start("group: catalog, properties: {group.id: " + topic + "}");
+    send(0, "a", "{'version':1,'fields':{}}");
+    Rig.eventually(() ->
+        assertThat(
+                rig.node
+                    .metadata()
+                    .get("sources/checkpoint/events")
+                    .join()
+                    .map(entry -> entry.value().toStringUtf8())
+                    .orElse(""))
+            .contains("\"next\":1"));
+    rig.stop();
+    send(0, "lost", "{'version':1,'fields':{}}");
+    send(0, "b", "{'version':1,'fields':{}}");
+    producer.flush();
+    try (Admin admin = broker.admin()) {
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+          .all()
+          .get();
+      admin
+          .removeMembersFromConsumerGroup(topic, new RemoveMembersFromConsumerGroupOptions())
+          .all()
+          .get();
+      admin.deleteConsumerGroups(List.of(topic)).all().get();
+    }
+
+    rig.start().expect("b", "catalog", "{}");
+
+    assertThat(rig.letters("events")).singleElement().asString().contains("may have been missed");
+  }
+
+  @Test
+  void abortedTransactionsAreSkippedAndEveryCompressionIsRead() throws Exception {
+    start("group: catalog");
+    List<String> codecs = List.of("gzip", "snappy", "lz4", "zstd");
+    for (String codec : codecs) {
+      Map<String, Object> settings =
+          Map.of(
+              "bootstrap.servers",
+              broker.address(),
+              "transactional.id",
+              topic,
+              "compression.type",
+              codec);
+      try (KafkaProducer<String, String> writer =
+          new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+        writer.initTransactions();
+        writer.beginTransaction();
+        writer
+            .send(new ProducerRecord<>(topic, 0, codec, "{\"version\":2,\"deleted\":true}"))
+            .get();
+        writer.abortTransaction();
+        writer.beginTransaction();
+        writer.send(new ProducerRecord<>(topic, 0, codec, "{\"version\":1,\"fields\":{}}")).get();
+        writer.commitTransaction();
+      }
+    }
+
+    codecs.forEach(codec -> rig.expect(codec, "catalog", "{}"));
+  }
+
+  @Test
   void deadLetterWithholdsTheOlderValueAndReplaysUnderANewMapping() {
     start("group: catalog");
     send(0, "a", "{'version':1,'fields':{'title':'old'}}");
@@ -159,13 +273,19 @@ class KafkaTest {
     assertThat(letter.item()).isEqualTo("a");
     assertThat(letter.position()).isEqualTo(topic + "-0-000000000001");
     assertThat(letter.reason()).isEqualTo("there is no object of fields at 'fields'");
-    assertThat(rig.sources.replay("events", null).join()).isEqualTo(new DeadLetter.Replay(0, 2));
+    assertThat(rig.sources.replay("events", ALL).join())
+        .isEqualTo(new DeadLetter.Replay(0, 2, null));
 
     rig.node.apply(yaml("group: catalog, paths: {fields: data}"));
     Rig.eventually(() ->
-        assertThat(rig.sources.replay("events", letter.position()).join().replayed()).isEqualTo(1));
+        assertThat(
+                rig.sources
+                    .replay("events", new DeadLetter.Selection(letter.position(), "", 1))
+                    .join()
+                    .replayed())
+            .isEqualTo(1));
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
-    assertThat(rig.sources.discard("events", null).join()).isEqualTo(1);
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
     assertThat(rig.letters("events")).isEmpty();
   }
 
@@ -184,20 +304,46 @@ class KafkaTest {
     rig.node.apply(yaml("group: catalog, properties: {group.id: again-" + topic + "}"));
     Rig.eventually(() -> assertThat(rig.status("events").changes()).isGreaterThanOrEqualTo(9));
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
-    assertThat(rig.sources.discard("events", null).join()).isEqualTo(2);
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(2);
     assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'old'}");
   }
 
   @Test
-  void floodOfBadEventsIsBoundedAndStillWithholds() {
+  void sourceThatHasNoRoomForLettersWaitsAndDropsNone() {
     for (int n = 0; n < 3000; n++) {
       send(0, "item" + n, "{'version':1,'fields':{'title':5}}");
     }
     producer.flush();
-    start("group: catalog");
+    rig = new Rig(yaml("group: catalog"), folder);
+    rig.upgraded = false;
+    rig.start().expectState("events", "retrying", "no room for more dead letters");
+
+    rig.upgraded = true;
+
+    Rig.eventually(() -> assertThat(rig.node.metadata().count("sources/dead/").join()).isZero());
+    Rig.eventually(() -> assertThat(rig.status("events").deadLetters()).isEqualTo(3000));
     rig.expect("item2999", "catalog", "pending");
-    rig.expectState("events", "retrying", "no room for more dead letters");
-    assertThat(rig.status("events").deadLetters()).isEqualTo(2500);
+  }
+
+  @Test
+  void letterThatTheFirstReleaseStoredIsCountedListedAndReplayed() {
+    start("group: catalog");
+    String stored =
+        """
+        {"format":1,"value":{"position":"videos-0-000000000001","item":"a","group":0,"withheld":[2],
+        "reason":"why","event":"{\\"key\\":\\"a\\",\\"version\\":null,\\"value\\":\\"{\\\\\\"version\\\\\\":2,\\\\\\"fields\\\\\\":{}}\\"}",
+        "whole":true,"atMillis":1}}
+        """;
+    rig.node
+        .metadata()
+        .put("sources/dead/events/videos-0-000000000001", ByteString.copyFromUtf8(stored))
+        .join();
+
+    assertThat(rig.status("events").deadLetters()).isEqualTo(1);
+    assertThat(rig.letters("events")).extracting(DeadLetter::reason).containsExactly("why");
+    assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(1);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{}");
+    assertThat(rig.status("events").deadLetters()).isZero();
   }
 
   @Test

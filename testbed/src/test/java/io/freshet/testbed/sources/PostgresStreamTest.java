@@ -1,12 +1,15 @@
 package io.freshet.testbed.sources;
 
+import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class PostgresStreamTest extends PostgresFixture {
@@ -200,10 +203,10 @@ class PostgresStreamTest extends PostgresFixture {
     assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
     Rig.eventually(() -> assertThat(rig.status("db").deadLetters()).isEqualTo(1));
     assertThat(rig.letters("db").getFirst().reason()).contains("body: text may have at most");
-    assertThat(rig.sources.replay("db", null).join().remaining()).isEqualTo(1);
+    assertThat(rig.sources.replay("db", ALL).join().remaining()).isEqualTo(1);
     sql("update videos set body = null");
     expectTitle("a", "good");
-    assertThat(rig.sources.replay("db", null).join().replayed()).isEqualTo(1);
+    assertThat(rig.sources.replay("db", ALL).join().replayed()).isEqualTo(1);
   }
 
   @Test
@@ -236,6 +239,52 @@ class PostgresStreamTest extends PostgresFixture {
     rig.expect("00000000-0000-0000-0000-000000000002", "all", expected);
     sql("delete from \"Odd Name\"");
     rig.expect("00000000-0000-0000-0000-000000000001", "all", "{}");
+  }
+
+  @Test
+  void numbersKeepEveryDigitWhateverTheServerIsSetToPrint() {
+    sql(
+        "alter database "
+            + database
+            + " set extra_float_digits = -5;"
+            + "create table scores (id text primary key, score float8); insert into scores values ('a', 1 / 3::float8)");
+    rig.node.apply(
+        yaml().replace("groups:", "groups:\n  score: {fields: {score: double}}")
+            + "      - {table: scores, group: score}\n");
+    startStreaming();
+    sql("insert into scores values ('b', 1 / 3::float8)");
+
+    rig.expect("a", "score", "{'score':0.3333333333333333}");
+    rig.expect("b", "score", "{'score':0.3333333333333333}");
+  }
+
+  @Test
+  void failoverToAStandbyEndsWithWhatTheStandbyHolds() throws IOException {
+    try (PostgresServer primary = PostgresServer.start("fsync=off")) {
+      primary.execute(
+          "postgres",
+          "create table videos (id text primary key, name text, body text);"
+              + "insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')");
+      try (PostgresServer standby = primary.startReplica(Duration.ZERO)) {
+        String second = standby.url("postgres").replaceFirst(".*@", ",");
+        String both =
+            primary.url("postgres").replaceFirst("/postgres$", second)
+                + "?targetServerType=primary";
+        rig.node.apply(yaml().replace(server.url(database), both));
+        startStreaming();
+        standby.kill();
+        primary.execute("postgres", "update videos set name = 'never replicated' where id = 'a'");
+        expectTitle("a", "never replicated");
+
+        primary.kill();
+        standby.restart();
+        standby.execute("postgres", "select pg_promote()");
+        standby.execute("postgres", "delete from videos where id = 'b'");
+
+        expectTitle("a", "old");
+        rig.expect("b", "catalog", "deleted");
+      }
+    }
   }
 
   private boolean confirmedPast(String position) throws SQLException {

@@ -19,6 +19,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
+import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +43,7 @@ final class Rig implements AutoCloseable {
   final AtomicInteger throttledBatches = new AtomicInteger();
   final AtomicInteger largestBatch = new AtomicInteger();
   volatile Predicate<Origin> throttle = _ -> false;
+  volatile boolean upgraded = true;
   Sources sources;
 
   Rig(String yaml, Path folder) {
@@ -51,6 +54,11 @@ final class Rig implements AutoCloseable {
     node = new LoneSources(yaml, folder, defences);
     staging =
         new MemoryStaging(node::configuration) {
+          @Override
+          public Optional<LetterStore> letters() {
+            return super.letters().filter(_ -> upgraded);
+          }
+
           @Override
           public synchronized CompletableFuture<List<WriteResult>> write(
               Configuration configuration, Origin origin, List<? extends Change> changes) {

@@ -1,0 +1,131 @@
+package io.freshet.testbed.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import io.freshet.sources.DeadLetter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Events that Debezium 3.2.2 wrote for a PostgreSQL 15 table with the default replica identity: row
+ * 1 from its snapshot, row 2 inserted with large values and then renamed, row 3 inserted at
+ * revision 7 and deleted, a tombstone, and a truncation. The files differ in Debezium's settings.
+ */
+class DebeziumTest {
+  private static KafkaBroker broker;
+  private static KafkaProducer<String, String> producer;
+
+  @TempDir Path folder;
+  private Rig rig;
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    broker = new KafkaBroker();
+    producer = broker.producer();
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    producer.close(Duration.ZERO);
+    broker.close();
+  }
+
+  @AfterEach
+  void stopConnector() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "schemas, 1971-03-01T09:30:00.123456Z",
+    "connect, 1971-03-01T09:30:00.123Z",
+    "isostring, 1971-03-01T09:30:00.123456Z"
+  })
+  void datesAndTimesAreReadInTheirOwnUnits(String file, String edited) throws IOException {
+    read(
+        file, "released: timestamp, edited: timestamp, edited_ms: timestamp, published: timestamp");
+
+    rig.expect(
+        "1",
+        "video",
+        "{'released':'2026-03-01T00:00:00Z','edited':'"
+            + edited
+            + "','edited_ms':'2026-03-01T09:30:00.123Z','published':'2026-03-01T09:30:00Z'}");
+  }
+
+  @Test
+  void decimalsAndJsonAreDecodedByTheSchema() throws IOException {
+    read("schemas", "price: double, ratio: keyword, extra: json");
+
+    rig.expect("1", "video", "{'price':-12.34,'ratio':'0.125','extra':{'k':[1]}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"released", "edited"})
+  void timeWhoseUnitIsUnknownIsADeadLetter(String column) throws IOException {
+    read("bare", column + ": timestamp");
+
+    rig.expect("1", "video", "pending");
+    Rig.eventually(() ->
+        assertThat(rig.letters("events").toString()).contains("may count days or microseconds"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"schemas", "bare"})
+  void unchangedLargeValuesAreKeptInEachTypeOfColumn(String file) throws IOException {
+    read(
+        file,
+        "title: text, body: text, tags: keyword, extra: json, counts: json, raw: text, uuids: keyword");
+
+    Rig.eventually(() -> assertThat(rig.shown("2", "video")).contains("renamed"));
+    assertThat(rig.shown("2", "video"))
+        .contains("xxxx", "tttt", "jjjj", "[1,1,1,", "cnJy", "-000000000001")
+        .doesNotContain("unavailable");
+  }
+
+  @Test
+  void deleteWithAMadeUpOldRowWithholdsTheValueThatItCouldNotRemove() throws IOException {
+    read("schemas", "title: text");
+
+    Rig.eventually(() ->
+        assertThat(rig.letters("events").toString())
+            .contains("REPLICA IDENTITY FULL", "truncated"));
+    rig.expect("3", "video", "pending");
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isZero();
+  }
+
+  private void read(String file, String fields) throws IOException {
+    String topic = UUID.randomUUID().toString();
+    broker.createTopic(topic, 1);
+    for (String event :
+        Resources.readLines(
+            Resources.getResource(DebeziumTest.class, "debezium-" + file + ".jsonl"), UTF_8)) {
+      producer.send(new ProducerRecord<>(topic, event.equals("null") ? null : event));
+    }
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {name: text}}
+          video: {fields: {%s}}
+        sources:
+          events: {type: kafka, brokers: "%s", topic: %s, group: video, format: debezium, paths: {version: after.rev}}
+        """
+            .formatted(fields, broker.address(), topic);
+    rig = new Rig(yaml, folder).start();
+  }
+}
