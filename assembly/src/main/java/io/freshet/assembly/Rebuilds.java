@@ -131,7 +131,7 @@ public final class Rebuilds {
     if (plan.target().needsUpgradedNodes() && !requireNonNull(cluster.map()).isUpgraded()) {
       throw new InvalidInputException(
           "nothing was applied, because a node still runs release 0.1.0, which knows no analyzer,"
-              + " audit_per_second, or lookup of a linked group. Upgrade or drain it first");
+              + " audit_per_second, ca_file, or lookup of a linked group. Upgrade or drain it first");
     }
     return plan;
   }

@@ -64,7 +64,10 @@ public record Configuration(
             .anyMatch(group ->
                 group.fields().stream().anyMatch(field -> field.language() != null)
                     || (group.lookup() != null
-                        && (group.link() != null || group.lookup().has("audit_per_second"))));
+                        && (group.link() != null
+                            || group.lookup().has("audit_per_second")
+                            || group.lookup().has("ca_file")))
+                    || (group.derive() != null && group.derive().settings().has("ca_file")));
   }
 
   /** The number of the index that queries use. */
