@@ -135,11 +135,10 @@ final class IndexLinks {
     }
     // A scan goes in the order of the ids' hashes, which are spread evenly.
     long first = Integer.toUnsignedLong(map.placement(shard).firstHash());
-    long end =
-        shard + 1 < map.shards().size()
-            ? Integer.toUnsignedLong(map.placement(shard + 1).firstHash())
-            : 1L << Integer.SIZE;
-    return SHARE_OF_SCAN * (Integer.toUnsignedLong(reached.hash()) - first) / (end - first);
+    long end = Integer.toUnsignedLong(map.lastHash(shard)) + 1;
+    return SHARE_OF_SCAN
+        * (Math.min(end, Integer.toUnsignedLong(reached.hash())) - first)
+        / (end - first);
   }
 
   private Configuration configuration() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.assembly.wire.BuildStanding;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
-import io.freshet.control.Cuts;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -22,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class ShardAssembler {
 
   private final Environment env;
   private final ClusterView cluster;
-  private final Cuts cuts;
+  private final LongFunction<CompletableFuture<Long>> releases;
   private final int shard;
   private final GenerationSource source;
   private final List<IndexLinks> indexes = new ArrayList<>();
@@ -66,10 +67,18 @@ final class ShardAssembler {
   private Loop.@Nullable Timer wake;
   private boolean stopped;
 
-  ShardAssembler(Environment env, ClusterView cluster, Cuts cuts, NodeId leader, Noticed first) {
+  /**
+   * @param releases raises the shard's cut, as {@link io.freshet.control.Cuts#release} does
+   */
+  ShardAssembler(
+      Environment env,
+      ClusterView cluster,
+      LongFunction<CompletableFuture<Long>> releases,
+      NodeId leader,
+      Noticed first) {
     this.env = env;
     this.cluster = cluster;
-    this.cuts = cuts;
+    this.releases = releases;
     this.shard = first.getShard();
     this.leader = leader;
     this.source = new GenerationSource(env, cluster, shard, leader);
@@ -265,7 +274,8 @@ final class ShardAssembler {
     releasing = true;
     Futures.guard(
         env.loop(),
-        cuts.release(shard, highest)
+        releases
+            .apply(highest)
             .handle((released, failure) -> {
               releasing = false;
               // After a failure, the next tick or reply tries again.

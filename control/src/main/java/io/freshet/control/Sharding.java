@@ -19,6 +19,7 @@ public final class Sharding {
   private final int[] numbers;
   private final int[] lastHashes;
   private final int[] splits;
+  private final long[] lastSeals;
 
   /**
    * @param placements by number, and those that serve first
@@ -34,11 +35,13 @@ public final class Sharding {
     numbers = byHash.stream().mapToInt(Placement::shard).toArray();
     lastHashes = new int[numbers.length];
     splits = new int[placements.size()];
+    lastSeals = new long[placements.size()];
     for (int at = 0; at < numbers.length; at++) {
       lastHashes[numbers[at]] = at + 1 < numbers.length ? firstHashes[at + 1] - 1 : -1;
       Split split = byHash.get(at).split();
       if (split != null) {
         splits[split.getParent()]++;
+        lastSeals[split.getParent()] = Math.max(lastSeals[split.getParent()], split.getSealedAt());
       }
     }
   }
@@ -74,6 +77,11 @@ public final class Sharding {
    */
   public int splitsOf(int shard) {
     return shard >= 0 && shard < splits.length ? splits[shard] : 0;
+  }
+
+  /** A shard's sequence when it was last split; 0 if it never was. */
+  public long lastSealOf(int shard) {
+    return lastSeals[shard];
   }
 
   /**

@@ -35,6 +35,19 @@ public final class RowKeys {
     return new byte[] {ROW + 1};
   }
 
+  public static boolean isRow(byte[] key) {
+    return key[0] == ROW;
+  }
+
+  public static int hashOfRow(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1);
+  }
+
+  /** Between the keys that {@link #withId} makes for lower hashes and those for this one. */
+  public static byte[] firstWithHash(byte[] prefix, int hash) {
+    return ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(hash).array();
+  }
+
   public static ItemId idOfRow(byte[] key) {
     return idAfter(1, key);
   }

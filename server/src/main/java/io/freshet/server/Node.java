@@ -56,7 +56,7 @@ public final class Node {
     ClusterView view = control.view();
     shards = new StagingService(env, view, control::hostShards);
     staging = shards.client();
-    control.recoverCutFrom(staging::fence);
+    control.recoverCutFrom(shards::heads);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);

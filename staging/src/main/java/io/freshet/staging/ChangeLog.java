@@ -27,7 +27,7 @@ final class ChangeLog {
   private static final int LEAST_CHUNK_BYTES = 256;
   private static final int INDEX_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
 
-  /** One change, decoded as far as it is read. Only a change of the configuration has no id. */
+  /** One change, decoded as far as it is read. One that changes no item has no id. */
   static final class Entry {
     private final Chunk chunk;
     private final int index;

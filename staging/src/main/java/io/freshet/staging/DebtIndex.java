@@ -88,6 +88,16 @@ final class DebtIndex {
         .toList();
   }
 
+  /** Some of the items with this hash or a higher one that owe anything. */
+  List<ItemId> owingFrom(int hash, int limit) {
+    return counts.keySet().stream()
+        .flatMap(list ->
+            keys.keys(RowKeys.firstWithHash(prefix(list), hash), prefix(list + 1), limit).stream())
+        .map(key -> RowKeys.idAfter(PREFIX_BYTES, key))
+        .limit(limit)
+        .toList();
+  }
+
   long owed(int group) {
     return count(list(group, false)) + count(list(group, true));
   }

@@ -140,6 +140,9 @@ final class LeaderReads {
             request.getBulk(),
             optionalId(request.getId()),
             request.getLimit())) {
+      if (!shard.splits.owns(id)) {
+        break;
+      }
       Rows.Held held = shard.rows.get(id);
       requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(id.utf8()));
       out.varint(input < 0 ? 0 : 1);
@@ -166,7 +169,8 @@ final class LeaderReads {
   }
 
   static ReadReply notices(Shard shard, ReadRequest request) {
-    if (request.getAfter() < shard.changes.tail()) {
+    // What a child took from its parent has no notices.
+    if (request.getAfter() < Math.max(shard.changes.tail(), shard.splits.lineage().getOpenedAt())) {
       return reply(shard).setTooOld(true).build();
     }
     ByteWriter out = new ByteWriter(256);
@@ -176,7 +180,7 @@ final class LeaderReads {
         sequence++) {
       ChangeLog.Entry change = shard.changes.entry(sequence);
       ItemId id = change.id();
-      if (id != null && !Parents.isParent(id)) {
+      if (id != null && !Parents.isParent(id) && !shard.splits.isDrop(id, sequence)) {
         change.version().writeTo(out.varint(sequence).sized(id.utf8()).varint(change.group()));
         room--;
       }
@@ -226,7 +230,8 @@ final class LeaderReads {
         durations(standing.getUnservedNanosMap()),
         standing.getOwedMap(),
         durations(standing.getOwedNanosMap()),
-        standing.getNoRoom());
+        standing.getNoRoom(),
+        standing.hasLeftoverItems() ? standing.getLeftoverItems() : null);
   }
 
   private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {

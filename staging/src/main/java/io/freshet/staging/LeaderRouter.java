@@ -92,7 +92,7 @@ final class LeaderRouter {
 
     void attempt() {
       ClusterMap map = cluster.map();
-      if (map == null || call.shard() < 0 || call.shard() >= map.shards().size()) {
+      if (map == null || call.shard() < 0 || call.shard() >= map.placements().size()) {
         result.completeExceptionally(
             new UnavailableException("this node does not know shard " + call.shard() + " yet"));
         return;

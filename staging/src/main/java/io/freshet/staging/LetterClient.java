@@ -1,9 +1,11 @@
 package io.freshet.staging;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
@@ -22,11 +24,11 @@ final class LetterClient implements LetterStore {
   private static final String LANE = "dead letters";
 
   private final StagingClient staging;
-  private final ClusterMap map;
+  private final ClusterView cluster;
 
-  LetterClient(StagingClient staging, ClusterMap map) {
+  LetterClient(StagingClient staging, ClusterView cluster) {
     this.staging = staging;
-    this.map = map;
+    this.cluster = cluster;
   }
 
   @Override
@@ -89,23 +91,34 @@ final class LetterClient implements LetterStore {
   }
 
   private CompletableFuture<ByteReader> read(String source, String from, int limit) {
+    int shard = shardOf(source);
     return staging
         .ask(
             limit == 0 ? StagingMethods.LETTER_COUNT : StagingMethods.LETTERS,
             ReadRequest.newBuilder()
-                .setShard(shardOf(source))
+                .setShard(shard)
                 .setId(ByteString.copyFromUtf8(source))
                 .setPosition(from)
                 .setLimit(limit))
-        .thenApply(reply -> new ByteReader(reply.getPayload()));
+        // A split may have moved the letters meanwhile.
+        .thenCompose(reply ->
+            shard == shardOf(source)
+                ? completedFuture(new ByteReader(reply.getPayload()))
+                : read(source, from, limit));
   }
 
   private CompletableFuture<ByteReader> write(LetterBatch letters) {
+    ClusterMap map = requireNonNull(cluster.map());
+    int shard = map.shardOf(ItemId.of(letters.getSource()));
     WriteRequest request =
         WriteRequest.newBuilder()
-            .setShard(shardOf(letters.getSource()))
+            .setShard(shard)
             .setSource(LANE)
-            .setBatch(Batch.newBuilder().setCount(1).setLetters(letters))
+            .setBatch(
+                Batch.newBuilder()
+                    .setCount(1)
+                    .setSplits(map.sharding().splitsOf(shard))
+                    .setLetters(letters))
             .build();
     return staging
         .send(request)
@@ -119,6 +132,6 @@ final class LetterClient implements LetterStore {
   }
 
   private int shardOf(String source) {
-    return map.shardOf(ItemId.of(source));
+    return requireNonNull(cluster.map()).shardOf(ItemId.of(source));
   }
 }

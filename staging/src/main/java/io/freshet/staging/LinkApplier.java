@@ -65,7 +65,7 @@ final class LinkApplier {
   }
 
   private void commit(Rows.Held held, @Nullable Cell cell) {
-    if (cell != null) {
+    if (cell != null && shard.splits.owns(held.id)) {
       shard.commit(
           held, held.row.with(cell), cell.group(), requireNonNull(cell.latest()), nowNanos);
     }

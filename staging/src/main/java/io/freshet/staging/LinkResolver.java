@@ -86,7 +86,7 @@ final class LinkResolver {
     List<ItemId> items = shard.debts.owing(group.id(), pass.bulk, pass.after, BATCH);
     pass.after = items.size() == BATCH ? items.getLast() : null;
     List<Debt> debts = new ArrayList<>();
-    for (ItemId item : items) {
+    for (ItemId item : items.stream().filter(shard.splits::owns).toList()) {
       Rows.Held held = shard.rows.get(item);
       debts.add(
           new Debt(

@@ -5,6 +5,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Loop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * The work on linked groups that falls to a shard's leader. It does nothing unless there are some.
@@ -19,7 +20,7 @@ final class LinkWork {
   private final Map<Integer, LinkResolver> resolvers = new HashMap<>();
   private boolean stopped;
 
-  LinkWork(Loop loop, Shard shard, int number, int shardCount, StagingClient staging) {
+  LinkWork(Loop loop, Shard shard, int number, IntSupplier shardCount, StagingClient staging) {
     this.loop = loop;
     this.shard = shard;
     this.number = number;
@@ -31,7 +32,10 @@ final class LinkWork {
 
   void step() {
     Configuration configuration = shard.configuration();
-    if (stopped || configuration == null || shard.linkedGroups().isEmpty()) {
+    if (stopped
+        || configuration == null
+        || shard.linkedGroups().isEmpty()
+        || shard.splits.isFilling()) {
       return;
     }
     spreader.step();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -42,12 +43,13 @@ final class ParentSpreader {
   private final Loop loop;
   private final Shard shard;
   private final int home;
-  private final int shardCount;
+  private final IntSupplier shardsInMap;
   private final StagingClient staging;
   private final OwedParents owedParents;
   private final Runnable wake;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
   private final Set<Integer> busyShards = new HashSet<>();
+  private int shardCount;
   private boolean finishing;
   private boolean full;
 
@@ -55,14 +57,14 @@ final class ParentSpreader {
       Loop loop,
       Shard shard,
       int home,
-      int shardCount,
+      IntSupplier shardsInMap,
       StagingClient staging,
       OwedParents owedParents,
       Runnable wake) {
     this.loop = loop;
     this.shard = shard;
     this.home = home;
-    this.shardCount = shardCount;
+    this.shardsInMap = shardsInMap;
     this.staging = staging;
     this.owedParents = owedParents;
     this.wake = wake;
@@ -74,6 +76,11 @@ final class ParentSpreader {
   }
 
   void step() {
+    if (shardCount != shardsInMap.getAsInt()) {
+      // Items that were not reached may have moved to a new shard.
+      shardCount = shardsInMap.getAsInt();
+      open.clear();
+    }
     List<LinkIndex.Unspread> unspread = shard.links.unspread(MAX_OPEN);
     full = unspread.size() == MAX_OPEN;
     Set<ItemId> parents = new HashSet<>();

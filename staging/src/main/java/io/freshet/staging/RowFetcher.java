@@ -14,6 +14,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.ShardState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
@@ -33,7 +34,8 @@ final class RowFetcher {
     /** Of the large values, only those that changed. */
     CHANGED_VALUES,
     WHOLE_ROWS,
-    WHOLE_ROWS_AND_PARENTS
+    WHOLE_ROWS_AND_PARENTS,
+    FOR_A_CHILD
   }
 
   private final Environment env;
@@ -83,9 +85,26 @@ final class RowFetcher {
    */
   CompletableFuture<FetchReply> scan(
       Shard shard, long after, ByteString from, int limit, Extent extent) {
+    return scan(shard, after, keyOf(from, 0), limit, extent);
+  }
+
+  /** The same, of the rows from a hash upwards, whether or not they have been handed over. */
+  CompletableFuture<FetchReply> scanUpwards(
+      Shard shard, long after, int firstHash, ByteString from, int limit) {
+    return scan(shard, after, keyOf(from, firstHash), limit, Extent.FOR_A_CHILD);
+  }
+
+  private static byte[] keyOf(ByteString id, int firstHash) {
+    return id.isEmpty()
+        ? RowKeys.firstWithHash(RowKeys.firstRow(), firstHash)
+        : RowKeys.row(ItemId.fromUtf8(id.toByteArray()));
+  }
+
+  private CompletableFuture<FetchReply> scan(
+      Shard shard, long after, byte[] from, int limit, Extent extent) {
     return shard
         .writeBack()
-        .thenCompose(_ -> scan(shard, shard.store.snapshot(), after, from, limit, extent));
+        .thenCompose(_ -> read(shard, shard.store.snapshot(), after, from, limit, extent));
   }
 
   /** One page of a scan of the given snapshot, which it closes. */
@@ -94,6 +113,16 @@ final class RowFetcher {
       KeyValueStore.Snapshot snapshot,
       long after,
       ByteString from,
+      int limit,
+      Extent extent) {
+    return read(shard, snapshot, after, keyOf(from, 0), limit, extent);
+  }
+
+  private CompletableFuture<FetchReply> read(
+      Shard shard,
+      KeyValueStore.Snapshot snapshot,
+      long after,
+      byte[] from,
       int limit,
       Extent extent) {
     Page page = new Page(after, extent, groupsSentWhole(shard), limit);
@@ -142,15 +171,16 @@ final class RowFetcher {
       this.room = limit;
     }
 
-    FetchReply.Builder read(KeyValueStore.Snapshot opened, ByteString from) {
+    FetchReply.Builder read(KeyValueStore.Snapshot opened, byte[] first) {
       try (KeyValueStore.Snapshot snapshot = opened) {
-        byte[] first =
-            from.isEmpty() ? RowKeys.firstRow() : RowKeys.row(ItemId.fromUtf8(from.toByteArray()));
-        snapshot.scan(
-            first, RowKeys.pastLastRow(), (key, value) -> visit(snapshot, key, Row.wrap(value)));
-        return reply
-            .setAsOf(Shard.stateOf(snapshot.get(Shard.STATE_KEY)).getSequence())
-            .setRows(out.toByteString());
+        ShardState state = Shard.stateOf(snapshot.get(Shard.STATE_KEY));
+        // Until the switch, the search replicas still serve what was handed over.
+        byte[] end =
+            extent == Extent.CHANGED_VALUES || extent == Extent.FOR_A_CHILD
+                ? RowKeys.pastLastRow()
+                : new SplitState(state.getLineage()).pastOwnRows();
+        snapshot.scan(first, end, (key, value) -> visit(snapshot, key, Row.wrap(value)));
+        return reply.setAsOf(state.getSequence()).setRows(out.toByteString());
       }
     }
 
@@ -160,7 +190,10 @@ final class RowFetcher {
         return false;
       }
       ItemId id = row.sequence() > after ? RowKeys.idOfRow(key) : null;
-      if (id != null && (extent == Extent.WHOLE_ROWS_AND_PARENTS || !Parents.isParent(id))) {
+      if (id != null
+          && (extent == Extent.WHOLE_ROWS_AND_PARENTS
+              || extent == Extent.FOR_A_CHILD
+              || !Parents.isParent(id))) {
         write(
             out,
             id,

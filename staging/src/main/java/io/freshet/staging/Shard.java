@@ -42,6 +42,9 @@ final class Shard implements StateMachine<List<ByteString>> {
   /** The version of the log's entries and of the store's keys. */
   static final int FORMAT = 1;
 
+  /** That of the store of a shard that took part in a split. */
+  private static final int FORMAT_WITH_LINEAGE = 2;
+
   static final byte[] STATE_KEY = {'s'};
 
   final Rows rows;
@@ -51,9 +54,11 @@ final class Shard implements StateMachine<List<ByteString>> {
   final ShardLetters letters;
   final KeyValueStore store;
 
+  final SideKeys sideKeys;
+  final WriterWindows writers;
+  final SplitState splits;
+
   private final Environment env;
-  private final SideKeys sideKeys;
-  private final WriterWindows writers;
   private final WriteBack writeBack;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
@@ -62,10 +67,18 @@ final class Shard implements StateMachine<List<ByteString>> {
   private long items;
 
   /**
+   * @param first the state to begin with if the store is empty
    * @param cacheBytes this shard's share of the heap for rows
    */
-  Shard(Environment env, KeyValueStore store, Executor worker, LongSupplier cacheBytes) {
-    ShardState state = stateOf(store.get(STATE_KEY));
+  Shard(
+      Environment env,
+      KeyValueStore store,
+      ShardState first,
+      Executor worker,
+      LongSupplier cacheBytes) {
+    byte[] stored = store.get(STATE_KEY);
+    ShardState state = stored == null ? first : stateOf(stored);
+    this.splits = new SplitState(state.getLineage());
     byte[] index = store.get(StateMachine.appliedIndexKey());
     this.env = env;
     this.store = store;
@@ -144,6 +157,13 @@ final class Shard implements StateMachine<List<ByteString>> {
     }
     List<ByteString> decisions = new ArrayList<>(entry.getBatchesCount());
     for (Batch batch : entry.getBatchesList()) {
+      if (batch.hasSplit()) {
+        new SplitApplier(this, now).apply(batch.getSplit());
+        rows.shrinkTo(budget);
+      } else if (batch.getSplits() < splits.handovers()) {
+        decisions.add(SplitState.MOVED);
+        continue;
+      }
       ByteWriter out = new ByteWriter(8 * batch.getCount());
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
         List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
@@ -191,8 +211,14 @@ final class Shard implements StateMachine<List<ByteString>> {
       linkedGroups.stream()
           .filter(group -> sequence() > 0 && !known.contains(group.id()))
           .forEach(group -> links.needsBackfill(group.id()));
-      changes.append(new byte[0], 0, next.owner(), Version.of(next.version()), List.of(), now);
+      skipSequence(now);
     }
+  }
+
+  /** Takes a sequence that changes no item. */
+  void skipSequence(long now) {
+    Configuration current = requireNonNull(configuration);
+    changes.append(new byte[0], 0, current.owner(), Version.of(current.version()), List.of(), now);
   }
 
   private void adopt(Configuration next) {
@@ -300,6 +326,9 @@ final class Shard implements StateMachine<List<ByteString>> {
     if (configuration != null) {
       state.setConfiguration(configuration.encode());
     }
+    if (splits.lineage().getSerializedSize() > 0) {
+      state.setFormat(FORMAT_WITH_LINEAGE).setLineage(splits.lineage());
+    }
     // Side keys come first: a large value that was removed and then written again must end up
     // stored.
     List<KeyValueStore.Write> first = sideKeys.takeChanged();
@@ -311,7 +340,7 @@ final class Shard implements StateMachine<List<ByteString>> {
     OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(
         first,
-        outgoing::nextPiece,
+        () -> splits.withoutDropped(outgoing.nextPiece()),
         bytes,
         () -> {
           rows.markStored();
@@ -330,9 +359,12 @@ final class Shard implements StateMachine<List<ByteString>> {
   }
 
   private static void requireKnown(int format) {
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FORMAT_WITH_LINEAGE) {
       throw new IllegalStateException(
-          "this shard is in format " + format + ", and this Freshet reads only format " + FORMAT);
+          "this shard is in format "
+              + format
+              + ", and this Freshet reads at most format "
+              + FORMAT_WITH_LINEAGE);
     }
   }
 }

@@ -5,12 +5,14 @@ import io.freshet.consensus.NotLeaderException;
 import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.wire.Split;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.Standing;
@@ -98,6 +100,11 @@ final class ShardLeader {
     return newer != null ? newer.version() : shard.configurationVersion();
   }
 
+  /** The cut, as far as this leader has heard. */
+  long released() {
+    return released;
+  }
+
   void released(long cut) {
     if (cut > released) {
       released = cut;
@@ -125,11 +132,12 @@ final class ShardLeader {
 
   Standing standing() {
     long now = env.loop().nanoTime();
+    Lineage lineage = shard.splits.lineage();
     Standing.Builder standing =
         Standing.newBuilder()
             .setLeader(env.self().address())
             .setReleased(released)
-            .setItems(shard.items())
+            .setItems(Math.max(0, shard.items() - lineage.getLeftoverItems()))
             .setConfiguration(shard.configurationVersion());
     Map<Integer, Long> unserved = new HashMap<>();
     for (long sequence = Math.max(released, shard.changes.tail()) + 1;
@@ -159,6 +167,9 @@ final class ShardLeader {
               Math.max(
                   shard.debts.oldestNanos(group.id(), now),
                   links.owedParents.oldestNanos(group.id())));
+    }
+    if (lineage.hasLeftoverItems()) {
+      standing.setLeftoverItems(lineage.getLeftoverItems());
     }
     return standing.build();
   }
@@ -242,6 +253,14 @@ final class ShardLeader {
     boolean urgent = false;
     for (int i = 0; i < writes.size(); i++) {
       Admission.Write write = writes.get(i);
+      if (SplitState.MOVED.equals(decisions.get(i))) {
+        write.reply().complete(Splits.moved());
+        continue;
+      }
+      if (write.batch().hasSplit()) {
+        // The live writes that it must leave room for are those of the node's other shards.
+        pacer.tookLive(env.loop().nanoTime());
+      }
       write
           .reply()
           .complete(
@@ -290,7 +309,11 @@ final class ShardLeader {
     noticedAtNanos = env.loop().nanoTime();
     ClusterMap map = cluster.map();
     List<NodeId> assemblers = map == null ? List.of() : map.placement(number).assemblers();
-    if (map == null || assemblers.isEmpty()) {
+    Split split = map == null ? null : map.placement(number).split();
+    // Until a child is known to be founded, its group may yet be replaced by another.
+    if (map == null
+        || assemblers.isEmpty()
+        || (split != null && split.getStage() == Split.Stage.STAGE_FOUNDING)) {
       return;
     }
     NodeId assembler =
@@ -305,6 +328,7 @@ final class ShardLeader {
                 .setShard(number)
                 .setSequence(shard.sequence())
                 .setUrgent(urgent)
+                .setUnlisted(!map.placement(number).serves())
                 .build());
   }
 }

@@ -18,7 +18,7 @@ import java.util.Arrays;
  * notice and cost the index nothing.
  */
 final class ShardLetters {
-  private static final byte PREFIX = 'd';
+  static final byte PREFIX = 'd';
   private static final int MAX_REPLY_BYTES = 4 << 20;
 
   /** About what a changed key takes in memory, beyond its bytes. */
@@ -78,6 +78,11 @@ final class ShardLetters {
       }
     }
     return out.toByteString();
+  }
+
+  /** Counts a key that a split has written or removed. */
+  void noteChanged(int bytes) {
+    changedBytes += KEY_OVERHEAD + bytes;
   }
 
   /** The size of what the next write-back would take. */

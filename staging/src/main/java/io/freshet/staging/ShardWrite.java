@@ -2,6 +2,8 @@ package io.freshet.staging;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.control.ClusterMap;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
@@ -33,6 +35,7 @@ final class ShardWrite {
   /** What the shards of one write share. Each fills its own places in {@code results}. */
   record Whole(
       LeaderRouter router,
+      Switches switches,
       Configuration configuration,
       Origin origin,
       List<? extends Change> changes,
@@ -41,10 +44,11 @@ final class ShardWrite {
   /** One request's changes, with their places in the whole. */
   private final class Part {
     final ByteWriter encoded = new ByteWriter(1024);
-    final IntStream.Builder places = IntStream.builder();
+    final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
     final List<Integer> urgent = new ArrayList<>();
     int count;
     boolean repeatable = true;
+    boolean moved;
 
     void add(int place) {
       Change change = whole.changes().get(place);
@@ -65,27 +69,64 @@ final class ShardWrite {
 
   private final Whole whole;
   private final int shard;
+  private final int splits;
   private final List<Part> parts = new ArrayList<>();
 
-  ShardWrite(Whole whole, int shard) {
+  private ShardWrite(Whole whole, int shard, int splits) {
     this.whole = whole;
     this.shard = shard;
+    this.splits = splits;
   }
 
-  void add(int place) {
+  /** Sorts some of a write's changes by shard, and encodes them. */
+  static List<ShardWrite> route(Whole whole, ClusterMap map, IntStream places) {
+    ShardWrite[] byShard = new ShardWrite[map.shards().size()];
+    List<ShardWrite> writes = new ArrayList<>();
+    places.forEach(place -> {
+      int shard = map.shardOf(whole.changes().get(place).id());
+      if (byShard[shard] == null) {
+        byShard[shard] = new ShardWrite(whole, shard, map.sharding().splitsOf(shard));
+        writes.add(byShard[shard]);
+      }
+      byShard[shard].add(place);
+    });
+    return writes;
+  }
+
+  /** Completes once each change has its result. Call it on the loop. */
+  static CompletableFuture<Void> sendAll(List<ShardWrite> writes) {
+    return CompletableFuture.allOf(
+        writes.stream().map(ShardWrite::send).toArray(CompletableFuture[]::new));
+  }
+
+  private void add(int place) {
     if (parts.isEmpty() || parts.getLast().isFull()) {
       parts.add(new Part());
     }
     parts.getLast().add(place);
   }
 
-  /** Completes once each change has its result. */
-  CompletableFuture<?> send() {
-    if (whole.origin().bulk()) {
-      return CompletableFuture.allOf(
-          parts.stream().map(this::send).toArray(CompletableFuture[]::new));
-    }
-    return sendInOrder(0);
+  private CompletableFuture<Boolean> send() {
+    CompletableFuture<?> sent =
+        whole.origin().bulk()
+            ? CompletableFuture.allOf(
+                parts.stream().map(this::send).toArray(CompletableFuture[]::new))
+            : sendInOrder(0);
+    return sent.thenCompose(
+        _ -> parts.stream().anyMatch(part -> part.moved) ? followSplit() : completedFuture(true));
+  }
+
+  /** Sends what a sealed shard refused again, by the next map. Without one, it stays throttled. */
+  private CompletableFuture<Boolean> followSplit() {
+    IntStream places =
+        parts.stream()
+            .filter(part -> part.moved)
+            .flatMapToInt(part -> part.places.build().stream());
+    return whole
+        .switches()
+        .after(shard, splits)
+        .thenCompose(map -> sendAll(route(whole, map, places)))
+        .handle((_, _) -> true);
   }
 
   /** Once a part is refused, so are the later ones, or a change could overtake an earlier one. */
@@ -97,7 +138,9 @@ final class ShardWrite {
           }
           List<Part> refused = parts.subList(index, parts.size());
           refused.stream().skip(1).forEach(part -> refuse(part, refusal.get()));
-          return refusal.get().outcome() == Outcome.THROTTLED
+          boolean moved = refused.getFirst().moved;
+          refused.forEach(part -> part.moved = moved);
+          return refusal.get().outcome() == Outcome.THROTTLED && !moved
               ? sendUrgentOnly(refused)
               : completedFuture(true);
         });
@@ -105,11 +148,11 @@ final class ShardWrite {
 
   /** Takedowns and deletes go through even when the changes beside them are throttled. */
   private CompletableFuture<Boolean> sendUrgentOnly(List<Part> refused) {
-    ShardWrite urgent = new ShardWrite(whole, shard);
+    ShardWrite urgent = new ShardWrite(whole, shard, splits);
     if (refused.stream().anyMatch(part -> part.urgent.size() < part.count)) {
       refused.forEach(part -> part.urgent.forEach(urgent::add));
     }
-    return urgent.parts.isEmpty() ? completedFuture(true) : urgent.sendInOrder(0);
+    return urgent.parts.isEmpty() ? completedFuture(true) : urgent.send();
   }
 
   /** Gives the refusal, if the part as a whole was refused. */
@@ -124,6 +167,7 @@ final class ShardWrite {
                 Batch.newBuilder()
                     .setBulk(whole.origin().bulk())
                     .setCount(part.count)
+                    .setSplits(splits)
                     .setChanges(part.encoded.toByteString()))
             .build();
     return whole
@@ -137,6 +181,7 @@ final class ShardWrite {
                     Outcome.UNAVAILABLE, String.valueOf(Futures.cause(failure).getMessage())));
           }
           if (!reply.getThrottled().isEmpty()) {
+            part.moved = reply.getMoved();
             return refuse(
                 part,
                 WriteResult.refused(

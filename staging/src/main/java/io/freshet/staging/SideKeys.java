@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's keys other than its rows, written back together with them. Reads see every write. */
@@ -23,8 +24,15 @@ final class SideKeys {
   private NavigableMap<byte[], Pending> changed = sortedMap();
   private NavigableMap<byte[], Pending> outgoing = sortedMap();
 
+  private @Nullable Consumer<byte[]> watcher;
+
   SideKeys(KeyValueStore store) {
     this.store = store;
+  }
+
+  /** Tells one watcher, or none, of each key that is written or removed. */
+  void watch(@Nullable Consumer<byte[]> next) {
+    watcher = next;
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -33,15 +41,18 @@ final class SideKeys {
   }
 
   void put(byte[] key, byte[] value) {
+    tell(key);
     changed.put(key, new Pending(value, false));
   }
 
   /** Adds a key that is known to be absent. If it is removed soon, the store never hears of it. */
   void insert(byte[] key) {
+    tell(key);
     changed.put(key, new Pending(new byte[0], !changed.containsKey(key)));
   }
 
   void remove(byte[] key) {
+    tell(key);
     changed.compute(
         key, (_, pending) -> pending != null && pending.unseen() ? null : new Pending(null, false));
   }
@@ -77,6 +88,12 @@ final class SideKeys {
 
   void markStored() {
     outgoing = sortedMap();
+  }
+
+  private void tell(byte[] key) {
+    if (watcher != null) {
+      watcher.accept(key);
+    }
   }
 
   private @Nullable Pending pending(byte[] key) {

@@ -54,6 +54,8 @@ public interface Staging {
    * @param owed by group id, how many items owe it
    * @param owedFor by group id, about how long its oldest live debt has stood
    * @param noRoom why it refuses new items or bulk rows; empty if it takes them
+   * @param leftoverItems about how many items it has handed to a child and not yet dropped; null
+   *     once all are
    */
   record ShardStatus(
       int shard,
@@ -65,7 +67,8 @@ public interface Staging {
       Map<Integer, Duration> unservedFor,
       Map<Integer, Long> owed,
       Map<Integer, Duration> owedFor,
-      String noRoom) {}
+      String noRoom,
+      @Nullable Long leftoverItems) {}
 
   /**
    * Applies changes, and answers each in order. The future never fails. Changes to one item apply

@@ -24,13 +24,13 @@ import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LinkBatch;
+import io.freshet.staging.wire.Pull;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ final class StagingClient implements Staging {
   private final Loop loop;
   private final ClusterView cluster;
   private final LeaderRouter router;
+  private final Switches switches;
 
   /**
    * @param knownLeaders a shard's leader, if this node's own replica knows it; called on the loop
@@ -64,6 +66,7 @@ final class StagingClient implements Staging {
   StagingClient(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLeaders) {
     this.loop = env.loop();
     this.cluster = cluster;
+    this.switches = new Switches(loop, cluster);
     this.router = new LeaderRouter(env, cluster, knownLeaders);
   }
 
@@ -79,23 +82,10 @@ final class StagingClient implements Staging {
     List<? extends Change> addressed = addressed(configuration, changes);
     ShardWrite.Whole whole =
         new ShardWrite.Whole(
-            router, configuration, origin, addressed, new WriteResult[changes.size()]);
-    ShardWrite[] byShard = new ShardWrite[map.shards().size()];
-    List<ShardWrite> writes = new ArrayList<>();
-    for (int place = 0; place < changes.size(); place++) {
-      int shard = map.shardOf(addressed.get(place).id());
-      if (byShard[shard] == null) {
-        byShard[shard] = new ShardWrite(whole, shard);
-        writes.add(byShard[shard]);
-      }
-      byShard[shard].add(place);
-    }
+            router, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
+    List<ShardWrite> writes = ShardWrite.route(whole, map, IntStream.range(0, changes.size()));
     return Futures.onLoop(
-        loop,
-        () ->
-            CompletableFuture.allOf(
-                    writes.stream().map(ShardWrite::send).toArray(CompletableFuture[]::new))
-                .thenApply(_ -> Arrays.asList(whole.results())));
+        loop, () -> ShardWrite.sendAll(writes).thenApply(_ -> Arrays.asList(whole.results())));
   }
 
   @Override
@@ -116,18 +106,43 @@ final class StagingClient implements Staging {
             first.size() == ids.size()
                 ? completedFuture(first)
                 : rows(shard, ids.subList(first.size(), ids.size()))
-                    .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList()));
+                    .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList()))
+        .thenCompose(items -> unlessMoved(shard, items));
+  }
+
+  /** The same items, read again if a split has taken some of them from the shard. */
+  private CompletableFuture<List<Item>> unlessMoved(int shard, List<Item> items) {
+    ClusterMap map = requireNonNull(cluster.map());
+    List<ItemId> ids = items.stream().map(Item::id).toList();
+    return ids.stream().allMatch(id -> map.shardOf(id) == shard)
+        ? completedFuture(items)
+        : rows(ids)
+            .thenApply(rows ->
+                ids.stream().map(id -> new Item(id, requireNonNull(rows.get(id)))).toList());
   }
 
   @Override
   public CompletableFuture<Fence> fence() {
+    return heads(true)
+        .thenCompose(heads ->
+            heads.sequences().size() == requireNonNull(cluster.map()).shards().size()
+                ? completedFuture(heads)
+                : fence());
+  }
+
+  /**
+   * @param checked whether to wait for the end of a split that has sealed a shard
+   */
+  CompletableFuture<Fence> heads(boolean checked) {
     ClusterMap map = cluster.map();
     if (map == null) {
       return failedFuture(notJoined());
     }
     List<CompletableFuture<ReadReply>> heads =
         map.shards().stream()
-            .map(shard -> ask(StagingMethods.HEAD, about(shard.shard(), null)))
+            .map(shard -> about(shard.shard(), null))
+            .map(request ->
+                checked ? ask(StagingMethods.HEAD, request) : call(StagingMethods.HEAD, request))
             .toList();
     return CompletableFuture.allOf(heads.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
@@ -169,13 +184,13 @@ final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<Optional<Duration>> age(int shard, long sequence) {
-    return ask(StagingMethods.AGE, about(shard, null).setAfter(sequence - 1))
+    return call(StagingMethods.AGE, about(shard, null).setAfter(sequence - 1))
         .thenApply(LeaderReads::toAge);
   }
 
   @Override
   public CompletableFuture<ShardStatus> status(int shard) {
-    return ask(StagingMethods.STATUS, about(shard, null))
+    return call(StagingMethods.STATUS, about(shard, null))
         .thenApply(reply -> LeaderReads.toStatus(shard, reply));
   }
 
@@ -203,7 +218,7 @@ final class StagingClient implements Staging {
   }
 
   private CompletableFuture<Boolean> awaitSpread(int shard, long sequence, long deadlineNanos) {
-    return ask(StagingMethods.SPREAD, about(shard, null))
+    return call(StagingMethods.SPREAD, about(shard, null))
         .thenCompose(reply -> {
           if (reply.getSequence() >= sequence) {
             return completedFuture(true);
@@ -220,7 +235,7 @@ final class StagingClient implements Staging {
   public Optional<LetterStore> letters() {
     return Optional.ofNullable(cluster.map())
         .filter(ClusterMap::isUpgraded)
-        .map(map -> new LetterClient(this, map));
+        .map(_ -> new LetterClient(this, cluster));
   }
 
   /** Sends a write that is safe to repeat. */
@@ -265,7 +280,7 @@ final class StagingClient implements Staging {
             .setShard(shard)
             .setSource(source)
             .setConfiguration(configuration)
-            .setBatch(batch)
+            .setBatch(batch.setSplits(splitsOf(shard)))
             .build();
     return send(request)
         .handle((reply, failure) ->
@@ -294,7 +309,29 @@ final class StagingClient implements Staging {
         .setId(id == null ? ByteString.EMPTY : ByteString.copyFrom(id.utf8()));
   }
 
+  CompletableFuture<ReadReply> pull(int parent, Pull pull) {
+    return call(StagingMethods.PULL, about(parent, null).setPull(pull));
+  }
+
+  /**
+   * A read of a shard's range. When it completes, this node's map has every split that it reflects.
+   */
   CompletableFuture<ReadReply> ask(
+      Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
+    int splits = splitsOf(request.getShard());
+    return call(method, request.clone().setSplits(splits))
+        .thenCompose(reply ->
+            reply.getMoved()
+                ? switches.after(request.getShard(), splits).thenCompose(_ -> ask(method, request))
+                : completedFuture(reply));
+  }
+
+  private int splitsOf(int shard) {
+    ClusterMap map = cluster.map();
+    return map == null ? 0 : map.sharding().splitsOf(shard);
+  }
+
+  private CompletableFuture<ReadReply> call(
       Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
     return router.call(
         new LeaderRouter.Call<>(

@@ -45,6 +45,8 @@ public final class StagingMethods {
       read("staging.letter-count", false);
   static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
 
+  static final Rpc.Method<ReadRequest, ReadReply> PULL = read("staging.pull", true);
+
   private StagingMethods() {}
 
   private static Rpc.Method<ReadRequest, ReadReply> read(String name, boolean large) {

@@ -7,8 +7,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
+import io.freshet.model.Fence;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -53,6 +55,7 @@ public final class StagingService {
   private final RowFetcher fetcher;
   private final StagingClient client;
   private final Room room;
+  private final Splits splits;
   private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
   private int replicaCount = 1;
 
@@ -62,9 +65,16 @@ public final class StagingService {
     this.fetcher = new RowFetcher(env);
     Executor writer = env.workers().serial("staging-write-back");
     this.replicas =
-        host.host((_, store) -> new Shard(env, store, writer, this::cacheBytesPerShard));
+        host.host((shard, store) ->
+            new Shard(
+                env,
+                store,
+                Splits.firstState(map().placement(shard)),
+                writer,
+                this::cacheBytesPerShard));
     this.client = new StagingClient(env, cluster, this::knownLeader);
     this.room = new Room(env, cluster);
+    this.splits = new Splits(env, cluster, replicas, fetcher, client, room);
     ShardExports exports = new ShardExports(env, fetcher);
     serveRead(StagingMethods.EXPORT, (leader, request) -> exports.page(leader.shard(), request));
     Rpc rpc = env.rpc();
@@ -78,6 +88,7 @@ public final class StagingService {
           ShardLeader leader = leader(released.getShard());
           if (leader != null) {
             leader.released(released.getSequence());
+            splits.step(released.getShard());
           }
         });
     serveRead(StagingMethods.ROWS, LeaderReads::rows);
@@ -103,6 +114,8 @@ public final class StagingService {
         StagingMethods.STATUS,
         (leader, request) ->
             completedFuture(LeaderReads.status(leader, room.describe(request.getShard()))));
+    serveRead(
+        StagingMethods.PULL, (_, request) -> splits.answer(request.getShard(), request.getPull()));
     env.loop().repeat(TICK, this::tick);
   }
 
@@ -117,6 +130,17 @@ public final class StagingService {
 
   public Room room() {
     return room;
+  }
+
+  /**
+   * As {@link Staging#fence}, but it does not wait for a split, whose end may be waiting for it.
+   */
+  public CompletableFuture<Fence> heads() {
+    return client.heads(false);
+  }
+
+  private ClusterMap map() {
+    return requireNonNull(cluster.map());
   }
 
   /** The shard's leader as this node's own replica knows it, if it has one. */
@@ -142,6 +166,7 @@ public final class StagingService {
       ShardLeader leader = leader(shard);
       if (leader != null) {
         leader.tick();
+        splits.step(shard);
       }
     }
   }
@@ -155,17 +180,17 @@ public final class StagingService {
         return leader;
       }
       leaders.remove(shard);
+      splits.resigned(shard);
       leader.resign();
     }
     Shard machine = replica == null ? null : replica.machine();
     if (replica == null || machine == null || !replica.isLeader()) {
       return null;
     }
-    LinkWork links =
-        new LinkWork(
-            env.loop(), machine, shard, requireNonNull(cluster.map()).shards().size(), client);
+    LinkWork links = new LinkWork(env.loop(), machine, shard, () -> map().shards().size(), client);
     leader = new ShardLeader(env, cluster, shard, replica, machine, links);
     leaders.put(shard, leader);
+    splits.elected(shard, leader);
     return leader;
   }
 
@@ -189,9 +214,11 @@ public final class StagingService {
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
     ShardLeader leader = leader(request.getShard());
-    // A leader that has not heard of the sender's configuration soon will, so the sender tries
-    // again.
-    if (leader == null || leader.configurationVersion() < request.getConfiguration()) {
+    // A leader that has not heard of the sender's configuration, or that it serves, soon will. So
+    // the sender tries again.
+    if (leader == null
+        || leader.configurationVersion() < request.getConfiguration()
+        || !map().placement(request.getShard()).serves()) {
       return completedFuture(
           WriteReply.newBuilder()
               .setRedirect(redirect(replicas.local().get(request.getShard())))
@@ -215,6 +242,7 @@ public final class StagingService {
               ShardLeader leader = leader(request.getShard());
               return leader != null
                   ? read.apply(leader, request)
+                      .thenApply(reply -> Splits.checked(leader.shard(), request, reply))
                   : completedFuture(
                       ReadReply.newBuilder()
                           .setRedirect(redirect(replicas.local().get(request.getShard())))

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class WriterWindows {
   static final int REMEMBERED = 32_768;
 
-  private static final byte KEY = 'w';
+  static final byte KEY = 'w';
   private static final int SEQS_PER_PIECE = 8192;
   private static final int EXPORT_PAGE_BYTES = 1 << 20;
 

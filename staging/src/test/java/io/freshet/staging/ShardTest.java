@@ -62,7 +62,7 @@ class ShardTest {
   }
 
   private Shard open() {
-    return new Shard(env, store, worker, () -> 6000);
+    return new Shard(env, store, Shard.stateOf(null), worker, () -> 6000);
   }
 
   private void reopen() {
@@ -132,7 +132,7 @@ class ShardTest {
 
   @Test
   void aWriteBackStoresOneMomentThoughRowsChangeWhileItRuns() {
-    shard = new Shard(env, store, worker, () -> Long.MAX_VALUE);
+    shard = new Shard(env, store, Shard.stateOf(null), worker, () -> Long.MAX_VALUE);
     configure();
     Random random = new Random(1);
     List<ItemId> ids = IntStream.range(0, 20_000).mapToObj(i -> ItemId.of("item-" + i)).toList();

@@ -1,5 +1,6 @@
 package io.freshet.assembly.audit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.assembly.audit.wire.AuditCursor;
@@ -7,6 +8,7 @@ import io.freshet.assembly.audit.wire.AuditPage;
 import io.freshet.assembly.audit.wire.Verdict;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -89,7 +91,15 @@ public final class Auditor {
     if (map == null || configuration == null) {
       return failedFuture(new UnavailableException("the cluster has no configuration yet"));
     }
-    return new PageAudit(env.loop(), worker, staging, digests, configuration, cursor, rows)
+    return new PageAudit(
+            env.loop(),
+            worker,
+            staging,
+            digests,
+            configuration,
+            cursor,
+            rows,
+            id -> isOwn(cursor.getShard(), id))
         .run(map.placement(cursor.getShard()).search())
         .thenApply(page -> {
           for (Verdict verdict : page.getVerdictsList()) {
@@ -101,5 +111,12 @@ public final class Auditor {
           }
           return page;
         });
+  }
+
+  /** By the newest map. It is false only for an item that the shard has handed to a child. */
+  private boolean isOwn(int shard, ItemId id) {
+    ClusterMap map = requireNonNull(cluster.map());
+    return map.sharding().splitsOf(shard) == 0
+        || Integer.compareUnsigned(id.hash(), map.lastHash(shard)) <= 0;
   }
 }

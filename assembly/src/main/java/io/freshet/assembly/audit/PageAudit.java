@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /**
  * One page of a shard's audit. It looks both ways: some of staging's rows are sought in each
@@ -46,6 +47,7 @@ final class PageAudit {
   private final RecordBuilder builder;
   private final AuditCursor cursor;
   private final int limit;
+  private final Predicate<ItemId> inShard;
   private final Map<ItemId, Row> listedRows = new HashMap<>();
 
   PageAudit(
@@ -55,7 +57,9 @@ final class PageAudit {
       Digests digests,
       Configuration configuration,
       AuditCursor cursor,
-      int limit) {
+      int limit,
+      Predicate<ItemId> inShard) {
+    this.inShard = inShard;
     this.loop = loop;
     this.worker = worker;
     this.staging = staging;
@@ -116,6 +120,7 @@ final class PageAudit {
             .flatMap(answer -> answer.reply().getListedList().stream())
             .distinct()
             .map(PageAudit::id)
+            .filter(inShard)
             .toList();
     CompletableFuture<Void> reads = CompletableFuture.allOf();
     for (List<ItemId> some : Lists.partition(ids, ROWS_PER_READ)) {
@@ -169,6 +174,9 @@ final class PageAudit {
     }
     for (ByteString listed : reply.getListedList()) {
       ItemId id = id(listed);
+      if (!inShard.test(id)) {
+        continue; // A split has taken it, and no query sees it here.
+      }
       Row row = requireNonNull(listedRows.get(id));
       if (row.sequence() == 0) {
         found.put(id, Difference.Kind.GHOST);

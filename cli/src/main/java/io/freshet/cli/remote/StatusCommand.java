@@ -70,6 +70,19 @@ public final class StatusCommand extends RemoteCommand {
     section(
         status.path("shards"),
         new TextTable().properties("shard", "leader", "items", "head", "cut", "search"));
+    JsonNode splitting = status.path("splitting");
+    section(
+        splitting.path("splits"),
+        new TextTable()
+            .column("splitting", split -> "shard " + split.path("parent").asInt())
+            .properties("child", "stage")
+            .column("done", split -> Math.round(100 * split.path("progress").asDouble()) + " %"));
+    if (splitting.path("shards_wanted").asInt(0) > status.path("shards").size()) {
+      say(
+          "Shards are being split, until there are "
+              + splitting.path("shards_wanted").asInt()
+              + ".");
+    }
   }
 
   /** Only the control group finds out who is alive. */

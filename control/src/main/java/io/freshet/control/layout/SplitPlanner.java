@@ -2,6 +2,7 @@ package io.freshet.control.layout;
 
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
+import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
@@ -182,7 +183,11 @@ public final class SplitPlanner {
 
   private ShardReport report(Shard shard) {
     return Layout.holders(shard.getStaging()).stream()
-        .map(node -> beat(node).getShardReportsMap().get(shard.getNumber()))
+        .map(this::beat)
+        .filter(beat ->
+            beat.getLedOrDefault(shard.getNumber(), GroupMembers.getDefaultInstance()).getAttempt()
+                == shard.getSplit().getAttempt())
+        .map(beat -> beat.getShardReportsMap().get(shard.getNumber()))
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(ShardReport::getOpenedAt))
         .orElse(ShardReport.getDefaultInstance());

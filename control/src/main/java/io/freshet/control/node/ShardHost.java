@@ -52,6 +52,8 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     this.heartbeats = heartbeats;
     this.machines = machines;
     local.onSave(this::follow);
+    local.onChange(this::followAttempts);
+    followAttempts();
     env.loop().execute(this::follow);
     env.loop().repeat(CHECK_PERIOD, () -> replicas.forEach(this::yieldToPreferred));
   }
@@ -78,9 +80,8 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
       int number = shard.getNumber();
       int attempt = shard.getSplit().getAttempt();
       String name = groupName(layout.cluster(), number, attempt);
-      if (attempt > attempts.getOrDefault(number, 0)) {
-        attempts.put(number, attempt);
-        giveUpEarlierAttempts(layout, shard, onDisk);
+      if (attempt < attempts.getOrDefault(number, 0)) {
+        continue;
       }
       if (onDisk.contains(name)
           || groups.containsKey(number)
@@ -96,6 +97,17 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     }
   }
 
+  /**
+   * By the latest layout, not the saved one, so that no earlier attempt ever sees itself founded.
+   */
+  private void followAttempts() {
+    Layout layout = local.latest();
+    layout.shards().stream()
+        .filter(
+            shard -> shard.getSplit().getAttempt() > attempts.getOrDefault(shard.getNumber(), 0))
+        .forEach(shard -> giveUpEarlierAttempts(layout, shard));
+  }
+
   /** With the cluster in its name, a group can never take in a replica of another cluster. */
   public static String groupName(String cluster, int shard, int attempt) {
     return "shard-" + shard + "-" + cluster + (attempt == 0 ? "" : "-" + attempt);
@@ -104,14 +116,15 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   /**
    * They hold nothing, since a child begins to copy only once the layout says that it is founded.
    */
-  private void giveUpEarlierAttempts(Layout layout, Shard shard, Set<String> onDisk) {
+  private void giveUpEarlierAttempts(Layout layout, Shard shard) {
+    attempts.put(shard.getNumber(), shard.getSplit().getAttempt());
     HostedGroup<M, R> open = groups.remove(shard.getNumber());
     if (open != null) {
       open.follow(Copies.getDefaultInstance(), List.of());
     }
     IntStream.range(0, shard.getSplit().getAttempt())
         .mapToObj(attempt -> groupName(layout.cluster(), shard.getNumber(), attempt))
-        .filter(onDisk::contains)
+        .filter(consensus.groupsOnDisk()::contains)
         .forEach(consensus::remove);
   }
 

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -42,6 +44,8 @@ final class ColumnarView implements SearchView {
   private final SegmentView[] segments;
   private final int[] docBases;
 
+  private final Map<Integer, SearchView> narrowed = new ConcurrentHashMap<>();
+
   /** Made on demand, since no query asks for most views. */
   private final Supplier<IndexReader> reader = Suppliers.memoize(this::openReader);
 
@@ -66,6 +70,31 @@ final class ColumnarView implements SearchView {
     for (int i = 1; i < segments.length; i++) {
       docBases[i] = docBases[i - 1] + segments[i - 1].maxDoc();
     }
+  }
+
+  private ColumnarView(ColumnarView whole, SegmentView[] narrowed) {
+    sequence = whole.sequence;
+    snapshot = whole.snapshot;
+    records = whole.records;
+    fields = whole.fields;
+    filters = whole.filters;
+    vectors = whole.vectors;
+    onDamage = whole.onDamage;
+    hashes = whole.hashes;
+    locations = whole.locations;
+    docBases = whole.docBases;
+    segments = narrowed;
+  }
+
+  @Override
+  public SearchView upTo(int lastHash) {
+    return narrowed.computeIfAbsent(
+        lastHash,
+        _ -> {
+          SegmentView[] own = new SegmentView[segments.length];
+          Arrays.setAll(own, leaf -> filters.foreign.without(segments[leaf], lastHash, hashes));
+          return new ColumnarView(this, own);
+        });
   }
 
   @Override

@@ -28,6 +28,8 @@ final class FilterCache {
   private final Cache<ColumnTest, Entry> entries =
       Caffeine.newBuilder().maximumSize(MAX_TESTS).executor(Runnable::run).build();
 
+  final ForeignDocs foreign = new ForeignDocs();
+
   /** By leaf, or null if each doc must be tested. The bits of replaced docs mean nothing. */
   FixedBitSet @Nullable [] docs(ColumnTest test, ColumnarView view) {
     Answer answer = entries.get(test, _ -> new Entry()).at(test, view);

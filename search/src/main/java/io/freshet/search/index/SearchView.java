@@ -29,6 +29,12 @@ public interface SearchView extends IndexView {
    */
   IndexReader reader();
 
+  /**
+   * This view as if the items with a higher unsigned hash were hidden. It takes no reference, and
+   * lasts as long as this one.
+   */
+  SearchView upTo(int lastHash);
+
   /** The items with these ids. */
   Query idIn(Collection<ItemId> ids);
 

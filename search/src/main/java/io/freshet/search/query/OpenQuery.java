@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import static io.freshet.runtime.Futures.cause;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
@@ -79,12 +80,6 @@ final class OpenQuery<T> {
   }
 
   private void awaitCut(Fence fence) {
-    int shards = requireNonNull(cluster.map()).shards().size();
-    int shard = fence.sequences().isEmpty() ? 0 : fence.sequences().lastKey();
-    if (shard >= shards) {
-      throw new InvalidInputException(
-          "the token names shard " + shard + ", but this cluster has only " + shards);
-    }
     waitFor = fence;
     obstacle = () -> late("the cut could not be read");
     useCut(cuts.now());
@@ -106,6 +101,19 @@ final class OpenQuery<T> {
     if (result.isDone()) {
       return;
     }
+    ClusterMap map = requireNonNull(cluster.map());
+    int shards = map.shards().size();
+    if (cut.sequences().size() != shards) {
+      // A split came between the two, and they would disagree about who has its items.
+      useCut(cuts.soon());
+      return;
+    }
+    // Only a map that goes with a cut is known to have every shard that gave out a token.
+    int named = waitFor.sequences().isEmpty() ? 0 : waitFor.sequences().lastKey();
+    if (named >= shards) {
+      throw new InvalidInputException(
+          "the token names shard " + named + ", but this cluster has only " + shards);
+    }
     if (!cut.covers(waitFor)) {
       obstacle = () -> new CutTimeoutException(waitFor, cut, timeout);
       useCut(cuts.soon());
@@ -114,7 +122,7 @@ final class OpenQuery<T> {
     if (failedAttempts == 0) {
       obstacle = () -> late("the search replicas were too slow");
     }
-    work.apply(new Attempt(requireNonNull(cluster.map()), cut, deadlineNanos, failedAttempts))
+    work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts))
         .whenComplete((answer, failure) -> {
           if (failure == null) {
             result.complete(answer);

@@ -54,7 +54,9 @@ final class QueryRelay {
     Attempt attempt = map == null ? null : new Attempt(map, new Fence(cut), deadline, 0);
     if (attempt == null
         || attempt.index() != request.getIndex()
-        || shards.length() > attempt.map().shards().size()) {
+        || shards.length() > attempt.map().shards().size()
+        || !request.getShardsList().stream()
+            .allMatch(at -> at.equals(attempt.cutOf(at.getShard())))) {
       return failedFuture(new UnavailableException("its map is not the gateway's"));
     }
     return new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards(), false)

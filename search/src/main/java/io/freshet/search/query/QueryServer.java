@@ -7,6 +7,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
+import io.freshet.search.index.SearchView;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
 import io.freshet.search.query.execute.RecordFetcher;
@@ -137,7 +138,7 @@ public final class QueryServer {
     deadline.check();
     RecordFetcher fetcher = new RecordFetcher(request.getFetch(), deadline);
     if (request.hasSearch()) {
-      new NodeSearch(request.getSearch(), held, cache, deadline).answer(reply);
+      new NodeSearch(request.getSearch(), ownItems(request, held), cache, deadline).answer(reply);
       if (request.hasFetch() && reply.getMissingShardsCount() == 0) {
         List<RankedItem> ranked =
             request.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
@@ -156,6 +157,18 @@ public final class QueryServer {
       }
     }
     return reply.build();
+  }
+
+  private static SortedMap<Integer, IndexView> ownItems(
+      QueryRequest request, SortedMap<Integer, IndexView> held) {
+    SortedMap<Integer, IndexView> own = new TreeMap<>(held);
+    for (ShardCut cut : request.getShardsList()) {
+      if (cut.hasLastHash()) {
+        own.computeIfPresent(
+            cut.getShard(), (_, view) -> ((SearchView) view).upTo(cut.getLastHash()));
+      }
+    }
+    return own;
   }
 
   private QueryReply refusal(Refusal why) {

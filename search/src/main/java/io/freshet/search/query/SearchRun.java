@@ -60,7 +60,10 @@ final class SearchRun {
   }
 
   private QueryRequest.Builder searchOf(BitSet some) {
-    QueryRequest.Builder call = QueryRequest.newBuilder().setSearch(request.search()).setLot(lot());
+    QueryRequest.Builder call =
+        QueryRequest.newBuilder()
+            .setSearch(Cursors.afterSplits(request.search(), attempt.map()))
+            .setLot(lot());
     Fetch fetch = request.fetch();
     boolean decidesAlone = some.equals(shards) && !request.isHybrid();
     fetchesLater |= fetch != null && !decidesAlone;

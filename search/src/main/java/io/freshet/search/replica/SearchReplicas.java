@@ -135,7 +135,7 @@ public final class SearchReplicas implements Views {
       }
     }
     servingIndex = configuration.index();
-    for (Placement placement : map.shards()) {
+    for (Placement placement : map.placements()) {
       if (placement.search().contains(env.self())) {
         if (tidied.add(placement.shard())) {
           removeLeftovers(placement.shard(), configuration);

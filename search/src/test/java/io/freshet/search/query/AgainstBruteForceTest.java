@@ -41,6 +41,8 @@ class AgainstBruteForceTest {
   /** Small shards on several nodes, and one shard with far more docs than a matcher's window. */
   enum Layout {
     SPREAD(3, 4, 2, 1500, 150),
+    /** Each parent still holds old records of the items that it handed over. */
+    SPLIT(2, 1, 2, 3000, 60),
     LARGE(1, 1, 1, 20_000, 20);
 
     final int nodes;
@@ -77,6 +79,9 @@ class AgainstBruteForceTest {
     RandomSearches changes = new RandomSearches(SEED, layout.items);
     for (int size : new int[] {layout.items, layout.items, 300, 300, 300, 300, 300, 40, 10, 3}) {
       change(changes, size);
+      if (layout == Layout.SPLIT && size == layout.items) {
+        cluster.split(0);
+      }
     }
   }
 

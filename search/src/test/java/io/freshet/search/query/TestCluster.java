@@ -7,6 +7,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
+import io.freshet.control.wire.Split;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
@@ -288,6 +289,23 @@ final class TestCluster implements AutoCloseable, ClusterView {
     Fence fence = publish(changed);
     release(fence);
     return fence;
+  }
+
+  /**
+   * Gives a shard's upper half to a new one on the same nodes. The parent's replicas drop nothing.
+   */
+  void split(int parent) {
+    Placement from = map.placement(parent);
+    int child = map.shards().size();
+    int firstHash = from.firstHash() + ((map.lastHash(parent) - from.firstHash()) >>> 1) + 1;
+    Split split = Split.newBuilder().setParent(parent).setStage(Split.Stage.STAGE_SERVING).build();
+    List<Placement> placements = new ArrayList<>(map.shards());
+    placements.add(
+        new Placement(child, firstHash, from.staging(), from.search(), from.assemblers(), split));
+    map =
+        new ClusterMap(
+            map.version() + 1, "test", map.nodes(), placements, CONFIGURATION, new TreeMap<>());
+    commit(records.values().stream().filter(record -> map.shardOf(record.id()) == child).toList());
   }
 
   void declareDead(Node node) {

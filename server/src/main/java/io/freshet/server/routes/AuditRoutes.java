@@ -51,7 +51,8 @@ final class AuditRoutes {
                     page.getRows(),
                     page.getVerdictsList().stream().map(AuditRoutes::copy).toList(),
                     encode(
-                        page.hasNext() ? page.getNext() : startOf(page.getShard() + 1), shards))));
+                        page.hasNext() ? page.getNext() : startOf(page.getShard() + 1),
+                        backend.map().shards().size()))));
   }
 
   private static AuditCursor parse(Call call, int shards) {

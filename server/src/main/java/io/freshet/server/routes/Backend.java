@@ -67,9 +67,9 @@ public record Backend(
   }
 
   /** Each shard's status in the order of the shards; empty where no leader answers in time. */
-  CompletableFuture<List<Optional<Staging.ShardStatus>>> shardStatuses() {
+  CompletableFuture<List<Optional<Staging.ShardStatus>>> shardStatuses(ClusterMap map) {
     return all(
-        map().shards().stream()
+        map.shards().stream()
             .map(placement -> attempt(staging.status(placement.shard())))
             .toList());
   }

@@ -9,6 +9,7 @@ import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.ChangeReader;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
@@ -82,14 +83,16 @@ final class ChangeRoutes {
       throw new InvalidInputException("as_of is for bulk rows; name the job with bulk=NAME");
     }
     ClusterMap map = backend.map();
-    if (asOf.sequences().size() != map.shards().size()
-        || asOf.sequences().lastKey() >= map.shards().size()) {
+    if (map.sharding().isBehind(asOf)) {
+      throw new UnavailableException("as_of names a new shard that this node has not heard of yet");
+    }
+    if (!map.sharding().isWhole(asOf)) {
       throw new InvalidInputException(
           "as_of must name each of the "
               + map.shards().size()
               + " shards; take it from `freshet fence`");
     }
-    return new ChangeReader(configuration, id -> asOf.sequence(map.shardOf(id)));
+    return new ChangeReader(configuration, id -> map.sharding().sequenceOf(asOf, map.shardOf(id)));
   }
 
   /** A fence from the future would let bulk rows overwrite live writes that the file lacks. */

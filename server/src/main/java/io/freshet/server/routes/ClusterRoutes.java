@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterRoutes {
   private record Copies(@Nullable Integer staging, @Nullable Integer search) {}
 
+  private record Shards(@Nullable Integer shards, @Nullable Boolean automatic) {}
+
   private final Admin admin;
 
   ClusterRoutes(Admin admin) {
@@ -31,7 +33,10 @@ final class ClusterRoutes {
             call -> admin.undrain(new NodeId(call.path("node"))).thenApply(_ -> draining(false))),
         Route.put(
             "/v1/copies",
-            call -> call.body().thenCompose(body -> setCopies(Bodies.read(body, Copies.class)))));
+            call -> call.body().thenCompose(body -> setCopies(Bodies.read(body, Copies.class)))),
+        Route.put(
+            "/v1/shards",
+            call -> call.body().thenCompose(body -> split(Bodies.read(body, Shards.class)))));
   }
 
   private static Reply draining(boolean draining) {
@@ -47,5 +52,15 @@ final class ClusterRoutes {
     }
     throw new InvalidInputException(
         "give the number of copies for one of \"staging\" and \"search\"");
+  }
+
+  private CompletableFuture<Reply> split(Shards wanted) {
+    if (wanted.shards() != null && wanted.automatic() == null) {
+      return admin.splitInto(wanted.shards()).thenApply(_ -> Reply.value(wanted));
+    }
+    if (wanted.automatic() != null && wanted.shards() == null) {
+      return admin.setAutomaticSplits(wanted.automatic()).thenApply(_ -> Reply.value(wanted));
+    }
+    throw new InvalidInputException("give one of \"shards\" and \"automatic\"");
   }
 }

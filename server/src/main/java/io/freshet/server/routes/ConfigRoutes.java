@@ -117,7 +117,7 @@ final class ConfigRoutes {
   private CompletableFuture<Reply> awaitInForce(Plan plan, long deadline) {
     long version = plan.next().version();
     return backend
-        .shardStatuses()
+        .shardStatuses(backend.map())
         .thenCompose(statuses -> {
           if (statuses.stream()
               .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,33 +44,49 @@ final class Feed {
 
   private final Staging staging;
 
-  Feed(Staging staging) {
+  private final Supplier<ClusterMap> maps;
+
+  Feed(Staging staging, Supplier<ClusterMap> maps) {
     this.staging = staging;
+    this.maps = maps;
   }
 
   CompletableFuture<Page> read(FeedCursor cursor, int limit) {
+    ClusterMap map = maps.get();
     return staging
         .fence()
-        .thenCompose(heads -> {
-          FeedCursor.Scan scan = cursor.scan();
-          if (!isWithin(cursor.read(), heads)
-              || (scan != null && !isWithin(Fence.of(scan.shard(), scan.through()), heads))) {
-            throw new InvalidInputException(
-                "the cursor is ahead of this cluster, so it comes from another");
+        .thenCompose(heads -> read(cursor.admitting(map), map, heads, limit))
+        .thenCompose(page -> {
+          if (maps.get().shards().size() != map.shards().size()) {
+            // A scan may have ended early, at the new end of a shard that was split meanwhile.
+            return read(cursor, limit);
           }
-          List<Integer> behind =
-              heads.sequences().keySet().stream()
-                  .filter(shard -> heads.sequence(shard) > cursor.read().sequence(shard))
-                  .filter(shard -> scan == null || scan.shard() != shard)
-                  .toList();
-          int share = Math.max(1, limit / (behind.size() + 1));
-          return Backend.all(
-                  behind.stream()
-                      .map(shard -> staging.notices(shard, cursor.read().sequence(shard), share))
-                      .toList())
-              .thenCompose(
-                  replies -> continueScan(gather(cursor, heads, behind, replies), heads, limit));
+          boolean admitted =
+              page.next().read().sequences().size()
+                  > cursor.admitting(map).read().sequences().size();
+          return admitted && page.isIdle(cursor) ? read(page.next(), limit) : completedFuture(page);
         });
+  }
+
+  private CompletableFuture<Page> read(FeedCursor cursor, ClusterMap map, Fence heads, int limit) {
+    FeedCursor.Scan scan = cursor.scan();
+    if (!isWithin(cursor.read(), heads)
+        || (scan != null && !isWithin(Fence.of(scan.shard(), scan.through()), heads))) {
+      throw new InvalidInputException(
+          "the cursor is ahead of this cluster, so it comes from another");
+    }
+    List<Integer> behind =
+        cursor.read().sequences().keySet().stream()
+            .filter(shard -> heads.sequence(shard) > cursor.read().sequence(shard))
+            .filter(shard -> scan == null || scan.shard() != shard)
+            .toList();
+    int share = Math.max(1, limit / (behind.size() + 1));
+    return Backend.all(
+            behind.stream()
+                .map(shard -> staging.notices(shard, cursor.read().sequence(shard), share))
+                .toList())
+        .thenCompose(
+            replies -> continueScan(gather(cursor, map, heads, behind, replies), heads, limit));
   }
 
   /** The notices of a page, those that its scanned rows stand for included. */
@@ -112,9 +129,12 @@ final class Feed {
   }
 
   private static Page gather(
-      FeedCursor cursor, Fence heads, List<Integer> shards, List<Optional<List<Notice>>> replies) {
-    SortedMap<Integer, Long> read = new TreeMap<>();
-    heads.sequences().keySet().forEach(shard -> read.put(shard, cursor.read().sequence(shard)));
+      FeedCursor cursor,
+      ClusterMap map,
+      Fence heads,
+      List<Integer> shards,
+      List<Optional<List<Notice>>> replies) {
+    SortedMap<Integer, Long> read = new TreeMap<>(cursor.read().sequences());
     List<Notice> notices = new ArrayList<>();
     FeedCursor.Scan scan = cursor.scan();
     long oldest = Long.MAX_VALUE;
@@ -124,15 +144,17 @@ final class Feed {
       if (recent != null && !recent.isEmpty()) {
         notices.addAll(recent);
         read.put(shard, recent.getLast().sequence());
-      } else if (recent == null
-          && cursor.scan() == null
+      } else if (recent != null) {
+        // It has no notice left, so none from before any of its splits.
+        read.merge(shard, map.sharding().lastSealOf(shard), Math::max);
+      } else if (cursor.scan() == null
           && cursor.read().sequence(shard) - heads.sequence(shard) < oldest) {
         // The shard furthest behind goes first, so that one which overflows again starves no other.
         oldest = cursor.read().sequence(shard) - heads.sequence(shard);
         scan = new FeedCursor.Scan(shard, heads.sequence(shard), null);
       }
     }
-    return new Page(notices, List.of(), 0, new FeedCursor(new Fence(read), scan));
+    return new Page(notices, List.of(), 0, new FeedCursor(new Fence(read), scan).admitting(map));
   }
 
   private CompletableFuture<Page> continueScan(Page page, Fence heads, int limit) {

@@ -1,10 +1,15 @@
 package io.freshet.server.routes;
 
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
+import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
 import java.util.HexFormat;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,27 @@ record FeedCursor(Fence read, @Nullable Scan scan) {
     ItemId from = ItemId.fromUtf8(HexFormat.of().parseHex(scan.group(3)));
     return new FeedCursor(
         read, new Scan(Integer.parseInt(scan.group(1)), Long.parseLong(scan.group(2)), from));
+  }
+
+  /**
+   * This cursor with each shard that it may read from now on. A child joins once its parent's
+   * notices have been read up to the split, which keeps an item's entries in order. If the parent
+   * is scanned before that, the child's rows are scanned too, from the same sequence.
+   */
+  FeedCursor admitting(ClusterMap map) {
+    SortedMap<Integer, Long> places = new TreeMap<>(read.sequences());
+    for (Placement shard : map.shards()) {
+      Split split = shard.split();
+      Long parent = split == null ? null : places.get(split.getParent());
+      if (split == null) {
+        places.putIfAbsent(shard.shard(), 0L);
+      } else if (parent != null && parent >= split.getSealedAt()) {
+        places.putIfAbsent(shard.shard(), split.getOpenedAt());
+      } else if (parent != null && scan != null && scan.shard() == split.getParent()) {
+        places.putIfAbsent(shard.shard(), parent);
+      }
+    }
+    return new FeedCursor(new Fence(places), scan);
   }
 
   @Override

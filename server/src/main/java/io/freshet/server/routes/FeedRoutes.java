@@ -37,7 +37,7 @@ final class FeedRoutes {
 
   FeedRoutes(Backend backend) {
     this.backend = backend;
-    feed = new Feed(backend.staging());
+    feed = new Feed(backend.staging(), backend::map);
   }
 
   List<Route> routes() {

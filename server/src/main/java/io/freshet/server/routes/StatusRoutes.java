@@ -33,7 +33,8 @@ final class StatusRoutes {
     if (map == null) {
       return completedFuture(Reply.value(ClusterStatus.notJoined(self, control)));
     }
-    var shards = backend.shardStatuses();
+    var shards = backend.shardStatuses(map);
+    var splitting = Splitting.of(backend, map, control, shards);
     var sources = backend.attempt(backend.sources().status());
     var audits = backend.attempt(backend.sources().audits());
     var copies =
@@ -45,7 +46,7 @@ final class StatusRoutes {
                 backend.audits().problems(),
                 (missing, damaged) ->
                     Stream.of(warmUp.problems(), missing, damaged).flatMap(List::stream).toList());
-    return CompletableFuture.allOf(copies, shards, sources, audits)
+    return CompletableFuture.allOf(splitting, copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->
                 Reply.value(
@@ -53,6 +54,7 @@ final class StatusRoutes {
                         self,
                         map,
                         control,
+                        splitting.join(),
                         copies.join(),
                         shards.join(),
                         sources.join().orElse(null),

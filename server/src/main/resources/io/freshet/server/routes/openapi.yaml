@@ -473,6 +473,24 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/shards:
+    put:
+      operationId: splitShards
+      summary: Starts to split shards until there are so many, or turns automatic splits on or off.
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              maxProperties: 1
+              properties: {shards: {type: integer}, automatic: {type: boolean}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backup:
     get:
       operationId: startBackup
@@ -979,6 +997,22 @@ components:
             staging_copies: {type: integer}
             search_copies: {type: integer}
             moving: {type: integer}
+        splitting:
+          type: object
+          additionalProperties: false
+          properties:
+            automatic: {type: boolean}
+            shards_wanted: {type: integer}
+            splits:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                properties:
+                  parent: {type: integer}
+                  child: {type: integer}
+                  stage: {type: string, enum: [founding, copying, taking_over, dropping]}
+                  progress: {type: number}
         nodes:
           type: array
           items:

@@ -105,7 +105,11 @@ final class Sweep {
     if (session.epoch.number() == 1) {
       return;
     }
-    for (int shard = 0; shard < context.shards(); shard++) {
+    // A split may move rows to a new shard meanwhile, so the shards are counted again at the end.
+    for (int shard = 0;
+        shard < context.shards()
+            || shard < Task.await(context.staging().fence()).sequences().size();
+        shard++) {
       ItemId from = null;
       do {
         Staging.Page page = Task.await(context.staging().scanWithParents(shard, 0, from, PAGE));

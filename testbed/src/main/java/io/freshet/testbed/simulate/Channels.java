@@ -110,7 +110,7 @@ final class Channels {
     for (Fence token : tokens) {
       settled = settled.thenCombine(staging.settle(token, SETTLE_LIMIT), (so, _) -> so);
     }
-    for (int shard = 0; shard < cluster.shape().shards(); shard++) {
+    for (int shard = 0; shard < cluster.shards(); shard++) {
       settled =
           settled.thenCombine(
               staging.status(shard),

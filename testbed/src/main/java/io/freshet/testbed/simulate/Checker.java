@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * with the code under test.
  */
 final class Checker {
-  private record ViewName(int shard, long index, long sequence) {}
+  private record ViewName(int shard, long index, long sequence, int lastHash) {}
 
   private final Referee referee;
   private final Map<ItemId, ItemHistory> items = new LinkedHashMap<>();
@@ -151,14 +150,10 @@ final class Checker {
    * A replica has opened a view. All views of one sequence must be equal, and the first is checked.
    */
   void viewOpened(
-      NodeId node,
-      int shard,
-      Configuration index,
-      IndexView view,
-      long digest,
-      Predicate<ItemId> inShard) {
+      NodeId node, int shard, Configuration index, IndexView view, Duty duty, long digest) {
     Long first =
-        viewDigests.putIfAbsent(new ViewName(shard, index.index(), view.sequence()), digest);
+        viewDigests.putIfAbsent(
+            new ViewName(shard, index.index(), view.sequence(), duty.lastHash()), digest);
     referee.require(
         first == null || first == digest,
         Check.SERVED_EXACTLY_AT_THE_CUT,
@@ -168,7 +163,7 @@ final class Checker {
         view.sequence());
     if (first == null) {
       for (ItemHistory item : items.values()) {
-        if (inShard.test(item.id)) {
+        if (duty.covers(item.id)) {
           isExactlyAt(item, view.get(item.id), view.sequence(), Strict.is(index));
         }
       }

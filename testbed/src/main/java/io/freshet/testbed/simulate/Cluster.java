@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ final class Cluster {
   private final List<SimulatedNode> machines;
   private final Map<SimulatedNode, Node> nodes = new HashMap<>();
   private final Set<SimulatedNode> destroyed = new HashSet<>();
+  private int founders;
+
+  /** The newest map that any node ever held. After a power cut, they may all hold older ones. */
+  private @Nullable ClusterMap latestSeen;
+
   private Duration indexCost = Duration.ZERO;
   private @Nullable SimulatedNode avoided;
 
@@ -48,6 +54,7 @@ final class Cluster {
     this.referee = referee;
     this.checker = checker;
     this.shape = shape;
+    this.founders = shape.nodes();
     String name = "n%0" + String.valueOf(shape.nodes() - 1).length() + "d";
     machines =
         IntStream.range(0, shape.nodes()).mapToObj(i -> world.node(name.formatted(i))).toList();
@@ -59,6 +66,19 @@ final class Cluster {
 
   Shape shape() {
     return shape;
+  }
+
+  /** How many shards serve by now. */
+  int shards() {
+    ClusterMap map = map();
+    return map == null ? Math.max(1, shape.shards()) : map.shards().size();
+  }
+
+  /** Leaves some machines out, of the founding too, until it is called again without them. */
+  void holdBack(List<SimulatedNode> absent) {
+    destroyed.clear();
+    destroyed.addAll(absent);
+    founders = Math.min(founders, machines().size());
   }
 
   /** All but the destroyed ones. */
@@ -124,14 +144,22 @@ final class Cluster {
     NodeSettings settings =
         new NodeSettings(shape.rolesOf(index), "zone" + index % ZONES, "http://" + machine, seeds);
     ClusterSettings cluster =
-        ClusterSettings.of(shape.nodes())
+        ClusterSettings.of(founders)
             .withShards(shape.shards())
             .withCopies(shape.stagingCopies(), shape.searchCopies())
             .withReplaceAfter(shape.replaceAfter())
             .withConfiguration(Schema.CONFIGURATION);
     ShardIndex.Factory indexes = StoreIndex.factory(env.disk(), new IndexWatch(machine));
     env.loop()
-        .execute(() -> nodes.put(machine, new Node(env, settings, cluster, _ -> {}, indexes)));
+        .execute(() -> {
+          Node node = new Node(env, settings, cluster, _ -> {}, indexes);
+          nodes.put(machine, node);
+          node.control().view().watch(this::saw);
+        });
+  }
+
+  private void saw(ClusterMap map) {
+    latestSeen = latestSeen == null || map.version() > latestSeen.version() ? map : latestSeen;
   }
 
   /** Stops a node as an operator would, and ends its process once it has closed. */
@@ -217,12 +245,13 @@ final class Cluster {
     }
 
     @Override
-    public void opened(int shard, Configuration index, IndexView view, long digest) {
-      ClusterMap map = mapOn(machine);
-      if (map != null) {
-        checker.viewOpened(
-            machine.id(), shard, index, view, digest, id -> map.shardOf(id) == shard);
+    public void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests) {
+      if (latestSeen == null) {
+        return;
       }
+      Duty duty = Duty.of(latestSeen, shard, view.sequence());
+      checker.viewOpened(
+          machine.id(), shard, index, view, duty, digests.applyAsLong(duty.lastHash()));
     }
 
     @Override

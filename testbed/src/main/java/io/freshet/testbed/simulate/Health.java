@@ -8,6 +8,8 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
+import io.freshet.control.node.ShardHost;
+import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.runtime.NodeId;
 import io.freshet.search.IndexView;
@@ -50,6 +52,9 @@ final class Health {
     }
     if (map.configuration().indexes().size() > 1) {
       return Optional.of("a second index is being built or retired");
+    }
+    if (map.placements().size() > map.shards().size()) {
+      return Optional.of("a shard is being filled: " + map.placements());
     }
     for (SimulatedNode machine : cluster.machines()) {
       ClusterMap own = cluster.mapOn(machine);
@@ -135,6 +140,7 @@ final class Health {
   }
 
   private static String groupOf(ClusterMap map, int shard) {
-    return "shard-" + shard + "-" + map.clusterId();
+    Split split = map.placement(shard).split();
+    return ShardHost.groupName(map.clusterId(), shard, split == null ? 0 : split.getAttempt());
   }
 }

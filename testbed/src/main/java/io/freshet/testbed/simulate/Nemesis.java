@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -84,6 +85,32 @@ final class Nemesis {
         kinds.isEmpty() ? List.of(Fault.CRASH) : kinds, random.nextInt(300, MAX_GAP_MILLIS));
   }
 
+  /** Causes one fault of any kind that concerns a single node. */
+  void strikeOnce(SimulatedNode victim) {
+    List<Fault> kinds =
+        List.of(
+            Fault.CRASH,
+            Fault.KILL,
+            Fault.STOP,
+            Fault.CRASH_IN_A_WRITE,
+            Fault.POWER_CUT,
+            Fault.PAUSE,
+            Fault.ISOLATION,
+            Fault.BROKEN_LINK,
+            Fault.SLOW_DISK,
+            Fault.FULL_DISK,
+            Fault.EMPTY_DISK,
+            Fault.DESTROYED_MACHINE,
+            Fault.DRAIN,
+            Fault.NEW_CONFIGURATION);
+    Fault fault = kinds.get(random.nextInt(kinds.size()));
+    diskLost = false;
+    referee.tell(
+        Trial.label(fault)
+            + " "
+            + Objects.requireNonNullElse(strike(fault, victim), "is not allowed"));
+  }
+
   /** Ends every fault. Machines that are down stay so. */
   void heal() {
     planned.forEach(Loop.Timer::cancel);
@@ -114,7 +141,7 @@ final class Nemesis {
     Optional<SimulatedNode> leader =
         switch (random.nextInt(4)) {
           case 0 -> health.controlLeader();
-          case 1 -> health.shardLeader(random.nextInt(cluster.shape().shards()));
+          case 1 -> health.shardLeader(random.nextInt(cluster.shards()));
           default -> Optional.empty();
         };
     return leader.orElseGet(cluster::anyMachine);

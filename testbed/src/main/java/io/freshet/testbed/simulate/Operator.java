@@ -9,6 +9,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -33,6 +34,16 @@ final class Operator {
         node -> request.apply(node).handle((_, _) -> true),
         _ -> openRequests--,
         () -> openRequests--);
+  }
+
+  /** The most shards that any node knows to have been asked for. */
+  int shardsWanted() {
+    return cluster.machines().stream()
+        .map(cluster::nodeOn)
+        .filter(Objects::nonNull)
+        .mapToInt(node -> node.control().admin().status().shardsWanted())
+        .max()
+        .orElse(0);
   }
 
   boolean isAsking() {

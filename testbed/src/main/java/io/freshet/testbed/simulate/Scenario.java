@@ -21,7 +21,13 @@ public enum Scenario {
   /** A mass start, and then a third of the nodes lost at once, with the traffic measured. */
   FLEET(3),
   /** Second indexes are built, cancelled and rolled back, first in peace and then under faults. */
-  REBUILD(1);
+  REBUILD(1),
+  /** Shards are split, first in peace, then under random faults and with a fault at each stage. */
+  SPLIT(1),
+  /**
+   * Three nodes begin and the rest join, while every write must stay fresh and no query may fail.
+   */
+  GROW(3);
 
   private final int minimumNodes;
 
@@ -35,7 +41,8 @@ public enum Scenario {
 
   Shape shape(int nodes, RandomGenerator random) {
     return switch (this) {
-      case RANDOM, REBUILD -> Shape.draw(nodes, random);
+      case GROW -> Shape.growing(nodes);
+      case RANDOM, REBUILD, SPLIT -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
@@ -53,6 +60,8 @@ public enum Scenario {
       case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();
+      case SPLIT -> new SplitScript(simulation).splitUnderFaults();
+      case GROW -> new SplitScript(simulation).grow();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

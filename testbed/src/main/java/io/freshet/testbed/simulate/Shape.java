@@ -42,6 +42,11 @@ record Shape(
     return new Shape(nodes, shards, 3, 3, false, heapBytes, Duration.ofSeconds(20));
   }
 
+  /** With no number of shards given, so that the cluster splits them by itself. */
+  static Shape growing(int nodes) {
+    return plain(nodes, 0, 16 * TINY_HEAP);
+  }
+
   Set<Role> rolesOf(int node) {
     if (!splitRoles) {
       return EnumSet.allOf(Role.class);

@@ -49,7 +49,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "random (default), old-disk, snapshot, one-down, power-cut, flood, fleet or rebuild.")
+          "random (default), old-disk, snapshot, one-down, power-cut, flood, fleet, rebuild, split or grow.")
   private String scenario = "random";
 
   @Option(

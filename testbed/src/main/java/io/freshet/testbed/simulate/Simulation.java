@@ -167,7 +167,7 @@ final class Simulation {
   private boolean payAllDebts() {
     boolean quiet = clients.unfinished() == 0;
     List<Boolean> hadNone = new ArrayList<>();
-    int shards = cluster.shape().shards();
+    int shards = cluster.shards();
     for (int shard = 0; shard < shards; shard++) {
       traffic.payDebts(shard, Schema.MODERATION, false, hadNone::add);
       traffic.payDebts(shard, Schema.TOKENS, false, hadNone::add);

@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.UnsafeByteOperations;
 import io.freshet.model.Cell;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +33,8 @@ final class StoreIndex implements ShardIndex {
   interface Observer {
     void applied(int records);
 
-    /** {@code digest} is equal for equal content. */
-    void opened(int shard, Configuration index, IndexView view, long digest);
+    /** {@code digests} gives, for a hash, a number that is equal if the items up to there are. */
+    void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests);
 
     void broke(String contract);
   }
@@ -120,8 +123,24 @@ final class StoreIndex implements ShardIndex {
       observer.broke("a view was opened at " + progress);
     }
     View view = new View(store.snapshot(), progress.oldest());
-    observer.opened(shard, index, view, digest);
+    observer.opened(shard, index, view, this::digestUpTo);
     return view;
+  }
+
+  private long digestUpTo(int lastHash) {
+    long[] sum = {digest};
+    if (lastHash != -1) {
+      store.scan(
+          new byte[1],
+          null,
+          (key, value) -> {
+            if (Integer.compareUnsigned(ItemId.fromUtf8(key).hash(), lastHash) > 0) {
+              sum[0] -= hash(requireNonNull(decode(value)));
+            }
+            return true;
+          });
+    }
+    return sum[0];
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,18 @@ final class Traffic {
     requireNonNull(next).cancel();
   }
 
+  /** Adds items that are written once, and are checked like the rest. */
+  void loadColdItems(String prefix, int count) {
+    clients.write(
+        Origin.bulk("cold"),
+        IntStream.range(0, count)
+            .mapToObj(number -> checker.track(ItemId.of(prefix + number)))
+            .flatMap(item ->
+                Stream.of(Schema.CATALOG, Schema.QUALITY)
+                    .map(group -> put(item, group, nextVersion(item, group), true)))
+            .toList());
+  }
+
   private void act() {
     if (random.nextInt(30) == 0) {
       channels.rename(anyItem().id);
@@ -81,7 +94,7 @@ final class Traffic {
       importAsOf();
     } else if (roll < 63) {
       payDebts(
-          random.nextInt(cluster.shape().shards()),
+          random.nextInt(cluster.shards()),
           random.nextBoolean() ? Schema.MODERATION : Schema.TOKENS,
           random.nextBoolean(),
           _ -> {});
@@ -160,10 +173,11 @@ final class Traffic {
               Duration.ofMillis(random.nextInt(800)),
               () -> {
                 ClusterMap map = cluster.map();
-                if (map != null) {
+                if (map != null && map.sharding().isWhole(fence)) {
                   clients.write(
                       Origin.bulk("export"),
-                      some(item -> asOfRow(item, fence.sequence(map.shardOf(item.id)))),
+                      some(item ->
+                          asOfRow(item, map.sharding().sequenceOf(fence, map.shardOf(item.id)))),
                       (item, answer, earlier) ->
                           checker.answeredAsOf(item, answer, earlier, knownAt));
                 }

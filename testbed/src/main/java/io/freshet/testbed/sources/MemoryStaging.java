@@ -173,6 +173,7 @@ public class MemoryStaging implements Staging {
             Map.of(),
             Map.of(),
             Map.of(),
-            ""));
+            "",
+            null));
   }
 }

@@ -24,6 +24,10 @@ class SimulationTest {
     "FLOOD, 3, 1",
     "REBUILD, 3, 6",
     "REBUILD, 5, 4",
+    "SPLIT, 1, 1",
+    "SPLIT, 3, 3",
+    "SPLIT, 7, 2",
+    "GROW, 6, 1",
     "FLEET, 12, 1"
   })
   void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {

@@ -2,6 +2,9 @@ package io.freshet.search.query.request;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
+import io.freshet.control.wire.Split;
 import io.freshet.model.InvalidInputException;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.PageCursor;
@@ -11,8 +14,10 @@ import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Writes and checks the text that leads from one page to the next. */
@@ -62,6 +67,27 @@ public final class Cursors {
       all.addAll(clause.getStemmedList());
     }
     return all;
+  }
+
+  /** The same search, in which a shard that is newer than the cursor scores as its parent did. */
+  public static Search afterSplits(Search search, ClusterMap map) {
+    if (search.getAfter().getStatisticsCount() == 0) {
+      return search;
+    }
+    Search.Builder inherited = search.toBuilder();
+    Map<Integer, WordStatistics.Builder> byShard = new HashMap<>();
+    for (WordStatistics.Builder statistics :
+        inherited.getAfterBuilder().getStatisticsBuilderList()) {
+      statistics.getShardsList().forEach(shard -> byShard.put(shard, statistics));
+    }
+    for (Placement placement : map.shards()) {
+      Split split = placement.split();
+      WordStatistics.Builder parents = split == null ? null : byShard.get(split.getParent());
+      if (parents != null && byShard.putIfAbsent(placement.shard(), parents) == null) {
+        parents.addShards(placement.shard());
+      }
+    }
+    return inherited.build();
   }
 
   /** The terms that {@link WordStatistics} counts, in its order. */

@@ -3,6 +3,7 @@ package io.freshet.search.query.route;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
+import io.freshet.search.query.wire.ShardCut;
 
 /**
  * One try at a query.
@@ -15,5 +16,11 @@ public record Attempt(ClusterMap map, Fence cut, long deadlineNanos, int earlier
   public long index() {
     Configuration configuration = map.configuration();
     return configuration == null ? 0 : configuration.index();
+  }
+
+  /** What a replica of the shard is asked for. */
+  public ShardCut cutOf(int shard) {
+    ShardCut.Builder at = ShardCut.newBuilder().setShard(shard).setSequence(cut.sequence(shard));
+    return (map.sharding().splitsOf(shard) > 0 ? at.setLastHash(map.lastHash(shard)) : at).build();
   }
 }

@@ -17,7 +17,6 @@ import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
-import io.freshet.search.query.wire.ShardCut;
 import io.freshet.search.query.wire.ShardItem;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -175,12 +174,7 @@ public final class Scatter {
               .apply(shards)
               .setIndex(attempt.index())
               .setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
-      shards.stream()
-          .forEach(shard ->
-              request.addShards(
-                  ShardCut.newBuilder()
-                      .setShard(shard)
-                      .setSequence(attempt.cut().sequence(shard))));
+      shards.stream().forEach(shard -> request.addShards(attempt.cutOf(shard)));
       watch = loop.schedule(HEDGE_CHECK, () -> hedgeIfSlow(siblings));
       CompletableFuture<CompletableFuture<Gathered>> answer =
           switch (kind) {
