@@ -75,3 +75,17 @@ Three things were missing:
 - The waiting items are bulk debts, which have no age. So a parent whose value never came hid its items while
   `owed_ms` stayed 0 and status said healthy. Its age now counts.
 - The wake-up of the resolver took a parent's token number for a shard number.
+
+## An import outran its links
+
+Found by hand: 300,000 items of two creators were imported, and the command said that they were searchable. Seven
+seconds later over 50,000 were still hidden, because their parents had not been read, and a ban's token did not cover
+them either. A resolver answers 512 debts a round trip, and nothing held bulk rows to that pace.
+
+Now bulk rows wait while a shard has more than 4,096 such debts and is working them off. And a token is extended over
+the answers to the links that were set before it (`LinkWait`). The debts have no index by sequence, so the resolver
+reports the sequence at which its last whole turn through them began.
+
+A kind of token of its own for such writes would have spared other tokens a round trip, but the writer does not know
+whether it changed the link. Holding the acknowledgement back would have halved every connector that creates items.
+The wait gives up after 2 s, since a query with an old token must not need staging to be up.

@@ -111,7 +111,7 @@ final class LeaderReads {
     if (shard.linkedGroups().stream().noneMatch(group -> group.id() == request.getGroup())) {
       return debts(shard, request);
     }
-    NavigableMap<ItemId, Version> due = leader.owedParents().due(request.getGroup());
+    NavigableMap<ItemId, Version> due = leader.links().owedParents.due(request.getGroup());
     ItemId after = optionalId(request.getId());
     ByteWriter out = new ByteWriter(256);
     (after == null ? due : due.tailMap(after, false))

@@ -30,14 +30,32 @@ import org.jspecify.annotations.Nullable;
 final class LinkResolver {
   private static final int BATCH = 512;
 
+  /** Bulk rows wait while more items than this are out of sight for want of their parents. */
+  private static final int MOST_WAITING = 8 * BATCH;
+
   /** One list of debts, worked through in id order so that a stuck one blocks no other. */
   private static final class Pass {
     final boolean bulk;
     @Nullable ItemId after;
     boolean busy;
+    boolean moved;
+
+    /**
+     * The shard's sequence when the present turn through the list began; 0 once it missed a debt.
+     */
+    long turnFrom;
+
+    /** Each debt made up to here is answered, or waits for a parent that is owed itself. */
+    long resolvedThrough;
 
     Pass(boolean bulk) {
       this.bulk = bulk;
+    }
+
+    void endBatch() {
+      if (after == null) {
+        resolvedThrough = Math.max(resolvedThrough, turnFrom);
+      }
     }
   }
 
@@ -52,6 +70,7 @@ final class LinkResolver {
   private final Runnable wake;
   private final List<Pass> passes = List.of(new Pass(false), new Pass(true));
   private final Pass backfill = new Pass(true);
+  private long lastAnswer;
 
   LinkResolver(
       Loop loop,
@@ -68,6 +87,7 @@ final class LinkResolver {
     this.staging = staging;
     this.owedParents = owedParents;
     this.wake = wake;
+    this.lastAnswer = shard.sequence();
     backfill.busy = !shard.links.awaitsBackfill(group.id());
   }
 
@@ -82,7 +102,29 @@ final class LinkResolver {
     }
   }
 
+  /** The bulk list is not waited for while it may be long with the items of an owed parent. */
+  long resolvedThrough() {
+    return passes.stream()
+        .filter(pass -> !pass.bulk || !owedParents.hasAnyOf(group.id()))
+        .mapToLong(pass -> pass.resolvedThrough)
+        .min()
+        .orElseThrow();
+  }
+
+  /** No debt was answered after this sequence. */
+  long lastAnswer() {
+    return lastAnswer;
+  }
+
+  /** Only debts that are being worked off count, so that a parent that never comes stops no job. */
+  boolean isBehind() {
+    return passes.getLast().moved && shard.debts.owed(group.id()) > MOST_WAITING;
+  }
+
   private void resolveNext(Pass pass) {
+    if (pass.after == null) {
+      pass.turnFrom = shard.sequence();
+    }
     List<ItemId> items = shard.debts.owing(group.id(), pass.bulk, pass.after, BATCH);
     pass.after = items.size() == BATCH ? items.getLast() : null;
     List<Debt> debts = new ArrayList<>();
@@ -94,7 +136,10 @@ final class LinkResolver {
               requireNonNull(held.row.cell(group.id()).owed()),
               requireNonNull(Parents.of(held.row, group, held))));
     }
-    if (!debts.isEmpty()) {
+    if (debts.isEmpty()) {
+      pass.moved = false;
+      pass.endBatch();
+    } else {
       run(
           pass,
           staging
@@ -105,10 +150,12 @@ final class LinkResolver {
 
   private CompletableFuture<Boolean> answer(Pass pass, List<Debt> debts, Map<ItemId, Row> parents) {
     LinkBatch.Builder batch = LinkBatch.newBuilder();
+    List<Debt> answered = new ArrayList<>();
     for (Debt debt : debts) {
       Row parent = requireNonNull(parents.get(debt.parent()));
       owedParents.saw(debt.parent(), parent, false);
       if (parent.cell(group.id()).owed() == null) {
+        answered.add(debt);
         ByteWriter owed = new ByteWriter(16);
         debt.owed().writeTo(owed);
         batch.addInheritances(
@@ -121,10 +168,23 @@ final class LinkResolver {
                         .setRow(ByteString.copyFrom(parent.bytes()))));
       }
     }
-    int count = batch.getInheritancesCount();
+    int count = answered.size();
     return count == 0
         ? completedFuture(false)
-        : staging.link(number, batch.build(), pass.bulk ? count : 0).thenApply(Optional::isPresent);
+        : staging
+            .link(number, batch.build(), pass.bulk ? count : 0)
+            .thenApply(reply -> {
+              lastAnswer = shard.sequence();
+              if (reply.isEmpty() || answered.stream().anyMatch(this::isStillOwed)) {
+                pass.turnFrom = 0;
+              }
+              return reply.isPresent();
+            });
+  }
+
+  /** The answer was refused, because the parent had changed again. */
+  private boolean isStillOwed(Debt debt) {
+    return debt.owed().equals(shard.rows.get(debt.item()).row.cell(group.id()).owed());
   }
 
   private CompletableFuture<Boolean> backfillNext(Configuration configuration) {
@@ -164,7 +224,13 @@ final class LinkResolver {
         loop,
         progressed.whenComplete((moved, failure) -> {
           pass.busy = false;
-          if (failure == null && moved) {
+          pass.moved = failure == null && moved;
+          if (failure == null) {
+            pass.endBatch();
+          } else {
+            pass.turnFrom = 0;
+          }
+          if (pass.moved) {
             wake.run();
           }
         }));

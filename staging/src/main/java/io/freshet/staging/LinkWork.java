@@ -4,6 +4,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Loop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
 
@@ -49,8 +50,23 @@ final class LinkWork {
     }
   }
 
+  /** A sequence that covers the answers to the links set up to this one; 0 if none does yet. */
+  long linkedThrough(long sequence) {
+    long through = sequence;
+    for (GroupSpec group :
+        sequence > shard.sequence() ? List.<GroupSpec>of() : shard.linkedGroups()) {
+      LinkResolver resolver = resolvers.get(group.id());
+      if (resolver == null || resolver.resolvedThrough() < sequence) {
+        return 0;
+      }
+      through = Math.max(through, resolver.lastAnswer());
+    }
+    return through;
+  }
+
+  /** Whether so much work is waiting that bulk rows must not add to it. */
   boolean isFull() {
-    return spreader.isFull();
+    return spreader.isFull() || resolvers.values().stream().anyMatch(LinkResolver::isBehind);
   }
 
   void stop() {

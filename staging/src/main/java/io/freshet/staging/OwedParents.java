@@ -88,6 +88,10 @@ final class OwedParents {
     return due;
   }
 
+  boolean hasAnyOf(int group) {
+    return parents.keySet().stream().anyMatch(parent -> Parents.groupOf(parent) == group);
+  }
+
   /** How long the group's oldest owed parent has been known here; 0 if there is none. */
   long oldestNanos(int group) {
     return parents.entrySet().stream()

@@ -72,8 +72,8 @@ final class ShardLeader {
     notifyAssembler(true);
   }
 
-  OwedParents owedParents() {
-    return links.owedParents;
+  LinkWork links() {
+    return links;
   }
 
   Shard shard() {

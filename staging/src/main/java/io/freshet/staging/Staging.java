@@ -102,7 +102,8 @@ public interface Staging {
 
   /**
    * The fence that the cut must reach for queries to see what a token stands for. For a write to a
-   * linked group, it waits until the change has reached all the parent's items.
+   * linked group, it waits until the change has reached all the parent's items. It also waits a
+   * little for the parents of items whose links were just set.
    */
   CompletableFuture<Fence> settle(Fence token, Duration timeout);
 

@@ -201,6 +201,28 @@ final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<Fence> settle(Fence token, Duration timeout) {
+    CompletableFuture<Fence> spread = settleSpreads(token, timeout);
+    return token.sequences().isEmpty() || !hasLinksToAwait()
+        ? spread
+        : spread.thenCompose(fence ->
+            Futures.onLoop(loop, () -> LinkWait.extend(loop, this::linkedThrough, fence, timeout)));
+  }
+
+  private boolean hasLinksToAwait() {
+    ClusterMap map = cluster.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    return map != null
+        && configuration != null
+        && configuration.groups().stream().anyMatch(group -> group.link() != null)
+        && map.isUpgraded();
+  }
+
+  private CompletableFuture<Long> linkedThrough(int shard, long sequence) {
+    return ask(StagingMethods.LINKED, about(shard, null).setAfter(sequence))
+        .thenApply(ReadReply::getSequence);
+  }
+
+  private CompletableFuture<Fence> settleSpreads(Fence token, Duration timeout) {
     SortedMap<Integer, Long> spreads = token.sequences().tailMap(Parents.SPREAD_TOKEN);
     if (spreads.isEmpty()) {
       return completedFuture(token);

@@ -35,6 +35,7 @@ public final class StagingMethods {
   static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
   static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
+  static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
   static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
   static final Rpc.Method<ReadRequest, ReadReply> EXPORT = read("staging.export", true);
   static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);

@@ -95,6 +95,13 @@ public final class StagingService {
     serveRead(StagingMethods.LETTERS, LeaderReads::letters);
     serveRead(StagingMethods.LETTER_COUNT, LeaderReads::letters);
     serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
+    serveRead(
+        StagingMethods.LINKED,
+        (leader, request) ->
+            completedFuture(
+                ReadReply.newBuilder()
+                    .setSequence(leader.links().linkedThrough(request.getAfter()))
+                    .build()));
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,

@@ -3,6 +3,7 @@ package io.freshet.staging;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
@@ -88,6 +89,36 @@ class LinkedGroupsTest {
         .hasSize(9000)
         .allMatch(cell ->
             nameOf("ada", 5).equals(cell.fields()) && Version.of(1, 5).equals(cell.version()));
+  }
+
+  @Test
+  void aSettledTokenCoversTheParentOfAnItemThatWasJustLinked() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.write(List.of(rename("ada", 1)));
+    cluster.world.runFor(Duration.ofSeconds(5));
+
+    Fence token = cluster.write(List.of(link(0, 1, "ada")));
+    Fence settled = cluster.world.await(cluster.staging().settle(token, Duration.ofSeconds(10)));
+
+    Cell cell = creatorCells(cluster).getFirst();
+    assertThat(cell.fields()).isEqualTo(nameOf("ada", 1));
+    assertThat(settled.sequences().values())
+        .singleElement()
+        .matches(sequence -> sequence >= cell.changedAt());
+  }
+
+  @Test
+  void bulkRowsDoNotOutrunTheReadingOfTheirParents() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.world.runFor(Duration.ofSeconds(5));
+    long mostOwed = 0;
+    for (List<Change> rows : Lists.partition(linkAll(60_000, "ada"), 6000)) {
+      cluster.world.await(
+          cluster.staging().write(cluster.configuration(), Origin.bulk("job"), rows));
+      mostOwed =
+          Math.max(mostOwed, cluster.world.await(cluster.staging().status(0)).owed().get(CREATOR));
+    }
+    assertThat(mostOwed).isBetween(1L, 7000L);
   }
 
   @Test
