@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Query;
@@ -161,6 +162,11 @@ final class ColumnarView implements SearchView {
   public int ordinal(int doc) {
     int leaf = ReaderUtil.subIndex(doc, docBases);
     return segments[leaf].ordinals()[doc - docBases[leaf]];
+  }
+
+  @Override
+  public int[] ordinals(LeafReaderContext leaf, int[] docs, int count) {
+    return ((ItemLeaf) leaf.reader()).ordinalsOf(docs, 0, count);
   }
 
   @Override

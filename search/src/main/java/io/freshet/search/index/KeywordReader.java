@@ -9,12 +9,11 @@ import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import java.io.IOException;
 import java.util.List;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Reads one keyword field of one view, a batch of docs at a time, for one thread. It gives values
+ * Reads one keyword field of one view, a batch of items at a time, for one thread. It gives values
  * as small numbers, which hold for this reader only.
  */
 public final class KeywordReader {
@@ -28,10 +27,10 @@ public final class KeywordReader {
   private final int[] segmentIds;
   private final KeywordTable.Lists[] lists;
 
-  private long[] maskOfDoc = {};
-  private long[] locationOfDoc = {};
-  private int[] segmentOfDoc = {};
-  private int[] startOfDoc = {};
+  private long[] maskOfItem = {};
+  private long[] locationOfItem = {};
+  private int[] segmentOfItem = {};
+  private int[] startOfItem = {};
   private int[] ends = {};
   private int[] numbers = {};
   private long[] leads = {};
@@ -50,19 +49,20 @@ public final class KeywordReader {
     }
   }
 
-  /** Reads the distinct values of some visible docs, for {@link #end} and {@link #number}. */
-  public void read(LeafReaderContext leaf, int[] docs, int count) throws IOException {
+  /** Reads the distinct values of some items, for {@link #end} and {@link #number}. */
+  public void read(int[] ordinals) throws IOException {
+    int count = ordinals.length;
     if (count > ends.length) {
-      maskOfDoc = new long[count];
-      locationOfDoc = new long[count];
-      segmentOfDoc = new int[count];
-      startOfDoc = new int[count];
+      maskOfItem = new long[count];
+      locationOfItem = new long[count];
+      segmentOfItem = new int[count];
+      startOfItem = new int[count];
       ends = new int[count];
     }
-    int[] ordinals = ((ItemLeaf) leaf.reader()).ordinalsOf(docs, 0, count);
-    masks.get(ordinals, maskOfDoc, 0);
+
+    masks.get(ordinals, maskOfItem, 0);
     if (lists.length > 0) {
-      locations.get(ordinals, locationOfDoc, 0);
+      locations.get(ordinals, locationOfItem, 0);
     }
     synchronized (table) {
       while (lists.length > 0 && !findLists(count)) {
@@ -79,10 +79,10 @@ public final class KeywordReader {
   private boolean findLists(int count) {
     boolean known = true;
     for (int i = 0; i < count; i++) {
-      if ((maskOfDoc[i] & KeywordIndex.HAS_RARE) != 0) {
-        segmentOfDoc[i] = Ints.indexOf(segmentIds, TermIndex.segmentOf(locationOfDoc[i]));
-        startOfDoc[i] = lists[segmentOfDoc[i]].starts[TermIndex.docOf(locationOfDoc[i])];
-        known &= startOfDoc[i] != 0;
+      if ((maskOfItem[i] & KeywordIndex.HAS_RARE) != 0) {
+        segmentOfItem[i] = Ints.indexOf(segmentIds, TermIndex.segmentOf(locationOfItem[i]));
+        startOfItem[i] = lists[segmentOfItem[i]].starts[TermIndex.docOf(locationOfItem[i])];
+        known &= startOfItem[i] != 0;
       }
     }
     return known;
@@ -91,10 +91,11 @@ public final class KeywordReader {
   private void learnLists(int[] ordinals) throws IOException {
     for (int i = 0; i < ordinals.length; i++) {
       int ordinal = ordinals[i];
-      int doc = TermIndex.docOf(locationOfDoc[i]);
-      if ((maskOfDoc[i] & KeywordIndex.HAS_RARE) != 0 && lists[segmentOfDoc[i]].starts[doc] == 0) {
-        lists[segmentOfDoc[i]].learn(
-            keywords.rare().get(segmentOfDoc[i]), doc, () -> rareValues(ordinal));
+      int doc = TermIndex.docOf(locationOfItem[i]);
+      if ((maskOfItem[i] & KeywordIndex.HAS_RARE) != 0
+          && lists[segmentOfItem[i]].starts[doc] == 0) {
+        lists[segmentOfItem[i]].learn(
+            keywords.rare().get(segmentOfItem[i]), doc, () -> rareValues(ordinal));
       }
     }
   }
@@ -110,12 +111,12 @@ public final class KeywordReader {
   private void copyNumbers(int count) {
     int used = 0;
     for (int i = 0; i < count; i++) {
-      for (long mask = maskOfDoc[i] & ~KeywordIndex.HAS_RARE; mask != 0; mask &= mask - 1) {
+      for (long mask = maskOfItem[i] & ~KeywordIndex.HAS_RARE; mask != 0; mask &= mask - 1) {
         put(used++, commonNumbers[Long.numberOfTrailingZeros(mask)]);
       }
-      if ((maskOfDoc[i] & KeywordIndex.HAS_RARE) != 0) {
-        int[] rare = lists[segmentOfDoc[i]].numbers;
-        int at = startOfDoc[i];
+      if ((maskOfItem[i] & KeywordIndex.HAS_RARE) != 0) {
+        int[] rare = lists[segmentOfItem[i]].numbers;
+        int at = startOfItem[i];
         for (; rare[at] >= 0; at++) {
           put(used++, rare[at]);
         }
@@ -132,7 +133,7 @@ public final class KeywordReader {
     numbers[index] = number;
   }
 
-  /** The index after the last value of the batch's nth doc. The next doc's values start there. */
+  /** The index after the last value of the batch's nth item. The next item's values start there. */
   public int end(int nth) {
     return ends[nth];
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.function.IntPredicate;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,9 @@ public interface SearchView extends IndexView {
 
   /** The ordinal of a doc of {@link #reader}. */
   int ordinal(int doc);
+
+  /** The ordinals of the first docs, which are those of one leaf of {@link #reader}. */
+  int[] ordinals(LeafReaderContext leaf, int[] docs, int count);
 
   /** The item's doc in {@link #reader}, or -1 if it is not visible in this view. */
   int doc(int ordinal);

@@ -11,7 +11,7 @@ final class Probe {
   /** The target's distances from the origin are rounded to three bits and a sign. */
   private static final int LEVELS = 7;
 
-  private final Centre[] centres;
+  private final float[] lengths;
   private final float[] cosines;
   private final long[] signs;
   private final long[] ones;
@@ -22,10 +22,12 @@ final class Probe {
   private float roundingVariance;
 
   Probe(Code target, Clusters clusters) {
-    centres = clusters.centres();
+    Centre[] centres = clusters.centres();
+    lengths = new float[centres.length];
     cosines = new float[centres.length];
     for (int i = 0; i < cosines.length; i++) {
       cosines[i] = target.cosine(centres[i].direction());
+      lengths[i] = centres[i].length();
     }
     float[] apart = target.times(1);
     float[] origin = clusters.origin().point();
@@ -61,14 +63,19 @@ final class Probe {
     return cosines[cluster];
   }
 
+  /** The mean cosine of a cluster's members with its centre. */
+  float typicalCloseness(int cluster) {
+    return lengths[cluster];
+  }
+
   /** What every estimate in a cluster starts from. */
   float base(int cluster) {
-    return cosines[cluster] * centres[cluster].length();
+    return cosines[cluster] * lengths[cluster];
   }
 
   /** The most that the signs of a cluster's member are likely to be worth, if all of them agree. */
   float agreeing(int cluster) {
-    float length = centres[cluster].length();
+    float length = lengths[cluster];
     float squaredDistance = Math.abs(1 - 2 * base(cluster) + length * length);
     return step * allLevels
         + DEVIATIONS * (float) Math.sqrt(VARIANCE * squaredDistance + roundingVariance);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's part in a {@link VectorScan}. It looks at each slot at most once. */
 final class ShardScan {
@@ -21,6 +22,9 @@ final class ShardScan {
 
   /** Reaching a cluster in memory costs as much as scanning so many slots. */
   private static final int SLOTS_PER_VISIT = 32;
+
+  /** So does going from an item to its slot. */
+  private static final int SLOTS_PER_ACCEPTED = 24;
 
   /** A cluster of one part, and how near its centre is. */
   record Cluster(ShardScan shard, int part, int number, float cosine) {}
@@ -42,6 +46,7 @@ final class ShardScan {
   private int[] waiting = {};
 
   private int waitingCount;
+  private @Nullable BitSet allAccepted;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private int touched;
@@ -101,8 +106,9 @@ final class ShardScan {
         part.done()[cluster] =
             part.done()[cluster] || !mayHold(part, cluster, slots.loosest(cluster));
         if (!part.done()[cluster]) {
-          float typical = slots.clusters().centres()[cluster].length();
-          boolean whole = slots instanceof Block || mayHold(part, cluster, typical);
+          boolean whole =
+              slots instanceof Block
+                  || mayHold(part, cluster, part.probe().typicalCloseness(cluster));
           left += SLOTS_PER_VISIT + (whole ? slots.start(cluster + 1) - slots.start(cluster) : 0);
         }
       }
@@ -142,8 +148,10 @@ final class ShardScan {
     float agreeing = probe.agreeing(cluster);
     float threshold = shortlist.threshold();
     for (int i = 0; i < count; i++) {
-      if (probe.highest(sketches, i * words, base, agreeing) >= threshold) {
-        keep(part, from + i, Sketch.ordinal(sketches[(i + 1) * words - 1]));
+      int ordinal = Sketch.ordinal(sketches[(i + 1) * words - 1]);
+      if ((allAccepted == null || allAccepted.get(ordinal))
+          && probe.highest(sketches, i * words, base, agreeing) >= threshold) {
+        keep(part, from + i, ordinal);
       }
     }
   }
@@ -167,7 +175,7 @@ final class ShardScan {
     }
     int[] ordinals = new int[waitingCount];
     Arrays.setAll(ordinals, i -> waiting[3 * i + 2]);
-    IntPredicate accepted = sieve.among(ordinals);
+    IntPredicate accepted = allAccepted == null ? sieve.among(ordinals) : allAccepted::get;
     waitingCount = 0;
     for (int i = 0; i < ordinals.length; i++) {
       if (accepted.test(ordinals[i])) {
@@ -211,9 +219,22 @@ final class ShardScan {
     }
   }
 
-  /** Ends the scan the other way round: from every item that the sieve accepts to its slot. */
-  void visitAccepted() throws IOException {
+  /**
+   * Ends the scan with the sieve's answer for every item. If few pass, it goes from them to their
+   * slots.
+   */
+  void finishAmongAccepted() throws IOException {
     BitSet accepted = sieve.amongAll();
+    if ((long) SLOTS_PER_ACCEPTED * accepted.cardinality() < slotsLeft()) {
+      visitAccepted(accepted);
+    } else {
+      allAccepted = accepted;
+      visitRest(LONGEST_READ);
+      settle();
+    }
+  }
+
+  private void visitAccepted(BitSet accepted) {
     int[] ordinals = new int[LONGEST_READ];
     for (int next = accepted.nextSetBit(0); next >= 0; ) {
       int count = 0;

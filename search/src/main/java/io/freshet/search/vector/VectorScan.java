@@ -27,11 +27,14 @@ public final class VectorScan {
   private static final int FIRST_ROUND = 768;
   private static final int ROUND_GROWTH = 4;
 
-  /** Going from an accepted item to its slot costs as much as scanning so many slots. */
-  private static final int SLOTS_PER_ACCEPTED = 10;
+  /** Finding every accepted item costs as much for each as scanning so many slots. */
+  private static final int SLOTS_PER_ACCEPTED = 4;
 
   /** Testing one item in the sieve does. */
   private static final int SLOTS_PER_TEST = 16;
+
+  /** Passing over so many rejected items, as bits, costs as much as scanning one slot. */
+  private static final int ITEMS_PER_SLOT = 64;
 
   /** Tests many items at once, which a filter does far faster than one at a time. */
   public interface Sieve {
@@ -83,7 +86,7 @@ public final class VectorScan {
     long size = shards.stream().mapToLong(ShardScan::size).sum();
     if (size > MOST_WAITING && startAndPreferAccepted(size)) {
       for (ShardScan shard : shards) {
-        shard.visitAccepted();
+        shard.finishAmongAccepted();
       }
     } else {
       for (ShardScan shard : shards) {
@@ -105,12 +108,13 @@ public final class VectorScan {
         cluster.shard().visit(cluster.part(), cluster.number());
       }
       settle();
-      long throughAccepted = SLOTS_PER_ACCEPTED * size * (accepted + 1) / (tested + 1);
+      long throughAccepted =
+          size / ITEMS_PER_SLOT + SLOTS_PER_ACCEPTED * size * (accepted + 1) / (tested + 1);
       boolean cheaper = throughAccepted < shards.stream().mapToLong(ShardScan::slotsLeft).sum();
       // Another round is worth its price only while that is small beside what it may save.
       if (!cheaper
           || !nearest.hasNext()
-          || round * ROUND_GROWTH * SLOTS_PER_TEST > throughAccepted / 2) {
+          || round * ROUND_GROWTH * SLOTS_PER_TEST > throughAccepted) {
         if (!cheaper) {
           nearest.forEachRemaining(
               cluster -> cluster.shard().visit(cluster.part(), cluster.number()));

@@ -157,7 +157,7 @@ record ViewCheck(SearchView view, ModelShard.State state) {
         .isEqualTo(value(record, ModelShard.VIEWS));
     for (FieldRef field : List.of(ModelShard.TAGS, ModelShard.CREATOR, ModelShard.STATE)) {
       KeywordReader reader = view.keywords(field);
-      reader.read(leaf, new int[] {inLeaf}, 1);
+      reader.read(view.ordinals(leaf, new int[] {inLeaf}, 1));
       assertThat(
               IntStream.range(0, reader.end(0))
                   .mapToObj(i -> reader.value(reader.number(i)).utf8ToString())

@@ -24,7 +24,7 @@ public final class Counts {
   interface Tally {
     MatchCollector in(Segment segment) throws IOException;
 
-    FacetCounts result();
+    FacetCounts result(Deadline deadline) throws IOException;
   }
 
   private final List<Tally> tallies = new ArrayList<>();
@@ -53,9 +53,11 @@ public final class Counts {
     };
   }
 
-  void addTo(QueryReply.Builder reply) {
+  void addTo(QueryReply.Builder reply, Deadline deadline) throws IOException {
     reply.setTotal(total);
-    tallies.forEach(tally -> reply.addFacets(tally.result()));
+    for (Tally tally : tallies) {
+      reply.addFacets(tally.result(deadline));
+    }
   }
 
   private static final class RangeTally implements Tally {
@@ -86,7 +88,7 @@ public final class Counts {
     }
 
     @Override
-    public FacetCounts result() {
+    public FacetCounts result(Deadline deadline) {
       return FacetCounts.newBuilder().addAllCounts(Longs.asList(counts)).build();
     }
   }

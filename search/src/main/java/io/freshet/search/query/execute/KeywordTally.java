@@ -7,6 +7,7 @@ import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -26,6 +27,7 @@ final class KeywordTally implements Counts.Tally {
 
   private static final class ShardCounts {
     final KeywordReader keywords;
+    final BitSet matches = new BitSet();
 
     /** The numbers that were counted. */
     final IntsRefBuilder seen = new IntsRefBuilder();
@@ -36,7 +38,9 @@ final class KeywordTally implements Counts.Tally {
       this.keywords = keywords;
     }
 
-    void countBatch(int values) {
+    void count(int[] ordinals) throws IOException {
+      keywords.read(ordinals);
+      int values = ordinals.length == 0 ? 0 : keywords.end(ordinals.length - 1);
       if (counts.length < keywords.numberLimit()) {
         counts = Arrays.copyOf(counts, keywords.numberLimit());
       }
@@ -68,15 +72,19 @@ final class KeywordTally implements Counts.Tally {
       }
       shards.put(segment.shard(), new ShardCounts(keywords));
     }
-    ShardCounts shard = requireNonNull(shards.get(segment.shard()));
-    return (docs, count) -> {
-      shard.keywords.read(segment.inView(), docs, count);
-      shard.countBatch(count == 0 ? 0 : shard.keywords.end(count - 1));
-    };
+    return Ordinals.into(requireNonNull(shards.get(segment.shard())).matches, segment);
   }
 
   @Override
-  public FacetCounts result() {
+  public FacetCounts result(Deadline deadline) throws IOException {
+    for (ShardCounts shard : shards.values()) {
+      Ordinals.inBatches(
+          shard.matches,
+          ordinals -> {
+            deadline.check();
+            shard.count(ordinals);
+          });
+    }
     // One more than is sent, to tell whether any was left out.
     int kept = facet.getDepth() + 1;
     PriorityQueue<Map.Entry<String, Long>> worstFirst =

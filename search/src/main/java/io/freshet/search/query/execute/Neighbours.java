@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Floats;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
-import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
@@ -79,7 +77,7 @@ final class Neighbours {
       for (Segment segment : segments) {
         FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
         FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
-        filter.searchAmong(segment, own, into(accepted, segment));
+        filter.searchAmong(segment, own, Ordinals.into(accepted, segment));
       }
       return accepted::get;
     }
@@ -87,19 +85,8 @@ final class Neighbours {
     @Override
     public BitSet amongAll() throws IOException {
       BitSet accepted = new BitSet();
-      filter.search(segments, segment -> into(accepted, segment));
+      filter.search(segments, segment -> Ordinals.into(accepted, segment));
       return accepted;
-    }
-
-    private static MatchCollector into(BitSet accepted, Segment segment) throws IOException {
-      NumericDocValues column = segment.numbers(IndexFields.ORDINAL);
-      long[] ordinals = new long[MatchCollector.BATCH];
-      return (docs, count) -> {
-        column.longValues(count, docs, ordinals, 0);
-        for (int i = 0; i < count; i++) {
-          accepted.set((int) ordinals[i]);
-        }
-      };
     }
   }
 

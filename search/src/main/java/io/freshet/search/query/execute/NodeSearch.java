@@ -49,7 +49,7 @@ public final class NodeSearch {
     if (search.getCount() || search.getFacetsCount() > 0) {
       Counts counts = new Counts(search.getFacetsList());
       unscoredMatcher().search(all.segments(), counts::in);
-      counts.addTo(reply);
+      counts.addTo(reply, deadline);
     }
   }
 

@@ -47,6 +47,10 @@ record Segment(int shard, SearchView view, LeafReaderContext inView, LeafReaderC
     return view.keywords(ref(field));
   }
 
+  int[] ordinals(int[] docs, int count) {
+    return view.ordinals(inView, docs, count);
+  }
+
   int ordinal(int doc) {
     return view.ordinal(inView.docBase + doc);
   }

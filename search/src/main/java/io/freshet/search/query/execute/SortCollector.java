@@ -185,7 +185,7 @@ final class SortCollector implements MatchCollector {
   private final class Keywords implements Column {
     private final @Nullable KeywordReader values;
     private final int flip;
-    private final int[] oneDoc = new int[1];
+
     private long lead;
     private byte[] first = {};
 
@@ -198,7 +198,7 @@ final class SortCollector implements MatchCollector {
     public void leads(int[] docs, int count, long[] into) throws IOException {
       Arrays.fill(into, 0, count, LAST_LEAD);
       if (values != null) {
-        values.read(segment.inView(), docs, count);
+        values.read(segment.ordinals(docs, count));
         for (int i = 0, index = 0; i < count; i++) {
           for (; index < values.end(i); index++) {
             long own = values.lead(values.number(index)) ^ flip;
@@ -213,8 +213,7 @@ final class SortCollector implements MatchCollector {
       if (values == null) {
         return false;
       }
-      oneDoc[0] = doc;
-      values.read(segment.inView(), oneDoc, 1);
+      values.read(new int[] {segment.ordinal(doc)});
       for (int index = 0; index < values.end(0); index++) {
         byte[] encoded = encode(values.value(values.number(index)));
         if (index == 0 || Arrays.compareUnsigned(encoded, first) < 0) {
