@@ -22,7 +22,7 @@ public interface Loop extends Executor {
   /** Runs a task once, after a delay. Call it on the loop. */
   Timer schedule(Duration delay, Runnable task);
 
-  /** Runs a task again and again, with {@code period} between the runs. Call it on the loop. */
+  /** Runs a task again and again, about a {@code period} apart. Call it on the loop. */
   Timer repeat(Duration period, Runnable task);
 
   /** A monotonic clock, for any thread. */

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ final class NettyLoop implements Loop, AutoCloseable {
           TASK_QUANTUM_MILLIS);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final AtomicBoolean stopped = new AtomicBoolean();
+  private final long beganAtNanos = System.nanoTime();
   private final Consumer<Throwable> onFailure;
 
   NettyLoop(Consumer<Throwable> onFailure) {
@@ -75,9 +77,45 @@ final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public Timer repeat(Duration period, Runnable task) {
-    long nanos = period.toNanos();
-    return timer(
-        eventLoop.scheduleWithFixedDelay(() -> run(task), nanos, nanos, TimeUnit.NANOSECONDS));
+    return new Repetition(period.toNanos(), task).scheduleNext();
+  }
+
+  /**
+   * Runs at multiples of its period since the loop began, so that timers share their wake-ups,
+   * which are most of what an idle node costs. After a stall it does not catch up.
+   */
+  private final class Repetition implements Timer {
+    private final long periodNanos;
+    private final Runnable task;
+    private @Nullable Timer next;
+
+    Repetition(long periodNanos, Runnable task) {
+      this.periodNanos = periodNanos;
+      this.task = task;
+    }
+
+    Repetition scheduleNext() {
+      long delay = periodNanos - (nanoTime() - beganAtNanos) % periodNanos;
+      next =
+          schedule(
+              Duration.ofNanos(delay < periodNanos / 2 ? delay + periodNanos : delay), this::fire);
+      return this;
+    }
+
+    private void fire() {
+      task.run();
+      if (next != null) {
+        scheduleNext();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      if (next != null) {
+        next.cancel();
+        next = null;
+      }
+    }
   }
 
   @Override
