@@ -5,6 +5,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.SearchResult;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** What viewers see: search, get-by-id and the cut. */
 final class QueryRoutes {
+  /** A thousand records take 20 ms to write out, and every other request would wait for them. */
+  private static final int MOST_HITS_ON_THE_EVENT_LOOP = 64;
+
   private final Backend backend;
 
   QueryRoutes(Backend backend) {
@@ -38,12 +42,19 @@ final class QueryRoutes {
             backend
                 .queries()
                 .search(query.isMissingNode() ? Json.MAPPER.createObjectNode() : query))
-        .thenApply(result ->
-            Reply.json(out ->
-                result.writeTo(
-                    out,
-                    record ->
-                        RecordWriter.writeRecordProperties(out, result.configuration(), record))));
+        .thenCompose(this::reply);
+  }
+
+  private CompletableFuture<Reply> reply(SearchResult result) {
+    Reply reply =
+        Reply.json(out ->
+            result.writeTo(
+                out,
+                record -> RecordWriter.writeRecordProperties(out, result.configuration(), record)));
+    return result.hits().size() <= MOST_HITS_ON_THE_EVENT_LOOP
+        ? CompletableFuture.completedFuture(reply)
+        : CompletableFuture.supplyAsync(reply.body(), backend.environment().workers().queries())
+            .thenApply(body -> Reply.of(reply.contentType(), () -> body));
   }
 
   private CompletableFuture<Reply> item(Call call) {
