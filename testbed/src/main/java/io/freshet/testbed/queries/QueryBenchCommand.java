@@ -15,17 +15,23 @@ import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
+import io.freshet.testbed.load.Http;
+import io.freshet.testbed.workload.Search;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "bench-queries",
-    header = "Time each kind of query on one thread, while the index changes.",
+    header = "Time each kind of query on one thread while the index changes, or through HTTP.",
     description = "Example: freshet bench-queries --dir timing --items 500000")
 public final class QueryBenchCommand implements Subcommand {
   /** About what a node sees at peak: new views every 25 ms, each with hundreds of changes. */
@@ -42,11 +48,26 @@ public final class QueryBenchCommand implements Subcommand {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int CHANGES_PER_VIEW = 100;
 
-  @Option(
-      names = "--dir",
-      required = true,
-      description = "Where the index is built, and kept for the next run.")
-  private Path folder = Path.of("");
+  private static final int RECALL_SEARCHES = 200;
+
+  /** Runs one query, and says how many microseconds it took. */
+  private interface Timed {
+    long run(ObjectNode body) throws IOException;
+  }
+
+  private static final class Subject {
+    @Option(names = "--dir", description = "Where the index is built, and kept for the next run.")
+    Path folder = Path.of("");
+
+    @Option(
+        names = "--url",
+        description =
+            "Times whole requests to this node instead, after 'bench --load-only' with the same seed and items.")
+    @Nullable String url;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Subject subject = new Subject();
 
   @Option(names = "--items", description = "Default: ${DEFAULT-VALUE}.")
   private int items = 500_000;
@@ -67,51 +88,108 @@ public final class QueryBenchCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Map<String, Supplier<ObjectNode>> kinds = new QueryKinds(seed, items).byName();
+    QueryKinds draws = new QueryKinds(seed, items);
+    Map<String, Supplier<ObjectNode>> kinds = draws.byName();
     for (String name : only) {
       if (!kinds.containsKey(name)) {
         throw new InvalidInputException(Names.unknown("kind", name, kinds.keySet()));
       }
     }
     kinds.keySet().removeIf(name -> !only.isEmpty() && !only.contains(name));
-    SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
-    try (ChangingIndexes indexes = new ChangingIndexes(folder, seed, items, shards)) {
-      for (Supplier<ObjectNode> kind : kinds.values()) {
-        time(indexes, cache, kind);
-      }
-      System.out.printf(
-          "%-20s %8s %8s %8s %8s%n", "CPU microseconds", "mean", "p50", "p99", "queries");
-      for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
-        Histogram micros = time(indexes, cache, kind.getValue());
-        System.out.printf(
-            "%-20s %8.0f %8d %8d %8d%n",
-            kind.getKey(),
-            micros.getMean(),
-            micros.getValueAtPercentile(50),
-            micros.getValueAtPercentile(99),
-            micros.getTotalCount());
-      }
+    if (subject.url != null) {
+      timeRequests(kinds, subject.url);
+    } else {
+      timeIndexes(kinds, draws);
     }
     return 0;
   }
 
-  private Histogram time(ChangingIndexes indexes, SegmentCache cache, Supplier<ObjectNode> kind)
+  private void timeRequests(Map<String, Supplier<ObjectNode>> kinds, String url)
+      throws IOException {
+    try (Http http = new Http(List.of(url), Duration.ofMinutes(1))) {
+      http.get(0, "/v1/cut").require("reach the node");
+      print(
+          "Microseconds",
+          kinds,
+          () -> {},
+          body -> {
+            long start = System.nanoTime();
+            Http.Reply reply = http.post(0, "/v1/search", body);
+            if (!reply.isOk()) {
+              reply.require("search");
+            }
+            return (System.nanoTime() - start) / 1000;
+          });
+    }
+  }
+
+  private void timeIndexes(Map<String, Supplier<ObjectNode>> kinds, QueryKinds draws)
+      throws IOException {
+    SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
+    try (ChangingIndexes indexes = new ChangingIndexes(subject.folder, seed, items, shards)) {
+      print(
+          "CPU microseconds",
+          kinds,
+          () -> indexes.change(CHANGES_PER_VIEW),
+          body -> {
+            long start = THREADS.getCurrentThreadCpuTime();
+            run(cache, body, indexes.views());
+            return (THREADS.getCurrentThreadCpuTime() - start) / 1000;
+          });
+      if (kinds.containsKey("vector")) {
+        List<Search> searches =
+            Stream.generate(draws::vectorSearch).limit(RECALL_SEARCHES).toList();
+        List<List<RankedItem>> hits = new ArrayList<>();
+        for (Search search : searches) {
+          hits.add(run(cache, search.toJson().put("limit", VectorRecall.DEPTH), indexes.views()));
+        }
+        System.out.printf(
+            "Vector recall@%d: %.3f%n",
+            VectorRecall.DEPTH, new VectorRecall(searches, indexes.views().values()).of(hits));
+      }
+    }
+  }
+
+  /** The first query of a kind meets cold code and caches. It is not in the other columns. */
+  private void print(
+      String unit, Map<String, Supplier<ObjectNode>> kinds, Runnable newView, Timed query)
+      throws IOException {
+    Map<String, Long> first = new HashMap<>();
+    for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
+      first.put(kind.getKey(), query.run(kind.getValue().get()));
+    }
+    for (Supplier<ObjectNode> kind : kinds.values()) {
+      time(kind, newView, query);
+    }
+    System.out.printf(
+        "%-20s %8s %8s %8s %8s %8s%n", unit, "mean", "p50", "p99", "first", "queries");
+    for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
+      Histogram micros = time(kind.getValue(), newView, query);
+      System.out.printf(
+          "%-20s %8.0f %8d %8d %8d %8d%n",
+          kind.getKey(),
+          micros.getMean(),
+          micros.getValueAtPercentile(50),
+          micros.getValueAtPercentile(99),
+          first.get(kind.getKey()),
+          micros.getTotalCount());
+    }
+  }
+
+  private Histogram time(Supplier<ObjectNode> kind, Runnable newView, Timed query)
       throws IOException {
     Histogram micros = new Histogram(3);
     for (long end = System.nanoTime() + (long) (seconds * 1e9); System.nanoTime() < end; ) {
-      indexes.change(CHANGES_PER_VIEW);
+      newView.run();
       for (long stale = System.nanoTime() + VIEW_LIFE.toNanos(); System.nanoTime() < stale; ) {
-        ObjectNode body = kind.get();
-        long start = THREADS.getCurrentThreadCpuTime();
-        run(cache, body, indexes.views());
-        micros.recordValue((THREADS.getCurrentThreadCpuTime() - start) / 1000);
+        micros.recordValue(query.run(kind.get()));
       }
     }
     return micros;
   }
 
-  private static void run(SegmentCache cache, JsonNode body, SortedMap<Integer, IndexView> views)
-      throws IOException {
+  private static List<RankedItem> run(
+      SegmentCache cache, JsonNode body, SortedMap<Integer, IndexView> views) throws IOException {
     SearchRequest request = RequestParser.parse(body, ChangingIndexes.CONFIGURATION);
     Deadline deadline = new Deadline(System::nanoTime, Duration.ofMinutes(1));
     QueryReply.Builder reply = QueryReply.newBuilder();
@@ -122,5 +200,6 @@ public final class QueryBenchCommand implements Subcommand {
     for (RankedItem hit : hits.subList(0, Math.min(hits.size(), request.limit()))) {
       verify(fetcher.fetch(requireNonNull(views.get(hit.getShard())), hit.getId()).isPresent());
     }
+    return hits;
   }
 }

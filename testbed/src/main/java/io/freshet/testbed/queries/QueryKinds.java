@@ -17,19 +17,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** The kinds of query that are timed, by name. Words are drawn as viewers draw them. */
 final class QueryKinds {
   private final Dice dice;
+  private final QueryStream withVectors;
   private final Map<String, Supplier<ObjectNode>> kinds = new LinkedHashMap<>();
 
   QueryKinds(long seed, int items) {
     dice = new Dice(seed);
     QueryStream keywords = new QueryStream(seed, false);
-    QueryStream withVectors = new QueryStream(seed);
-    Supplier<ObjectNode> vector =
-        () ->
-            Stream.generate(() -> withVectors.at(dice.nextInt(1 << 30)))
-                .filter(search -> search.vector() != null)
-                .findFirst()
-                .orElseThrow()
-                .toJson();
+    withVectors = new QueryStream(seed);
+    Supplier<ObjectNode> vector = () -> vectorSearch().toJson();
     kinds.put("viewers", () -> keywords.at(dice.nextInt(1 << 30)).toJson());
     kinds.put("one-word", () -> boosted(words(1)));
     kinds.put("two-words", () -> boosted(words(2)));
@@ -71,6 +66,13 @@ final class QueryKinds {
 
   Map<String, Supplier<ObjectNode>> byName() {
     return kinds;
+  }
+
+  Search vectorSearch() {
+    return Stream.generate(() -> withVectors.at(dice.nextInt(1 << 30)))
+        .filter(search -> search.vector() != null)
+        .findFirst()
+        .orElseThrow();
   }
 
   private ObjectNode boosted(String words) {

@@ -1,0 +1,82 @@
+package io.freshet.testbed.queries;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.search.IndexView;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Search;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.VectorUtil;
+
+/** Compares viewers' vector queries with brute force over every visible record. */
+final class VectorRecall {
+  static final int DEPTH = 20;
+
+  private static final int CATEGORY = Group.CATALOG.fields().indexOf("category");
+  private static final int DURATION = Group.CATALOG.fields().indexOf("duration");
+
+  private record Neighbour(ItemId id, float cosine) {}
+
+  private final List<Search> searches;
+  private final List<PriorityQueue<Neighbour>> worstFirst = new ArrayList<>();
+
+  VectorRecall(List<Search> searches, Collection<IndexView> views) {
+    this.searches = searches;
+    searches.forEach(
+        _ -> worstFirst.add(new PriorityQueue<>(Comparator.comparingDouble(Neighbour::cosine))));
+    for (IndexView view : views) {
+      SearchView shard = (SearchView) view;
+      for (int doc = 0; doc < shard.reader().maxDoc(); doc++) {
+        if (shard.doc(shard.ordinal(doc)) == doc) {
+          offer(shard.record(shard.ordinal(doc)));
+        }
+      }
+    }
+  }
+
+  private void offer(ItemRecord record) {
+    Fields catalog = record.row().cell(Group.CATALOG.id()).fields();
+    Fields embedding = record.row().cell(Group.EMBEDDING.id()).fields();
+    if (catalog == null || embedding == null) {
+      return;
+    }
+    float[] vector = (float[]) requireNonNull(embedding.get(0));
+    Object category = catalog.get(CATEGORY);
+    long duration = (long) requireNonNull(catalog.get(DURATION));
+    for (int i = 0; i < searches.size(); i++) {
+      Search search = searches.get(i);
+      Integer longest = search.longestSeconds();
+      if (search.category().equals(category) && (longest == null || duration <= longest)) {
+        PriorityQueue<Neighbour> nearest = worstFirst.get(i);
+        nearest.add(
+            new Neighbour(record.id(), VectorUtil.cosine(vector, requireNonNull(search.vector()))));
+        if (nearest.size() > DEPTH) {
+          nearest.remove();
+        }
+      }
+    }
+  }
+
+  /** The share of the true neighbours that are in each search's hits. */
+  double of(List<List<RankedItem>> hits) {
+    int found = 0;
+    for (int i = 0; i < searches.size(); i++) {
+      Set<ItemId> truth = worstFirst.get(i).stream().map(Neighbour::id).collect(Collectors.toSet());
+      for (RankedItem hit : hits.get(i)) {
+        found += truth.contains(ItemId.fromUtf8(hit.getId().toByteArray())) ? 1 : 0;
+      }
+    }
+    return (double) found / worstFirst.stream().mapToInt(PriorityQueue::size).sum();
+  }
+}
