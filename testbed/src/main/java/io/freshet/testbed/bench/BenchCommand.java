@@ -58,7 +58,7 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--scenario",
       description =
-          "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, ban or reindex."
+          "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, grow, ban or reindex."
               + " The last two also come as NAME-with-crash.")
   private @Nullable String scenarioName;
 
@@ -190,6 +190,9 @@ public final class BenchCommand implements Subcommand {
       http = remote.connect(Duration.ofMillis(timeout));
     } else {
       LocalCluster.Builder builder = local.builder(scratch, this::progress).yaml(yaml);
+      if (scenario != null) {
+        builder.nodeFlags(scenario.nodeFlags().toArray(String[]::new));
+      }
       if (scenario != null && noDefence) {
         builder.mainClass(UndefendedNode.class, requireNonNull(scenario.defence()).name());
       }

@@ -9,6 +9,7 @@ import io.freshet.testbed.load.Window;
 import io.freshet.testbed.workload.Catalogue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,11 @@ public interface Scenario extends AutoCloseable {
   /** Groups to add to the configuration: lines of YAML, indented by two spaces. */
   default String extraGroups() {
     return "";
+  }
+
+  /** Flags for the nodes, if this command starts them. */
+  default List<String> nodeFlags() {
+    return List.of();
   }
 
   /** Runs after the first load, before anything is measured. */
