@@ -56,3 +56,7 @@ send, so a backup that held one could not be restored at all.
 One run by hand, on a busy machine: three nodes held 600,000 items, and an import was raising all of them to version 2. A full
 backup ran beside it, and one node was killed while it wrote. An incremental backup afterwards held 463,767 changes. Restoring both
 into one node took 9.5 s, and gave exactly 600,000 items, all at version 2.
+
+A second run, with the windows: three nodes held 300,000 items while three writers sent adds to random ones. A node was killed 2.5 s into the full
+backup, which ended after 3.8 s, and an incremental one followed. Both were restored into one node with two shards, in 9.3 s, and then every add was sent
+again. 79,902 answered `duplicate` and 3,198 `applied`, and every counter equalled the number of its adds.
