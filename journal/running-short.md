@@ -39,6 +39,9 @@ We expected one clean stop. Instead the reading fell back each time the load pau
 the node logged some 30 changes of level in three minutes. That would also have kept resetting the alert. A level now falls only by a margin. After the restart the reading was 48%:
 much of what stops growth is caches, which cannot be told to shrink. That errs on the safe side.
 
+The opposite danger is to stop a healthy node. One with a heap of 819 MiB took 750,000 of the benchmark's items, which is what the sizing guide allows,
+and then 6,000 changes a second beside a bulk load. The reading stayed between 64% and 72% in samples 8 s apart, and passed 75% twice, for 1 and 3 seconds.
+
 ## A gateway that starts
 
 A related fault was being there without being able to help. A restarted node reads the cluster's map from its disk, so it looked joined at once, and held requests while it
