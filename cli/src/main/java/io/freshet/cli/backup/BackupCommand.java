@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 public final class BackupCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Request START = Request.of("GET", "/v1/backup");
-  private static final int TRIES_PER_SHARD = 5;
+  private static final int TRIES = 5;
 
   private record Copy(List<Manifest.Part> rows, List<Manifest.Part> state) {}
 
@@ -57,25 +57,35 @@ public final class BackupCommand extends RemoteCommand {
       }
       // The checkpoints come first, so that the rows hold every event that they have passed.
       List<Manifest.Part> state = copyState(patient);
-      JsonNode start = patient.call(START);
-      Optional<Manifest> base = Manifest.read(folder).filter(last -> canAddTo(last, start));
-      Manifest taken = take(patient, start, base, state);
-      taken.write(folder);
-      PartFile.deleteAllBut(folder, taken.allParts());
-      long added = taken.lines() - base.map(Manifest::lines).orElse(0L);
-      JsonNode summary =
-          Json.MAPPER
-              .createObjectNode()
-              .put("incremental", base.isPresent())
-              .put("lines", added)
-              .put("fence", taken.fence());
-      return print(
-          summary,
-          _ ->
-              say(
-                  "%s backup of %,d changes is in %s."
-                      .formatted(base.isPresent() ? "An incremental" : "A full", added, folder)));
+      for (int tries = 0; tries < TRIES; tries++) {
+        JsonNode start = patient.call(START);
+        Optional<Manifest> base = Manifest.read(folder).filter(last -> canAddTo(last, start));
+        Optional<Manifest> taken = take(patient, start, base, state);
+        if (taken.isPresent()) {
+          return finish(taken.get(), base);
+        }
+      }
+      throw new CommandException(
+          "the configuration or the shards keep changing; run the backup again");
     }
+  }
+
+  private int finish(Manifest taken, Optional<Manifest> base) throws IOException {
+    taken.write(folder);
+    PartFile.deleteAllBut(folder, taken.allParts());
+    long added = taken.lines() - base.map(Manifest::lines).orElse(0L);
+    JsonNode summary =
+        Json.MAPPER
+            .createObjectNode()
+            .put("incremental", base.isPresent())
+            .put("lines", added)
+            .put("fence", taken.fence());
+    return print(
+        summary,
+        _ ->
+            say(
+                "%s backup of %,d changes is in %s."
+                    .formatted(base.isPresent() ? "An incremental" : "A full", added, folder)));
   }
 
   private void requireOwnFolder(JsonNode start) throws IOException {
@@ -96,7 +106,8 @@ public final class BackupCommand extends RemoteCommand {
         && start.get("shards").equals(last.shards());
   }
 
-  private Manifest take(
+  /** Empty if the configuration or the shards changed meanwhile. */
+  private Optional<Manifest> take(
       FreshetClient client,
       JsonNode start,
       Optional<Manifest> base,
@@ -123,22 +134,22 @@ public final class BackupCommand extends RemoteCommand {
     List<List<Manifest.Part>> runs = new ArrayList<>(base.map(Manifest::runs).orElse(List.of()));
     runs.add(parts);
     JsonNode end = client.call(START);
-    for (String fixed : List.of("configuration", "shards")) {
-      if (!end.get(fixed).equals(start.get(fixed))) {
-        throw new CommandException("the " + fixed + " changed meanwhile; run the backup again");
-      }
+    if (!end.get("configuration").equals(start.get("configuration"))
+        || !end.get("shards").equals(start.get("shards"))) {
+      return Optional.empty();
     }
-    return new Manifest(
-        Manifest.FORMAT,
-        start.get("cluster").asString(),
-        start.get("configuration").asLong(),
-        start.get("yaml").asString(),
-        through.toString(),
-        end.get("epoch").asString(),
-        takenAt,
-        start.get("shards"),
-        runs,
-        state);
+    return Optional.of(
+        new Manifest(
+            Manifest.FORMAT,
+            start.get("cluster").asString(),
+            start.get("configuration").asLong(),
+            start.get("yaml").asString(),
+            through.toString(),
+            end.get("epoch").asString(),
+            takenAt,
+            start.get("shards"),
+            runs,
+            state));
   }
 
   private List<Manifest.Part> copyState(FreshetClient client) throws IOException {
@@ -151,7 +162,7 @@ public final class BackupCommand extends RemoteCommand {
       try {
         return copy(client, rows);
       } catch (FreshetException e) {
-        if (!e.code().equals("conflict") || tries == TRIES_PER_SHARD) {
+        if (!e.code().equals("conflict") || tries == TRIES) {
           throw e;
         }
       }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "split",
     header = "Splits shards while serving, the widest first, until there are N.",
-    description = {"Shards are never merged again.", "Example: freshet split 6"})
+    description = {"Example: freshet split 6", "Shards are never merged again.", ""})
 public final class SplitCommand extends RemoteCommand {
   @Parameters(paramLabel = "N", arity = "0..1", description = "How many shards there should be.")
   private @Nullable Integer shards;

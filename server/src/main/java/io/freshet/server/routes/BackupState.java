@@ -4,6 +4,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.security.Keys;
 import io.freshet.sources.SourceBackups;
@@ -115,6 +116,7 @@ final class BackupState {
     if (backend.configuration().sources().isEmpty()) {
       sources.markRestored();
     }
+    int shards = backend.map().shards().size();
     Map<String, List<JsonNode>> letters = new TreeMap<>();
     Map<Integer, List<ShardBackups.Window>> windows = new TreeMap<>();
     try {
@@ -141,6 +143,10 @@ final class BackupState {
             windows.entrySet().stream()
                 .map(shard -> backend.backups().restore(shard.getKey(), shard.getValue()))
                 .toArray(CompletableFuture[]::new)));
+    if (backend.map().shards().size() != shards) {
+      throw new UnavailableException(
+          "a shard was split meanwhile, and its new half may lack these windows");
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -100,6 +101,29 @@ class BackupTest {
               .orElseThrow();
       Files.write(part, new byte[] {1});
       assertThat(node.command("restore", backup).err()).contains("is damaged");
+    }
+  }
+
+  @Test
+  void backupAfterASplitIsFullAndRestoresIntoFewerShards() throws Exception {
+    Path backup = dir.resolve("backup");
+    String[] adds =
+        IntStream.range(0, 40)
+            .mapToObj(seq -> add(seq).replace("i0", "i" + seq))
+            .toArray(String[]::new);
+    try (LocalCluster old = start("old", YAML, 1)) {
+      Caller node = new Caller(old.url(0));
+      node.write(Arrays.copyOf(adds, 20));
+      assertThat(node.command("backup", backup).err()).isEmpty();
+      assertThat(node.command("split", 2).exitCode()).isZero();
+      await(node, "/v1/fence", body -> body.contains("_"));
+      node.write(adds);
+      assertThat(node.command("backup", backup).out()).contains("A full backup of 40 changes");
+    }
+    try (LocalCluster fresh = start("new", YAML, 1)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).err()).isEmpty();
+      assertThat(node.write(adds).outcomes()).hasSize(40).containsOnly("duplicate");
     }
   }
 
