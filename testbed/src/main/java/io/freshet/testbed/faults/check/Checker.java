@@ -63,6 +63,8 @@ public final class Checker {
         feed.check(fed);
       } else if (event instanceof Event.Walk walk) {
         PagingCheck.check(walk, findings);
+      } else if (event instanceof Event.Letters letters) {
+        LetterCheck.check(letters, findings);
       } else if (event instanceof Event.Restored restored) {
         new RestoreCheck(events, answers, findings).check(restored);
       } else if (event instanceof Event.Failure failure) {

@@ -22,6 +22,7 @@ public final class Findings {
     EXACT_COUNTERS("each add counts exactly once"),
     DERIVED("a derived value is never served beside other inputs"),
     NEIGHBOURS("a vector search scores and orders by the vectors that it shows"),
+    DEAD_LETTERS("each bad event is kept as one dead letter"),
     PAGING("an unchanged item is on exactly one page"),
     FEED("the feed is current, and skips no item's last change"),
     IMPORT("an import is searchable when it returns"),

@@ -8,6 +8,8 @@ public enum Feature {
   DERIVED,
   /** A real PostgreSQL server and a real Kafka broker. */
   CONNECTORS,
+  /** Bad events for the broker. It needs {@link #CONNECTORS}. */
+  LETTERS,
   /** The Java client. */
   CLIENT,
   PAGING,

@@ -33,6 +33,7 @@ public record FeatureClients(
     features.stream()
         .sorted()
         .filter(feature -> feature != Feature.KEYS || access.authority() != null)
+        .filter(feature -> feature != Feature.LETTERS || features.contains(Feature.CONNECTORS))
         .forEach(feature -> clients.add(clientOf(feature)));
     return clients;
   }
@@ -41,6 +42,7 @@ public record FeatureClients(
     return switch (feature) {
       case DERIVED -> new StoryTeller(recorder, operator, run);
       case CONNECTORS -> new SourceWriter(recorder, operator, outside.servers(), run);
+      case LETTERS -> new GarbageSender(recorder, operator, outside.servers());
       case CLIENT -> new JavaClientUser(recorder, access, run);
       case PAGING -> new Pager(recorder, http, run);
       case FEED -> new FeedFollower(recorder, http, run);

@@ -12,9 +12,11 @@ import io.freshet.testbed.faults.history.Item;
 import io.freshet.testbed.faults.history.Lane;
 import io.freshet.testbed.faults.history.Question;
 import io.freshet.testbed.faults.history.Shown;
+import io.freshet.testbed.faults.outside.SourceServers;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -27,6 +29,8 @@ public final class Operator {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final int CONNECTIONS_TO_A_NODE = 150;
+  private static final String DEAD_LETTERS =
+      "source " + SourceServers.BROKER_SOURCE + " has [\\d,]+ dead letters";
   private static final int FINAL_READERS = 32;
 
   private final Http http;
@@ -45,6 +49,30 @@ public final class Operator {
   public JsonNode get(String path) {
     Http.Reply reply = http.get(http.pick(), path);
     return reply.isOk() ? reply.json() : MissingNode.getInstance();
+  }
+
+  /** Asks until some node answers. */
+  public JsonNode awaitAnswer(String path) {
+    List<JsonNode> answers = new ArrayList<>();
+    await(
+        "an answer to " + path, () -> answers.add(get(path)) && !answers.getLast().isMissingNode());
+    return answers.getLast();
+  }
+
+  /** The garbage that the trial itself sends to Kafka does not count as a problem. */
+  public boolean isHealthy() {
+    JsonNode status = status();
+    return status.has("healthy")
+        && status
+            .path("problems")
+            .valueStream()
+            .allMatch(problem -> problem.asString().matches(DEAD_LETTERS))
+        && status.path("control").path("moving").asInt(0) == 0;
+  }
+
+  public void askForShards(int shards) {
+    http.call(http.pick(), "PUT", "/v1/shards", ("{\"shards\":" + shards + "}").getBytes(UTF_8))
+        .require("ask for " + shards + " shards");
   }
 
   /** Applies a configuration, and returns the number of the index that it needs. */
@@ -66,13 +94,17 @@ public final class Operator {
   }
 
   public void await(String what, BooleanSupplier condition) {
+    await(what, Duration.ofMillis(100), condition);
+  }
+
+  public void await(String what, Duration pause, BooleanSupplier condition) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {
         throw new CommandException(
             "waited %d s for %s. The status: %s".formatted(PATIENCE.toSeconds(), what, status()));
       }
-      Tasks.sleep(Duration.ofMillis(100));
+      Tasks.sleep(pause);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.testbed.faults.check.Findings;
 import io.freshet.testbed.load.Http;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -12,7 +13,10 @@ import tools.jackson.databind.JsonNode;
  * to ask.
  */
 public final class OwnAudit {
-  private static final String DIFFERENCES = "freshet_audit_differences_total ";
+  /** The audit of a lookup is left out: it may rightly be ahead of an announcement that is late. */
+  private static final List<String> REPAIRS =
+      List.of(
+          "freshet_audit_differences_total ", "freshet_source_audit_repaired{group=\"table\"} ");
 
   private final Http http;
   private final Findings findings;
@@ -46,8 +50,8 @@ public final class OwnAudit {
   private void checkRepairs(int node, String metrics) {
     metrics
         .lines()
-        .filter(line -> line.startsWith(DIFFERENCES))
-        .filter(line -> Double.parseDouble(line.substring(DIFFERENCES.length())) > 0)
+        .filter(line -> REPAIRS.stream().anyMatch(line::startsWith))
+        .filter(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))) > 0)
         .forEach(line -> findings.add(Findings.Promise.CONVERGES, "node " + node + " has " + line));
   }
 }

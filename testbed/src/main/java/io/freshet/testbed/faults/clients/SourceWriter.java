@@ -91,7 +91,7 @@ final class SourceWriter implements Client {
 
   private void publish(Change change, int partition) {
     long start = recorder.now();
-    servers.publish(change, partition);
+    servers.publish(change.toJson().toString(), partition);
     recorder.wrote(start, List.of(change), Event.Answer.COMMITTED);
   }
 

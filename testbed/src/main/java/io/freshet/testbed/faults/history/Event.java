@@ -110,6 +110,9 @@ public sealed interface Event {
   /** The final pass over a cluster that was restored from the backup. */
   record Restored(long start, long end, List<Read> reads) implements Event {}
 
+  /** The bad events that were sent, and the dead letters in the end. */
+  record Letters(long start, long end, List<String> sent, List<String> kept) implements Event {}
+
   /** An API key was made or revoked. */
   record KeyChange(long start, long end, String key, boolean revoked) implements Event {}
 

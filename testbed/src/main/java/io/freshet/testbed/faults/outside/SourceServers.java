@@ -71,9 +71,9 @@ public final class SourceServers implements AutoCloseable {
     }
   }
 
-  public void publish(Change change, int partition) {
+  public void publish(String event, int partition) {
     try {
-      producer.send(new ProducerRecord<>(TOPIC, partition, null, change.toJson().toString())).get();
+      producer.send(new ProducerRecord<>(TOPIC, partition, null, event)).get();
     } catch (ExecutionException | InterruptedException e) {
       throw new CommandException("Kafka did not take an event: " + e.getMessage());
     }

@@ -6,7 +6,6 @@ import io.freshet.testbed.load.Tasks;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
-import tools.jackson.databind.JsonNode;
 
 /** The single steps that faults are made of. Each is noted in the history. */
 final class Blows {
@@ -44,9 +43,7 @@ final class Blows {
         "the cluster to be healthy",
         () -> {
           nodes.requireRunning();
-          JsonNode status = operator.status();
-          return status.path("healthy").asBoolean(false)
-              && status.path("control").path("moving").asInt(0) == 0;
+          return operator.isHealthy();
         });
   }
 

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /** Disks that are emptied, rolled back, damaged or filled. */
 final class DiskFaults {
@@ -56,11 +56,11 @@ final class DiskFaults {
     blows.start(current);
   }
 
-  /** Flips a bit in the middle of each of some files in one part of a stopped node's folder. */
-  void damage(int victim, String part, Predicate<Path> chosen) throws IOException {
+  /** Damages files in one part of a stopped node's folder. */
+  void damage(int victim, String part, Random random) throws IOException {
     blows.hold();
     blows.kill(victim);
-    int files = Disks.damage(nodes.data(victim).resolve(part), chosen);
+    int files = Disks.damage(nodes.data(victim).resolve(part), random);
     if (files == 0) {
       throw new CommandException(
           "no file in " + part + " was damaged, so the fault did not happen");

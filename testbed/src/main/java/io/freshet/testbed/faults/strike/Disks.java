@@ -7,7 +7,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /** What can happen to a node's data folder. */
@@ -45,13 +46,15 @@ public final class Disks {
     copy(copy, folder);
   }
 
-  /** Flips one bit in the middle of each chosen file that is not empty, and counts them. */
-  static int damage(Path folder, Predicate<Path> chosen) throws IOException {
+  /** Flips a bit in the middle of one file for each entry of the folder, and counts the files. */
+  static int damage(Path folder, Random random) throws IOException {
     int damaged = 0;
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.filter(Files::isRegularFile).sorted().filter(chosen).toList()) {
-        byte[] bytes = Files.readAllBytes(file);
-        if (bytes.length > 0) {
+    try (Stream<Path> entries = Files.list(folder)) {
+      for (Path entry : entries.sorted().toList()) {
+        List<Path> files = filesWithContent(entry);
+        if (!files.isEmpty()) {
+          Path file = files.get(random.nextInt(files.size()));
+          byte[] bytes = Files.readAllBytes(file);
           bytes[bytes.length / 2] ^= 1;
           Files.write(file, bytes);
           damaged++;
@@ -59,6 +62,13 @@ public final class Disks {
       }
     }
     return damaged;
+  }
+
+  private static List<Path> filesWithContent(Path root) throws IOException {
+    try (Stream<Path> files =
+        Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile() && file.size() > 0)) {
+      return files.sorted().toList();
+    }
   }
 
   /** Grows a file until its file system has no byte left. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 /** The faults that a local trial can run. */
 public enum Fault {
   NONE,
+  SPLIT,
   KILL_SHARD_LEADER,
   FREEZE_SHARD_LEADER,
   KILL_CONTROL_LEADER,
@@ -25,6 +26,9 @@ public enum Fault {
   LOSE_SLOT,
   OVERLOAD,
   CRASH_IN_REBUILD,
+  CRASH_IN_SPLIT,
+  FREEZE_IN_SPLIT,
+  KILL_ALL_IN_SPLIT,
   WIPED_DISK,
   OLD_FILES,
   OLD_SNAPSHOT,
@@ -38,11 +42,13 @@ public enum Fault {
   DEAFEN_LEADER,
   CUT_ONE_LINK,
   CUT_ALL_LINKS,
-  RANDOM;
+  ISOLATE_IN_SPLIT,
+  RANDOM,
+  RANDOM_IN_SPLITS;
 
   /** Whether changes must stay searchable within 5 s. */
   public boolean isTimed() {
-    return compareTo(FREEZE_SEARCH) <= 0;
+    return compareTo(FREEZE_SEARCH) <= 0 || this == CUT_ONE_LINK;
   }
 
   public boolean needsConnectors() {

@@ -24,6 +24,7 @@ public final class Nemesis {
   private final Blows blows;
   private final Victims victims;
   private final DiskFaults disks;
+  private final SplitFaults splits;
   private final SourceFaults sources;
 
   /**
@@ -44,6 +45,7 @@ public final class Nemesis {
     blows = new Blows(nodes, operator, notes, hold);
     victims = new Victims(nodes, operator, random);
     disks = new DiskFaults(nodes, blows, victims);
+    splits = new SplitFaults(operator, blows, victims);
     sources = new SourceFaults(outside, operator, blows, victims);
   }
 
@@ -78,7 +80,7 @@ public final class Nemesis {
       case KILL_SEARCH -> blows.crash(victims.withRole("search"));
       case FREEZE_SEARCH -> blows.freeze(victims.withRole("search"));
       case KILL_MAJORITY -> blows.crash(victims.majority().toArray(Integer[]::new));
-      case KILL_ALL -> blows.crash(nodes.all().toArray(Integer[]::new));
+      case KILL_ALL -> crashAll();
       case ROLLING_RESTART -> nodes.all().forEach(blows::restartGently);
       case UPGRADE -> nodes.all().forEach(this::upgrade);
       case KILL_POSTGRES -> sources.crashPostgres();
@@ -86,11 +88,17 @@ public final class Nemesis {
       case LOSE_SLOT -> sources.loseSlot();
       case OVERLOAD -> overload(traffic);
       case CRASH_IN_REBUILD -> crashInRebuild();
+      case SPLIT -> splits.split(3, () -> {});
+      case CRASH_IN_SPLIT -> splits.strikeInEachStage(blows::crash);
+      case FREEZE_IN_SPLIT -> splits.strikeInEachStage(blows::freeze);
+      case KILL_ALL_IN_SPLIT -> splits.strikeInEachStage(_ -> crashAll());
+      case ISOLATE_IN_SPLIT ->
+          splits.strikeInEachStage(victim -> blows.partition(victim, true, true));
+      case RANDOM_IN_SPLITS -> splits.split(9, this::strikeAtRandom);
       case WIPED_DISK -> disks.wipe();
       case OLD_FILES, OLD_SNAPSHOT -> disks.restoreOld(fault == Fault.OLD_SNAPSHOT);
-      case DAMAGED_LOG -> disks.damage(victims.shardLeader(), "raft/log", _ -> true);
-      case DAMAGED_INDEX ->
-          disks.damage(victims.withRole("search"), "search", _ -> random.nextInt(8) == 0);
+      case DAMAGED_LOG -> disks.damage(victims.shardLeader(), "raft/log", random);
+      case DAMAGED_INDEX -> disks.damage(victims.withRole("search"), "search", random);
       case CRASH_IN_TRANSFER -> disks.crashInTransfer();
       case FULL_DISK -> disks.fill();
       case ISOLATE_SHARD_LEADER -> blows.partition(victims.shardLeader(), true, true);
@@ -104,6 +112,10 @@ public final class Nemesis {
       }
       case RANDOM -> strikeAtRandom();
     }
+  }
+
+  private void crashAll() {
+    blows.crash(nodes.all().toArray(Integer[]::new));
   }
 
   private void upgrade(int node) {

@@ -54,6 +54,13 @@ final class Victims {
         "a leader of shard " + shard, () -> operator.status().at("/shards/" + shard + "/leader"));
   }
 
+  /** Takes the leader from a status at hand if that names one, which saves time. */
+  int leaderOf(int shard, JsonNode status) {
+    return nodes
+        .named(status.at("/shards/" + shard + "/leader").asString(""))
+        .orElseGet(() -> leaderOf(shard));
+  }
+
   int controlLeader() {
     return find("a control leader", () -> operator.status().at("/control/leader"));
   }

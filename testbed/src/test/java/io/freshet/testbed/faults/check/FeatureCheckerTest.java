@@ -73,6 +73,15 @@ class FeatureCheckerTest {
   }
 
   @Test
+  void findsABadEventThatIsDropped() {
+    List<String> sent = List.of("<1>", "<2>");
+    history.add((from, to) -> new Event.Letters(from, to, sent, List.of("'<2>'", "'<1>'")));
+    history.breaks(
+        Promise.DEAD_LETTERS,
+        () -> history.add((from, to) -> new Event.Letters(from, to, sent, List.of("'<1>'"))));
+  }
+
+  @Test
   void findsAnItemThatPagesRepeatOrSkip() {
     walk(A, B);
     history.breaks(Promise.PAGING, () -> walk(A, B, A));
