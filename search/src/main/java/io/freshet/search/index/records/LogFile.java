@@ -165,8 +165,11 @@ final class LogFile implements Retired.Stored {
   }
 
   /** Makes the first bytes durable. Any thread may call. */
-  synchronized void save(int bytes) throws IOException {
+  synchronized void save(int bytes, SpareFiles spares) throws IOException {
     if (bytes > durable && !closed) {
+      if (durable == 0) {
+        spares.moveOneTo(path);
+      }
       try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
         ByteBuffer rest = content.asSlice(durable, bytes - durable).asByteBuffer();
         file.position(durable);
@@ -180,12 +183,12 @@ final class LogFile implements Retired.Stored {
   }
 
   /** Moves a full file to the disk, and returns its buffer. Any thread may call. */
-  synchronized MemorySegment seal(int bytes) throws IOException {
+  synchronized MemorySegment seal(int bytes, SpareFiles spares) throws IOException {
     MemorySegment buffer = content;
     if (closed) {
       content = MemorySegment.NULL;
     } else {
-      save(bytes);
+      save(bytes, spares);
       map();
     }
     return buffer;

@@ -45,6 +45,7 @@ final class RecordLog implements Closeable {
   /** By the low bits of their ids, the files that the writer last asked for. */
   private final @Nullable LogFile[] recent = new LogFile[RECENT_FILES];
 
+  private final SpareFiles spares = new SpareFiles();
   private final List<LogFile> files = new ArrayList<>();
   private final ArrayDeque<Job<MemorySegment>> sealing = new ArrayDeque<>();
   private volatile Column[] addresses = new Column[0];
@@ -131,7 +132,7 @@ final class RecordLog implements Closeable {
       if (last != null) {
         LogFile full = last;
         int size = full.size;
-        sealing.add(Job.start(space.lanes().files(), () -> full.seal(size)));
+        sealing.add(Job.start(space.lanes().files(), () -> full.seal(size, spares)));
         collectSealed();
       }
       last = LogFile.create(folder, nextId++, space.logBuffers().take(length));
@@ -150,6 +151,9 @@ final class RecordLog implements Closeable {
   void upkeep(long nowNanos) throws IOException {
     collectSealed();
     cleaner.run(nowNanos);
+    for (Path unused : spares.takeExpired(nowNanos)) {
+      space.retired().removeInBackground(() -> IOUtils.rm(unused));
+    }
   }
 
   /** Of the full files of which less than this share is live; null if there is none. */
@@ -181,6 +185,11 @@ final class RecordLog implements Closeable {
                 readable.remove(file.id);
                 file.close();
               }
+
+              @Override
+              public void remove() {
+                spares.add(file.path());
+              }
             });
   }
 
@@ -194,7 +203,7 @@ final class RecordLog implements Closeable {
     }
     return () -> {
       for (Map.Entry<LogFile, Integer> file : sizes.entrySet()) {
-        file.getKey().save(file.getValue());
+        file.getKey().save(file.getValue(), spares);
       }
       IOUtils.fsync(folder, true);
     };

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -22,12 +23,17 @@ public final class Retired implements Closeable {
   /** A file or a folder that is open for reading. Closing it leaves it on the disk. */
   public interface Stored extends Closeable {
     Path path();
+
+    /** Called in the background, after it was closed. */
+    default void remove() throws IOException {
+      IOUtils.rm(path());
+    }
   }
 
   private record Entry(long firstSnapshotWithout, Stored stored) {}
 
   private final ArrayDeque<Entry> waiting = new ArrayDeque<>();
-  private final ArrayDeque<Job<Stored>> removals = new ArrayDeque<>();
+  private final ArrayDeque<Job<IORunnable>> removals = new ArrayDeque<>();
   private final Columns columns;
   private final Executor background;
 
@@ -51,18 +57,25 @@ public final class Retired implements Closeable {
   public void removeBefore(long snapshot) throws IOException {
     while (!waiting.isEmpty() && waiting.getFirst().firstSnapshotWithout() <= snapshot) {
       Stored stored = waiting.remove().stored();
-      removals.add(
-          Job.start(
-              background,
-              () -> {
-                stored.close();
-                IOUtils.rm(stored.path());
-                return stored;
-              }));
+      removeInBackground(() -> {
+        stored.close();
+        stored.remove();
+      });
     }
     while (!removals.isEmpty() && removals.getFirst().isDone()) {
       removals.remove().await();
     }
+  }
+
+  /** For files that nothing refers to. */
+  public void removeInBackground(IORunnable removal) {
+    removals.add(
+        Job.start(
+            background,
+            () -> {
+              removal.run();
+              return removal;
+            }));
   }
 
   @Override
