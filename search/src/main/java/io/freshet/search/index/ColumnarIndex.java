@@ -90,10 +90,7 @@ final class ColumnarIndex implements ShardIndex {
         progress = new Progress(description.varint(), description.varint());
       }
       records.open(description);
-      fields.open(
-          description,
-          (ordinal, group) ->
-              records.value(ordinal, records.head(ordinal).record().row().cell(group)));
+      fields.open(description, records::value);
       fields.extendTo(configuration);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(this::closeParts);
@@ -156,7 +153,10 @@ final class ColumnarIndex implements ShardIndex {
 
   private void upkeep() throws IOException {
     records.upkeep(node.nanoTime.getAsLong());
-    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(columns.bytes() + records.bytes()));
+    fields.upkeep(
+        node.nanoTime.getAsLong(),
+        node.overlayBudget(columns.bytes() + records.bytes()),
+        records::value);
     if (checkpoint != null
         && (checkpoint.isDone() || changesSinceCheckpoint > MAX_CHANGES_DURING_A_CHECKPOINT)) {
       finishCheckpoint(checkpoint);

@@ -86,6 +86,9 @@ final class FieldIndexes implements Closeable {
   private static final Set<FieldType> NOT_NUMBERS =
       EnumSet.of(FieldType.TEXT, FieldType.KEYWORD, FieldType.VECTOR);
 
+  /** A few milliseconds of work. */
+  private static final int STRAGGLERS_AT_A_TIME = 256;
+
   private final Workspace space;
   private final VectorIndex vectors;
   private final Column hidden;
@@ -288,8 +291,14 @@ final class FieldIndexes implements Closeable {
     return hidden.get(ordinal) == 0;
   }
 
-  /** Drains the largest overlay if together they take more than their share of the heap. */
-  void upkeep(long nowNanos, long overlayBudget) throws IOException {
+  /**
+   * Among other things, drains the largest overlay if together they take more than their share of
+   * the heap.
+   */
+  void upkeep(long nowNanos, long overlayBudget, Values values) throws IOException {
+    for (int ordinal : text.stragglers(STRAGGLERS_AT_A_TIME)) {
+      indexText(ordinal, values);
+    }
     vectors.upkeep(nowNanos);
     long bytes = 0;
     for (TermIndex index : termIndexes) {

@@ -204,7 +204,7 @@ class ShardIndexTest {
 
   @Test
   void moreItemsThanOneOverlayHoldsAreAllFound() throws IOException {
-    int items = 270_000;
+    int items = 140_000;
     List<ItemRecord> records =
         IntStream.rangeClosed(1, items)
             .mapToObj(n ->

@@ -230,6 +230,11 @@ public final class RecordStore implements Closeable {
     return values.addressOf(group, ordinal) == 0 ? null : decodeValue(values.get(group, ordinal));
   }
 
+  public @Nullable Fields value(int ordinal, int group) {
+    Fields large = largeValue(ordinal, group);
+    return large != null ? large : head(ordinal).record().row().cell(group).fields();
+  }
+
   public @Nullable Fields value(int ordinal, int group, Snapshot snapshot) {
     byte[] large = values.get(group, ordinal, snapshot);
     return large != null

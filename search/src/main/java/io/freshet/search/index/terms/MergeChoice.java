@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Picks the segments to merge. A query pays for each segment and for each replaced doc, so both are
@@ -19,11 +18,17 @@ final class MergeChoice {
 
   /**
    * A segment that lost its docs this quickly will soon lose the rest, and whatever is rewritten of
-   * it is written in vain. So it is left until it is nearly empty, or the whole index too wasteful.
+   * it is written in vain. So it is left until it is nearly empty.
    */
   private static final Duration YOUTH = Duration.ofSeconds(45);
 
-  private static final double MAX_REPLACED_SHARE_IN_YOUTH = 0.7;
+  /**
+   * A merge reads every term and posting of its sources, replaced or not. Past this share, it is
+   * cheaper to index the few documents that are left again.
+   */
+  private static final double REPLACED_SHARE_OF_A_SPENT_SEGMENT = 0.87;
+
+  private static final int MOST_DOCS_LEFT_IN_A_SPENT_SEGMENT = 20_000;
 
   private MergeChoice() {}
 
@@ -35,14 +40,12 @@ final class MergeChoice {
       docs += segment.maxDoc();
       current += segment.currentCount();
     }
-    if (isWasteful(docs, current, MAX_REPLACED_SHARE_IN_YOUTH)) {
-      return wasteful(segments.stream(), MAX_REPLACED_SHARE_IN_YOUTH);
-    }
-    if (isWasteful(docs, current, MAX_REPLACED_SHARE)) {
+    if (isWasteful(docs, current)) {
       List<Segment> old =
-          wasteful(
-              segments.stream().filter(segment -> segment.ageNanos(nowNanos) > YOUTH.toNanos()),
-              MAX_REPLACED_SHARE);
+          segments.stream()
+              .filter(s -> isWasteful(s.maxDoc(), s.currentCount()))
+              .filter(s -> s.ageNanos(nowNanos) > YOUTH.toNanos())
+              .toList();
       if (!old.isEmpty()) {
         return old;
       }
@@ -62,12 +65,14 @@ final class MergeChoice {
         : largestFirst;
   }
 
-  private static List<Segment> wasteful(Stream<Segment> segments, double share) {
-    return segments.filter(s -> isWasteful(s.maxDoc(), s.currentCount(), share)).toList();
+  static boolean isSpent(Segment segment) {
+    return segment.currentCount() <= MOST_DOCS_LEFT_IN_A_SPENT_SEGMENT
+        && segment.maxDoc() - segment.currentCount()
+            > REPLACED_SHARE_OF_A_SPENT_SEGMENT * segment.maxDoc();
   }
 
-  private static boolean isWasteful(long docs, long current, double share) {
-    return docs - current > share * docs;
+  private static boolean isWasteful(long docs, long current) {
+    return docs - current > MAX_REPLACED_SHARE * docs;
   }
 
   /** The few smallest, and each further one that is at most half of what is merged before it. */

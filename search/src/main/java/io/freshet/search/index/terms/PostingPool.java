@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * frequency, and one more if the field has positions.
  */
 final class PostingPool {
-  private static final int DOC_BITS = 18;
+  private static final int DOC_BITS = 17;
   static final int MAX_DOCS = 1 << DOC_BITS;
   static final int FREQUENCY_BITS = Integer.SIZE - DOC_BITS;
   static final int MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1;

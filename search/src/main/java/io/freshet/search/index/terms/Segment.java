@@ -95,6 +95,16 @@ final class Segment {
     return shown.get(doc);
   }
 
+  /** Some of the items whose current documents are here. */
+  int[] currentItems(int most) {
+    int[] items = new int[Math.min(most, currentCount)];
+    for (int i = 0, doc = -1; i < items.length; i++) {
+      doc = current.nextSetBit(doc + 1);
+      items[i] = ordinals[doc];
+    }
+    return items;
+  }
+
   /** The docs that queries see now. */
   SegmentView view() {
     if (view == null) {

@@ -237,9 +237,26 @@ public final class TermIndex implements Closeable {
     }
   }
 
-  private void startMerge(Executor lane, long nowNanos) {
+  /**
+   * Some items whose documents keep a nearly empty segment alive. Giving them again frees it for
+   * less than a merge would cost.
+   */
+  public int[] stragglers(int most) {
+    return notBeingMerged().stream()
+        .filter(segment -> segment.currentCount() > 0 && MergeChoice.isSpent(segment))
+        .findFirst()
+        .map(segment -> segment.currentItems(most))
+        .orElse(new int[0]);
+  }
+
+  private List<Segment> notBeingMerged() {
     List<Segment> free = new ArrayList<>(onDisk());
     merges.forEach(merge -> free.removeAll(merge.sources()));
+    return free;
+  }
+
+  private void startMerge(Executor lane, long nowNanos) {
+    List<Segment> free = notBeingMerged();
     List<Segment> empty = free.stream().filter(segment -> segment.currentCount() == 0).toList();
     empty.forEach(this::retire);
     free.removeAll(empty);
