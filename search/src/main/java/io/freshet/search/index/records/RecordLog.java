@@ -219,6 +219,10 @@ final class RecordLog implements Closeable {
       }
     }
     Retired.sweep(folder, files);
+    // After a reboot each entry would be a read of the disk. A failure here costs only that.
+    for (LogFile file : files.reversed()) {
+      Job.start(space.lanes().merges(), file::load);
+    }
   }
 
   private void add(LogFile file) {
