@@ -42,6 +42,7 @@ class OverlayTextTest {
           "eightchr",
           "eightchrs",
           "sixteen_letters_",
+          "twenty_three_of_letters",
           "a\0",
           "a",
           "!",

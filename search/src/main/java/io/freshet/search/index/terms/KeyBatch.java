@@ -2,7 +2,7 @@ package io.freshet.search.index.terms;
 
 import org.apache.lucene.util.ArrayUtil;
 
-/** Runs of text, or keywords, that wait to be looked up together. */
+/** Keywords that wait to be looked up together. */
 final class KeyBatch {
   static final int SIZE = 128;
 
@@ -14,12 +14,12 @@ final class KeyBatch {
   private int used;
 
   /** Returns whether the batch is full now. */
-  boolean add(byte[] bytes, int from, int to, int doc) {
-    int end = used + Keys.size(to - from);
+  boolean add(byte[] bytes, int doc) {
+    int end = used + Keys.size(bytes.length);
     if (end > keys.length) {
       keys = ArrayUtil.grow(keys, end);
     }
-    Keys.write(bytes, from, to, keys, used);
+    Keys.write(bytes, 0, bytes.length, keys, used);
     starts[count] = used;
     hashes[count] = Keys.hash(keys, used);
     docs[count] = doc;
