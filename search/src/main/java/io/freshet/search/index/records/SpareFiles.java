@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class SpareFiles {
   /** Files come free together, at a checkpoint, and a busy log uses them up before the next. */
-  private static final Duration KEPT = Duration.ofSeconds(15);
+  private static final Duration KEPT = Duration.ofSeconds(12);
 
   private record Spare(Path file, long sinceNanos) {}
 
@@ -31,7 +31,8 @@ final class SpareFiles {
 
   /** Puts a spare file at this path, if there is one. */
   void moveOneTo(Path path) throws IOException {
-    Spare spare = spares.pollFirst();
+    // The newest, so that any surplus expires.
+    Spare spare = spares.pollLast();
     if (spare != null) {
       Files.move(spare.file(), path);
     }
