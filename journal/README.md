@@ -48,4 +48,5 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |
 | [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load into any number of shards, from one snapshot a shard. |
 | [Running short](running-short.md) | Who refuses new items when heap or disk runs out? The shard's leader, before the log, and imports first. |
+| [Trying the package](trying-the-package.md) | Do the unit, the alerts, the tutorial and an upgrade work when they are run? What was run, and what was not. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |

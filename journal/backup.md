@@ -60,3 +60,6 @@ into one node took 9.5 s, and gave exactly 600,000 items, all at version 2.
 A second run, with the windows: three nodes held 300,000 items while three writers sent adds to random ones. A node was killed 2.5 s into the full
 backup, which ended after 3.8 s, and an incremental one followed. Both were restored into one node with two shards, in 9.3 s, and then every add was sent
 again. 79,902 answered `duplicate` and 3,198 `applied`, and every counter equalled the number of its adds.
+
+The same again with a split from three shards to six among the backups was exact too, over 216,000 adds. The run that the split overtook failed, and
+since shards may split by themselves, such a run now begins again.

@@ -10,4 +10,4 @@ The systemd unit, the alert rules and the dashboard had been written and never r
 | The dashboard | Each panel's query against that Prometheus. Grafana was not to be had | It added up all clusters of one Prometheus, although the alerts keep them apart. It now has a variable for the job. The count of nodes with a leaderless shard was empty instead of 0 |
 | Files | 123 variants of a CSV and a JSON Lines file, and Parquet with each timestamp unit, decimals and lists | None was misread. 19 were refused, each with its cause |
 | The command line | Mistyped names, and each command's help | `stauts` was answered with three other commands, because picocli compares pairs of letters. An import into a cluster without room sat silent |
-| An upgrade | Three nodes of 0.1.0, replaced in turn under writes and searches, each sent once through a node that stayed up | UPGRADE |
+| An upgrade | Three nodes of 0.1.0, replaced in turn under writes and searches, each sent once through a node that stayed up, with a PostgreSQL and a Kafka source at work | At 292ce77, none of 3,402 requests failed, and the slowest took 0.8 s. Every add counted once, and every row, event and dead letter arrived |
