@@ -21,12 +21,16 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
   /** The log's length, in segments, past which checkpoints free it. It bounds a restart's work. */
   static final int SEGMENTS = 16;
 
+  private static final long USUAL_SEGMENT_BYTES = 8 << 20;
+
   static Limits forHeap(long heapBytes) {
-    return new Limits(Math.min(8 << 20, heapBytes / 64), heapBytes / 8, heapBytes / 16);
+    // A longer log stores a hot row less often, but a restart holds all of it on the heap.
+    long segment = Math.clamp(heapBytes / 192, USUAL_SEGMENT_BYTES, 2 * USUAL_SEGMENT_BYTES);
+    return new Limits(Math.min(segment, heapBytes / 64), heapBytes / 8, heapBytes / 16);
   }
 
   /** The free space under which followers take no entries. Leaders stop at twice as much. */
   long reserveBytes() {
-    return SEGMENTS / 2 * segmentBytes;
+    return SEGMENTS / 2 * Math.min(segmentBytes, USUAL_SEGMENT_BYTES);
   }
 }

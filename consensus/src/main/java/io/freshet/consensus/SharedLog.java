@@ -16,6 +16,8 @@ import io.micrometer.core.instrument.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,7 @@ final class SharedLog {
 
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private long segmentBytes = Long.MAX_VALUE;
+  private long segmentOfLastTurn;
 
   private Batch.@Nullable Builder open;
   private long openBytes;
@@ -82,6 +85,7 @@ final class SharedLog {
     durable = latest;
     position = Math.max(position, disk.getPosition());
     writtenPosition = position;
+    segmentOfLastTurn = segments.isEmpty() ? 0 : segments.getLast().number();
   }
 
   private void replay(Frame frame) {
@@ -275,11 +279,15 @@ final class SharedLog {
   /**
    * Keeps the log short. Of the groups that need its older half, those that have applied nothing
    * since their checkpoint have their entries moved to the end. The rest need a checkpoint, and are
-   * returned.
+   * returned. While the log is short enough, groups take turns, so that their checkpoints do not
+   * all come at once.
    */
   List<StoredGroup> shorten() {
-    if (segments.size() <= Limits.SEGMENTS || failing) {
+    if (failing) {
       return List.of();
+    }
+    if (segments.size() <= Limits.SEGMENTS) {
+      return nextInTurn();
     }
     long middle = segments.getLast().number() - Limits.SEGMENTS / 2;
     List<StoredGroup> due = new ArrayList<>();
@@ -298,6 +306,18 @@ final class SharedLog {
       }
     }
     return due;
+  }
+
+  /** The busy group that has waited longest, once the log has grown by its share since the last. */
+  private List<StoredGroup> nextInTurn() {
+    List<StoredGroup> busy =
+        groups.values().stream().filter(group -> !group.hasAllEntries()).toList();
+    long newest = segments.isEmpty() ? 0 : segments.getLast().number();
+    if ((newest - segmentOfLastTurn) * busy.size() < Limits.SEGMENTS - 2) {
+      return List.of();
+    }
+    segmentOfLastTurn = newest;
+    return List.of(Collections.min(busy, Comparator.comparingLong(StoredGroup::oldestSegment)));
   }
 
   /** Syncs what it can, and closes the file. Nothing may be written afterwards. */

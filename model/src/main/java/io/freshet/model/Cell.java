@@ -99,8 +99,16 @@ public record Cell(
   }
 
   static Cell readFrom(int group, ByteReader in) {
+    return read(group, in, 0);
+  }
+
+  static Cell readWithoutValue(int group, ByteReader in) {
+    return read(group, in, HAS_FIELDS);
+  }
+
+  private static Cell read(int group, ByteReader in, int ignoredFlags) {
     long changedAt = in.varint();
-    int flags = in.varint32();
+    int flags = in.varint32() & ~ignoredFlags;
     return new Cell(
         group,
         changedAt,

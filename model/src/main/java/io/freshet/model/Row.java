@@ -136,13 +136,20 @@ public final class Row {
 
   /** This row as it is stored: every version, and only the small values. */
   public Row withoutLargeValues() {
-    Row row = this;
+    ByteWriter out = null;
+    int copied = 0;
     for (Cursor at = new Cursor(); at.next(); ) {
       if ((at.flags() & Cell.HAS_LARGE_FIELDS) != 0) {
-        row = row.with(at.cell().withFields(null));
+        Cell bare = Cell.readWithoutValue(at.group, new ByteReader(bytes, at.body));
+        out =
+            out != null
+                ? out
+                : new ByteWriter(bytes.length - (at.end - at.body) + bare.encodedBytes());
+        bare.writeTo(out.raw(bytes, copied, at.start).varint(at.group).varint(bare.encodedBytes()));
+        copied = at.end;
       }
     }
-    return row;
+    return out == null ? this : new Row(out.raw(bytes, copied, bytes.length).finish());
   }
 
   /**
@@ -175,7 +182,7 @@ public final class Row {
 
   /** Steps over the encoded cells without decoding them. */
   private final class Cursor {
-    private int body;
+    int body;
     int start;
     int end;
     int group;

@@ -152,7 +152,12 @@ public final class Room {
       ChangeCodec.write(
           out,
           new WriteRules.Decision(
-              result.outcome(), result.version(), null, result.current(), result.reason()));
+              result.outcome(),
+              result.version(),
+              null,
+              List.of(),
+              result.current(),
+              result.reason()));
     }
     return answer.toBuilder().setDecisions(out.toByteString()).build();
   }

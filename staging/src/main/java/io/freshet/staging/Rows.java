@@ -105,16 +105,15 @@ final class Rows {
    * @param cells those that the change touched
    */
   void set(Held before, Row after, List<Cell> cells, int group, Version version, long nowNanos) {
-    Row row = after;
     List<Cell> large = new ArrayList<>();
     for (Cell cell : cells) {
       if (cell.isLeftOut()) {
         large.add(cell.withFields(before.apply(cell.group())));
       } else if (cell.carriesLargeValue()) {
         large.add(cell);
-        row = row.with(cell.withFields(null));
       }
     }
+    Row row = large.isEmpty() ? after : after.withoutLargeValues();
     long previous = before.row.sequence();
     log.append(before.id.utf8(), previous, group, version, large, nowNanos);
     cache.put(before.place, before.id, row);

@@ -252,7 +252,13 @@ final class Shard implements StateMachine<List<ByteString>> {
     Row changed = decision.row();
     if (changed != null) {
       indexLinks(held, changed);
-      commit(held, changed, change.group(), requireNonNull(decision.version()), now);
+      commit(
+          held,
+          changed,
+          decision.touched(),
+          change.group(),
+          requireNonNull(decision.version()),
+          now);
       if (once != null) {
         writers.markApplied(once);
       }
@@ -262,7 +268,11 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   /** Gives a row's change the next sequence and its notice. */
   void commit(Rows.Held before, Row after, int group, Version version, long now) {
-    List<Cell> touched = after.cellsChangedAfter(sequence());
+    commit(before, after, after.cellsChangedAfter(sequence()), group, version, now);
+  }
+
+  private void commit(
+      Rows.Held before, Row after, List<Cell> touched, int group, Version version, long now) {
     if (after.isDeleted()) {
       before.row.cells().forEach(cell -> index(before.id, cell, Cell.absent(cell.group()), now));
     }

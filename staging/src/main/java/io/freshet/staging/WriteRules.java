@@ -31,20 +31,22 @@ public final class WriteRules {
    * What a change does.
    *
    * @param row the new row, or null if the change leaves it as it is
+   * @param touched the cells of the new row that the change set
    * @param current on a conflict, the stored value
    */
   public record Decision(
       Outcome outcome,
       @Nullable Version version,
       @Nullable Row row,
+      List<Cell> touched,
       @Nullable Fields current,
       @Nullable String reason) {
     static Decision unchanged(Outcome outcome, @Nullable Version version) {
-      return new Decision(outcome, version, null, null, null);
+      return new Decision(outcome, version, null, List.of(), null, null);
     }
 
     static Decision invalid(String reason) {
-      return new Decision(Outcome.INVALID, null, null, null, reason);
+      return new Decision(Outcome.INVALID, null, null, List.of(), null, reason);
     }
   }
 
@@ -160,13 +162,13 @@ public final class WriteRules {
   private Decision announce(Cell cell, Version version) {
     Version known = cell.latest();
     return version.isAfter(known)
-        ? applied(version, row.with(owing(cell, version, cell.bulk())))
+        ? owe(owing(cell, version, cell.bulk()))
         : Decision.unchanged(Outcome.SUPERSEDED, known);
   }
 
   private Decision delete(Cell owner, Version version) {
     return version.isAfter(owner.version())
-        ? applied(version, Row.tombstone(sequence, version))
+        ? applied(version, Row.tombstone(sequence, version), List.of())
         : Decision.unchanged(Outcome.SUPERSEDED, owner.version());
   }
 
@@ -237,8 +239,7 @@ public final class WriteRules {
     if (input == null || (known != null && known.lastPart() >= derivation.model())) {
       return Decision.unchanged(Outcome.SUPERSEDED, known);
     }
-    Cell owing = owingDerived(cell, input, derivation);
-    return applied(requireNonNull(owing.owed()), row.with(owing));
+    return owe(owingDerived(cell, input, derivation));
   }
 
   /**
@@ -251,7 +252,8 @@ public final class WriteRules {
       return Decision.invalid(misfit);
     }
     Version version = requireNonNull(after.version());
-    Row changed = row.with(after);
+    Row stored = row.with(after);
+    Row changed = stored;
     for (GroupSpec group : configuration.groups()) {
       GroupSpec.Derivation derivation = group.derive();
       if (derivation != null
@@ -269,15 +271,17 @@ public final class WriteRules {
         }
       }
     }
-    return applied(version, changed);
+    return applied(
+        version,
+        changed,
+        changed.equals(stored) ? List.of(after) : changed.cellsChangedAfter(sequence - 1));
   }
 
   private Decision backfillLink(GroupSpec group, Cell cell) {
     if (cell.latest() != null || Parents.of(row, group, largeValues) == null) {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.latest());
     }
-    Cell owing = LinkRules.relinked(row, group, true, bulk, sequence);
-    return applied(requireNonNull(owing.owed()), row.with(owing));
+    return owe(LinkRules.relinked(row, group, true, bulk, sequence));
   }
 
   private static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
@@ -333,8 +337,12 @@ public final class WriteRules {
     return null;
   }
 
-  private static Decision applied(Version version, Row changed) {
-    return new Decision(Outcome.APPLIED, version, changed, null, null);
+  private Decision owe(Cell owing) {
+    return applied(requireNonNull(owing.owed()), row.with(owing), List.of(owing));
+  }
+
+  private static Decision applied(Version version, Row changed, List<Cell> touched) {
+    return new Decision(Outcome.APPLIED, version, changed, touched, null, null);
   }
 
   private Decision conflict(Cell cell, String reason) {
@@ -342,6 +350,7 @@ public final class WriteRules {
         Outcome.CONFLICT,
         cell.version(),
         null,
+        List.of(),
         cell.version() == null ? null : valueOf(cell),
         reason);
   }
