@@ -44,7 +44,10 @@ final class ColumnarIndex implements ShardIndex {
   private static final Duration LEAST_CHECKPOINT_GAP = Duration.ofSeconds(10);
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
 
-  /** Each leaves undo entries that the checkpoint holds on to. Past this the writer waits. */
+  /**
+   * Each leaves undo entries that the checkpoint holds on to. Past this many, and half as many as
+   * there are items, the writer waits.
+   */
   private static final int MAX_CHANGES_DURING_A_CHECKPOINT = 500_000;
 
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
@@ -158,7 +161,8 @@ final class ColumnarIndex implements ShardIndex {
         node.overlayBudget(columns.bytes() + records.bytes()),
         records::value);
     if (checkpoint != null
-        && (checkpoint.isDone() || changesSinceCheckpoint > MAX_CHANGES_DURING_A_CHECKPOINT)) {
+        && (checkpoint.isDone()
+            || changesSinceCheckpoint > MAX_CHANGES_DURING_A_CHECKPOINT + columns.items() / 2)) {
       finishCheckpoint(checkpoint);
     }
     retired.removeBefore(Math.min(columns.forgetReleased(), durableSnapshot));

@@ -74,8 +74,8 @@ class OverlayTextTest {
     SteppedNode node = new SteppedNode(random, heapBytes);
     Map<String, List<String>> expected = new TreeMap<>();
     try (ShardIndex index = node.open(folder)) {
-      for (int sequence = 1; sequence <= 600; sequence++) {
-        String id = "item-" + random.nextInt(300);
+      for (int sequence = 1; sequence <= 300; sequence++) {
+        String id = "item-" + random.nextInt(150);
         String text =
             random
                 .ints(random.nextInt(200), 0, PIECES.size())

@@ -163,13 +163,9 @@ class ShardIndexTest {
 
   @Test
   void idsWithTheSameHashStayApart() {
-    Map<Integer, ItemId> byHash = new HashMap<>();
-    ItemId first = null;
-    ItemId second = null;
-    for (int n = 0; first == null; n++) {
-      second = ItemId.of("item-" + n);
-      first = byHash.put(second.hash(), second);
-    }
+    List<ItemId> ids = twoIdsWithOneHash();
+    ItemId first = ids.getFirst();
+    ItemId second = ids.getLast();
     ItemRecord one = new ItemRecord(first, Visibility.VISIBLE, row(1, 0, Fields.of("one")));
     ItemRecord two = new ItemRecord(second, Visibility.VISIBLE, row(2, 0, Fields.of("two")));
     try (ShardIndexes indexes = indexes();
@@ -181,6 +177,39 @@ class ShardIndexTest {
       assertThat(early.get(second)).isNull();
       assertThat(late.get(first)).isEqualTo(one);
       assertThat(late.get(second)).isEqualTo(two);
+    }
+  }
+
+  @Test
+  void idsWithTheSameHashStayApartAfterARestart() {
+    List<ItemId> ids = twoIdsWithOneHash();
+    List<ItemRecord> records = new ArrayList<>();
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      Row row = row(sequence, 1, Fields.of((long) sequence));
+      records.add(new ItemRecord(ids.get(sequence / 2 % 2), Visibility.VISIBLE, row));
+      try (ShardIndexes indexes = indexes();
+          ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+        index.apply(
+            ModelShard.CONFIGURATION, List.of(records.getLast()), new Progress(sequence, sequence));
+        assertThat(((SearchView) index.openView()).reader().numDocs())
+            .isEqualTo(Math.min(2, sequence));
+      }
+    }
+    try (ShardIndexes indexes = indexes();
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+      assertThat(ids.stream().map(index.openView()::get))
+          .containsExactly(records.get(3), records.get(2));
+    }
+  }
+
+  private static List<ItemId> twoIdsWithOneHash() {
+    Map<Integer, ItemId> byHash = new HashMap<>();
+    for (int n = 0; ; n++) {
+      ItemId second = ItemId.of("item-" + n);
+      ItemId first = byHash.put(second.hash(), second);
+      if (first != null) {
+        return List.of(first, second);
+      }
     }
   }
 

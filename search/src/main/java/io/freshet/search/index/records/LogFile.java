@@ -108,20 +108,30 @@ final class LogFile implements Retired.Stored {
     return size - length;
   }
 
-  /** The whole entry at an offset, checked against its checksum. Any thread may call. */
-  byte[] read(int offset) {
+  /**
+   * The whole entry at an offset, checked against its checksum and its owner, since the file may
+   * once have held other entries. Any thread may call.
+   */
+  byte[] read(int offset, int slot, int ordinal) {
     MemorySegment bytes = content;
     int length = bytes.get(INT, (long) offset + LENGTH);
     byte[] entry = new byte[fits(bytes, offset, length) ? length : 0];
     MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, entry, 0, entry.length);
     VarHandle.loadLoadFence();
     if (!bytes.equals(content)) {
-      return read(offset);
+      return read(offset, slot, ordinal);
     }
-    if (entry.length == 0 || checksum(entry, length) != (int) BitUtil.VH_LE_INT.get(entry, 0)) {
+    if (entry.length == 0
+        || intAt(entry, 0) != checksum(entry, length)
+        || intAt(entry, SLOT) != slot
+        || intAt(entry, ORDINAL) != ordinal) {
       throw damaged(offset);
     }
     return entry;
+  }
+
+  private static int intAt(byte[] entry, int offset) {
+    return (int) BitUtil.VH_LE_INT.get(entry, offset);
   }
 
   int length(int offset) {

@@ -64,13 +64,13 @@ final class RecordLog implements Closeable {
   /** The latest entry, for the writer. Its payload follows {@link LogFile#HEADER_BYTES}. */
   byte[] get(int slot, int ordinal) {
     long address = addresses[slot].get(ordinal);
-    return recentFile(address).read(offset(address));
+    return recentFile(address).read(offset(address), slot, ordinal);
   }
 
   /** The entry at a snapshot, for any thread; null if there was none. */
   byte @Nullable [] get(int slot, int ordinal, Snapshot snapshot) {
     long address = slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
-    return address == 0 ? null : file(address).read(offset(address));
+    return address == 0 ? null : file(address).read(offset(address), slot, ordinal);
   }
 
   /** The item's latest address, or 0. It changes whenever the item's entry does. */

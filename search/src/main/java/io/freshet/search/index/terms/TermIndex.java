@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
-import io.freshet.search.index.upkeep.Job;
-import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
@@ -19,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +33,6 @@ public final class TermIndex implements Closeable {
   private static final int SEGMENTS_THAT_CANNOT_WAIT = 10;
 
   private static final int INSTALL_BATCH = 64;
-
-  /** A drain or a merge that is under way. */
-  private record Rewrite(List<Segment> sources, Job<Segment> result) {}
 
   private final Workspace space;
   private final Path folder;
@@ -271,28 +265,7 @@ public final class TermIndex implements Closeable {
 
   private Rewrite rewrite(Executor lane, List<Segment> sources) {
     int id = nextId++;
-    List<SegmentView> kept = sources.stream().map(Segment::currentDocs).toList();
-    return new Rewrite(
-        sources,
-        Job.start(
-            lane,
-            () -> {
-              for (Segment source : sources) {
-                if (source.postings instanceof DiskSegment stored) {
-                  MappedFiles.load(stored.path());
-                }
-              }
-              return new Segment(id, DiskSegment.write(path(id), kept), ordinals(kept));
-            }));
-  }
-
-  private static int[] ordinals(List<SegmentView> sources) {
-    return sources.stream()
-        .flatMapToInt(source ->
-            IntStream.range(0, source.maxDoc())
-                .filter(source.docs()::get)
-                .map(doc -> source.ordinals()[doc]))
-        .toArray();
+    return Rewrite.start(lane, sources, id, path(id));
   }
 
   /** Moves to the written segment each item whose document is still in one of its sources. */

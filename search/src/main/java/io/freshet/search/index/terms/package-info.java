@@ -3,6 +3,9 @@
  * at once, with no flush. A full overlay is drained into a Lucene segment in the background, and
  * segments are merged there too. Both leave out the documents that were replaced meanwhile.
  *
+ * <p>An overlay works on term ids: each distinct run of text is analyzed once, and its ids are
+ * remembered.
+ *
  * <p>A checkpoint names only the segments. What the overlays held is indexed again from the
  * records.
  */
