@@ -3,6 +3,8 @@ package io.freshet.server.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
+import io.freshet.model.Fence;
+import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
@@ -26,6 +28,9 @@ public final class WarmUp {
 
   /** Past it, a part of the cluster is taken to be down, and the node serves what it can. */
   private static final Duration LIMIT = Duration.ofSeconds(15);
+
+  /** Past this it probes one shard, or a mass start would connect every node to every other. */
+  private static final int MOST_PROBED_SHARDS = 64;
 
   private final Backend backend;
   private volatile boolean over;
@@ -57,11 +62,16 @@ public final class WarmUp {
       return;
     }
     ClusterMap map = backend.view().map();
+    boolean large = map != null && map.shards().size() > MOST_PROBED_SHARDS;
+    ItemId any = ItemId.of(backend.environment().self().address());
+    CompletableFuture<?> staging = large ? backend.staging().read(any) : backend.staging().fence();
     CompletableFuture<?> search =
         map == null || map.configuration() == null
             ? completedFuture(true)
-            : backend.queries().search(Json.MAPPER.createObjectNode().put("limit", 1));
-    CompletableFuture.allOf(search, backend.staging().fence(), backend.metadata().count("warm-up/"))
+            : large
+                ? backend.queries().get(any, Fence.NONE)
+                : backend.queries().search(Json.MAPPER.createObjectNode().put("limit", 1));
+    CompletableFuture.allOf(search, staging, backend.metadata().count("warm-up/"))
         .orTimeout(PROMPT.toMillis(), TimeUnit.MILLISECONDS)
         .thenRun(() -> end("and the cluster answers"))
         .exceptionallyCompose(_ -> backend.pause(PAUSE).thenRun(this::probe));

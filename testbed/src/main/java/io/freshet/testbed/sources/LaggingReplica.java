@@ -36,6 +36,10 @@ public final class LaggingReplica implements Scenario {
   private static final long FULL_BACKFILL = 11_000_000;
   private static final long BACKFILL_STEP = 20_000;
   private static final int PRIMARY_PER_SECOND = 100;
+
+  /** Every node that looks values up keeps connections of its own. */
+  private static final int CONNECTIONS = 1000;
+
   private static final String READER = "freshet";
 
   private record Servers(PostgresServer primary, PostgresServer replica, SqlClient sql) {}
@@ -63,7 +67,11 @@ public final class LaggingReplica implements Scenario {
   public void setUp(double scale, Path folder) throws IOException {
     backfill = Math.round(FULL_BACKFILL * scale);
     PostgresServer primary =
-        PostgresServer.startOn(host, "log_parameter_max_length=0", "max_wal_size=4GB");
+        PostgresServer.startOn(
+            host,
+            "log_parameter_max_length=0",
+            "max_wal_size=4GB",
+            "max_connections=" + CONNECTIONS);
     primary.execute(
         PostgresServer.DATABASE,
         RealSources.resource("tables.sql")

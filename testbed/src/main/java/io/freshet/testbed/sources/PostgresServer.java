@@ -89,7 +89,12 @@ public final class PostgresServer implements AutoCloseable {
   /** Starts a streaming replica that applies each commit so long after the primary made it. */
   public PostgresServer startReplica(Duration delay) throws IOException {
     PostgresServer replica =
-        new PostgresServer(host, password, List.of("recovery_min_apply_delay=" + delay.toMillis()));
+        new PostgresServer(
+            host,
+            password,
+            Stream.concat(
+                    settings.stream(), Stream.of("recovery_min_apply_delay=" + delay.toMillis()))
+                .toList());
     replica.process.run(
         replica.command(
             "pg_basebackup",
