@@ -52,3 +52,10 @@ bad, where the same table saved as CSV loaded.
 
 Left as clear refusals: a spreadsheet's serial dates (which have two epochs), full-width digits, and Brotli, whose
 native library is one more download for each platform.
+
+## Parquet against other writers
+
+Nine files from pyarrow and DuckDB covered both page versions, four compressions, dictionary, delta and byte-split
+encodings, INT96 and both forms of decimals. Of their 27,000 rows, every third was compared with the served record, and all matched. A
+changed byte under a page checksum and a cut file were refused. A row group without rows made the reader fail if the file had a
+list column, so an empty part file stopped its whole folder. Such groups are now left out.

@@ -57,6 +57,22 @@ cannot both hold. The source waits, at 8 GiB, since being throttled is allowed a
 A replica on 0.1.0 would skip the new entries, and could lead the shard after its upgrade without them. So
 letters go to the old place until every member is upgraded, and move at the first use after that.
 
+One trial by script, on three nodes with heaps of 1.5 GB that shared a busy machine with the broker. It began on
+0.1.0 with 100 letters, added 100 while one node was still on it, and listed all 200 after the upgrade. Meanwhile one client
+wrote over HTTP, a change at a time:
+
+| Step | Took | That client's acknowledgements: p50, p99, max |
+|---|---|---|
+| Nothing else (4 s) | | 11, 24, 49 ms |
+| 1,000,000 bad events become letters | 36 s | 9, 48, 121 ms |
+| All three nodes are killed and started | | (all 1,000,200 letters were there) |
+| The mapping is corrected, and all are replayed | 65 s | 10, 45, 94 ms |
+
+A search then counted 1,000,200 items. `DeadLetterFloodTest` does this with 20,000, and splits the shards as well.
+
+Not solved: a resolver remembers its tries for 50,000 debts a group and shard. A larger flood on a group with a lookup or a
+table leaves more debts than that which nobody can pay, so they are tried without backoff, and new debts wait among them.
+
 ## What real Debezium sends
 
 The first tests used events written by hand. Debezium 3.2.2's embedded engine, run against PostgreSQL 15

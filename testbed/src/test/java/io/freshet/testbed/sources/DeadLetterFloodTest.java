@@ -18,13 +18,13 @@ import tools.jackson.databind.JsonNode;
 
 /** A wrong path in the mapping turns a whole topic into dead letters, on three real nodes. */
 class DeadLetterFloodTest {
-  private static final int EVENTS = Integer.getInteger("events", 20_000);
+  private static final int EVENTS = 20_000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
 
   @Test
-  void everyLetterOutlivesCrashesAndReplaysOnceTheMappingIsRight() throws Exception {
+  void everyLetterOutlivesCrashesAndASplitAndReplaysOnceTheMappingIsRight() throws Exception {
     try (KafkaBroker broker = new KafkaBroker();
         KafkaProducer<String, String> producer = broker.producer()) {
       broker.createTopic("videos", 2);
@@ -68,6 +68,15 @@ class DeadLetterFloodTest {
             Files.writeString(
                 folder.resolve("fixed.yaml"), yaml.replace("fields: fields", "fields: data"));
         String url = " --url " + cluster.url(0);
+        // The letters of a source with this name move to a new shard.
+        Rig.eventually(() -> Run.of("split 6" + url).succeeded());
+        Rig.eventually(() -> {
+          Http.Reply status = http.get(http.pick(), "/v1/status");
+          assertThat(number(status, "/shards/5/shard")).isEqualTo(5);
+          assertThat(status.json().at("/splitting/splits")).isEmpty();
+        });
+        Rig.eventually(() -> assertThat(letters(http)).isEqualTo(EVENTS));
+
         Run.of("config apply " + fixed + url).succeeded();
         Rig.eventually(() -> Run.of("dead-letters replay events" + url).succeeded());
         Rig.eventually(() -> assertThat(hits(http, "new")).isEqualTo(EVENTS));
