@@ -64,6 +64,19 @@ The test's creators are small; one with 150,000 items would have needed some 50 
 A shorter timeout would give up rounds that rightly wait for the pacer. So `Detours` tells slow from silent: a call
 that is 200 ms old has its node probed, and while a node is silent, calls go round at once.
 
+Each row is one run of `faults --fault cut-one-link`, on a machine that other work shared.
+
+| Build, seed | Machine's load, of 32 cores | Slowest change of a creator |
+|---|---|---|
+| 0.1.0, 1 | not noted | 5.8 s, acknowledged 4 s into the cut |
+| With `Detours`, 1 | about 90 | 4.1 s, acknowledged about when the link was cut |
+| With `Detours`, 2 | about 30 | 2.0 s, acknowledged before the cut |
+| With `Detours` and the check's connectors, 1 | 40 to 50 | **Failed**: 6.9 s, and 10 s for Kafka's group |
+
+In the failed run the median acknowledgement took 1.5 s and live writes were throttled from 4 s before the cut until
+8 s after it healed. So the cluster was overloaded with or without the fault, and the run shows neither that the fix
+is enough nor that it is not. `RoutingTest` shows in simulated time that only the first call waits.
+
 ## Parents behind a lookup
 
 A linked group could not have a lookup, so a service that sends only "creator 9 is at version 4" could not ban anyone.
@@ -89,3 +102,17 @@ reports the sequence at which its last whole turn through them began.
 A kind of token of its own for such writes would have spared other tokens a round trip, but the writer does not know
 whether it changed the link. Holding the acknowledgement back would have halved every connector that creates items.
 The wait gives up after 2 s, since a query with an old token must not need staging to be up.
+
+The same import then took 13.8 s for 11.2, and all 300,000 items were visible when it returned.
+
+## Measured again
+
+`bench --items 200000 --rate 4444 --queries 50 --warm-up 25 --seconds 25 --seed 71`, on three nodes of two cores of a
+busy machine, each once, before the last change above. Every check passed.
+
+| Scenario | Result | Freshness p99, worst source |
+|---|---|---|
+| `ban` | 14 fan-outs to 150,000 items: median 1.8 s, slowest 2.3 s | 347 ms, for takedowns |
+| `ban-with-crash` | 3 fan-outs, slowest 5.6 s | 1,339 ms |
+| `reindex` | 13,500 items/s; the first load made 7,900 | 391 ms |
+| `reindex-with-crash` | 3,800 items/s; the first load made 6,800 | 1,187 ms |
