@@ -33,6 +33,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Fresh text](fresh-text.md) | A refresh for each generation, or an overlay in memory? The overlay, at a tenth of the CPU. |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
+| [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |
+| [Facets and slow requests](facets-and-slow-requests.md) | Who pays for a doc's list of keywords? The first query that needs it. And what does an idle node spend? |
 | [A second index](second-index.md) | How does a field change its type while serving? A second replica of each shard, under the same cut. |
 | **Sources** | |
 | [PostgreSQL](postgres-snapshot-and-stream.md) | How does a snapshot run beside the change log? With versions from commit positions. |

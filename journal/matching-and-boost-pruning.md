@@ -95,6 +95,6 @@ the `without` key.
 
 ## Still slow
 
-Facets and sorts on a keyword with many values read each match's record, at 2 to 3 µs a match: 3.4 s for a common word among 2 million items.
+Facets and sorts on a keyword with many values took 3.4 s for a common word among 2 million items, [until they got a table](facets-and-slow-requests.md).
 A search or a sort without words or a filter reads every item: 35 to 50 ms there. On small data, what is left of a word query is mostly opening postings in
 each segment and field, so fewer segments would help most.

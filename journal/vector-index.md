@@ -35,8 +35,7 @@ clustered, 0.969 and 0.971 unstructured), and a query took 8 to 11 ms clustered 
 
 A query is linear in the vectors that a node holds, and bound by memory traffic: about 30 bytes a slot. Projected from the figures
 above, one vector query over 50 million items costs 0.4 to 0.6 s of CPU across the cluster, so 200 a second would take about half
-of 200 cores. Sorting slots into blocks by nearest centroid when they are rewritten would let a query skip most blocks, and would keep
-writes cheap. It is not built.
+of 200 cores. That is why the log is now [merged into clusters](vector-clusters.md). This entry describes the index as it was in 0.1.0 (`168318c`).
 
 The log is on the heap: 174 bytes a slot at 128 dimensions, and up to three slots in ten may be dead.
 

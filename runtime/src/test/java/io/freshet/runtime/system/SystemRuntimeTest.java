@@ -1,5 +1,8 @@
 package io.freshet.runtime.system;
 
+import io.freshet.runtime.Loop;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -132,6 +135,22 @@ class SystemRuntimeTest {
         Files.writeString(files.resolve("ca.pem"), trusted.getCertificatePEM()),
         Files.writeString(files.resolve("node.pem"), node.getCertificatePEM()),
         Files.writeString(files.resolve("node.key"), node.getPrivateKeyPEM()));
+  }
+
+  @Test
+  void aTaskRepeatsUntilItCancelsItself() throws Exception {
+    Loop loop = start().loop();
+    AtomicInteger runs = new AtomicInteger();
+    AtomicReference<Loop.Timer> timer = new AtomicReference<>();
+    CompletableFuture<Integer> later = new CompletableFuture<>();
+    Runnable task = () -> {
+      if (runs.incrementAndGet() == 3) {
+        timer.get().cancel();
+        loop.schedule(Duration.ofMillis(50), () -> later.complete(runs.get()));
+      }
+    };
+    loop.execute(() -> timer.set(loop.repeat(Duration.ofMillis(5), task)));
+    assertThat(later.get()).isEqualTo(3);
   }
 
   @Test

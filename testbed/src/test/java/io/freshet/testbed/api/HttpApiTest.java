@@ -1,5 +1,6 @@
 package io.freshet.testbed.api;
 
+import java.util.stream.IntStream;
 import static io.freshet.testbed.api.Caller.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,7 +70,13 @@ class HttpApiTest {
   }
 
   @Test
-  void anyIdCanBeReadBack() {
+  void aLargePageComesWhole() {
+    String token = node.write(IntStream.range(0, 200).mapToObj(n -> put("page-" + n, "catalog", 1, "{'title':'Spelt'}")).toArray(String[]::new)).token();
+    Answer found = node.send("POST", "/v1/search", "{'q':'spelt','limit':1000,'wait_for':'" + token + "'}");
+    assertThat(found.json().get("hits").findValuesAsString("title")).hasSize(200).containsOnly("Spelt");
+  }
+
+  @Test void anyIdCanBeReadBack() {
     String token =
         node.write(put("a/b+c %é", "catalog", 1, "{}"), put("..", "catalog", 1, "{}")).token();
     assertThat(
