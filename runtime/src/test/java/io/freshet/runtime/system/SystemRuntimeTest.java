@@ -1,8 +1,5 @@
 package io.freshet.runtime.system;
 
-import io.freshet.runtime.Loop;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
@@ -35,6 +33,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -143,12 +143,13 @@ class SystemRuntimeTest {
     AtomicInteger runs = new AtomicInteger();
     AtomicReference<Loop.Timer> timer = new AtomicReference<>();
     CompletableFuture<Integer> later = new CompletableFuture<>();
-    Runnable task = () -> {
-      if (runs.incrementAndGet() == 3) {
-        timer.get().cancel();
-        loop.schedule(Duration.ofMillis(50), () -> later.complete(runs.get()));
-      }
-    };
+    Runnable task =
+        () -> {
+          if (runs.incrementAndGet() == 3) {
+            timer.get().cancel();
+            loop.schedule(Duration.ofMillis(50), () -> later.complete(runs.get()));
+          }
+        };
     loop.execute(() -> timer.set(loop.repeat(Duration.ofMillis(5), task)));
     assertThat(later.get()).isEqualTo(3);
   }

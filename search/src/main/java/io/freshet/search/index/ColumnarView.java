@@ -170,6 +170,23 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
+  public int ordinalLimit() {
+    return snapshot.items();
+  }
+
+  @Override
+  public void numbers(String field, int[] ordinals, long[] values, long missing) {
+    NumberColumn column = fields.numbers().get(field);
+    if (column != null) {
+      column.at(snapshot).get(ordinals, values, 0, missing);
+    } else if (field.equals(IndexFields.ID_HASH)) {
+      hashes.get(ordinals, values, 0);
+    } else {
+      Arrays.fill(values, 0, ordinals.length, missing);
+    }
+  }
+
+  @Override
   public int doc(int ordinal) {
     long location = ordinal < snapshot.items() ? locations.get(ordinal) : 0;
     int leaf = leafOf(location);

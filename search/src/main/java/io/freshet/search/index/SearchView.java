@@ -63,6 +63,12 @@ public interface SearchView extends IndexView {
   /** The ordinals of the first docs, which are those of one leaf of {@link #reader}. */
   int[] ordinals(LeafReaderContext leaf, int[] docs, int count);
 
+  /** Every ordinal is below this. */
+  int ordinalLimit();
+
+  /** Reads a number field, or {@link IndexFields#ID_HASH}, of any items, visible or not. */
+  void numbers(String field, int[] ordinals, long[] values, long missing);
+
   /** The item's doc in {@link #reader}, or -1 if it is not visible in this view. */
   int doc(int ordinal);
 

@@ -156,6 +156,28 @@ class AgainstBruteForceTest {
   }
 
   @Test
+  void withoutWordsOrAFilterTheFirstPagesHoldTheBestOfAllItems() {
+    for (int i = 0; i < 20; i++) {
+      ObjectNode request = random.request().without(List.of("q", "filter"));
+      request.put("limit", 15).putArray("fields");
+      BruteForce meaning = new BruteForce(request);
+      Comparator<ItemRecord> byScore =
+          Comparator.<ItemRecord>comparingDouble(
+                  item -> -(float) meaning.score(item, WordStatistics.getDefaultInstance()))
+              .thenComparing(ItemRecord::id);
+      List<ItemRecord> expected =
+          matches(meaning).stream()
+              .sorted(request.has("sort") ? meaning.sortOrder() : byScore)
+              .limit(30)
+              .toList();
+      JsonNode first = search(request);
+      List<String> found = new ArrayList<>(TestCluster.ids(first));
+      found.addAll(TestCluster.ids(search(request.deepCopy().set("after", first.get("next")))));
+      assertThat(found).as("%s", request).isEqualTo(ids(expected));
+    }
+  }
+
+  @Test
   void anOffsetSkipsExactlySoManyHits() {
     for (int i = 0; i < searches / 5; i++) {
       ObjectNode request = random.request().put("offset", 7).put("limit", 5);

@@ -1,6 +1,5 @@
 package io.freshet.testbed.api;
 
-import java.util.stream.IntStream;
 import static io.freshet.testbed.api.Caller.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,12 +71,21 @@ class HttpApiTest {
 
   @Test
   void aLargePageComesWhole() {
-    String token = node.write(IntStream.range(0, 200).mapToObj(n -> put("page-" + n, "catalog", 1, "{'title':'Spelt'}")).toArray(String[]::new)).token();
-    Answer found = node.send("POST", "/v1/search", "{'q':'spelt','limit':1000,'wait_for':'" + token + "'}");
-    assertThat(found.json().get("hits").findValuesAsString("title")).hasSize(200).containsOnly("Spelt");
+    String token =
+        node.write(
+                IntStream.range(0, 200)
+                    .mapToObj(n -> put("page-" + n, "catalog", 1, "{'title':'Spelt'}"))
+                    .toArray(String[]::new))
+            .token();
+    Answer found =
+        node.send("POST", "/v1/search", "{'q':'spelt','limit':1000,'wait_for':'" + token + "'}");
+    assertThat(found.json().get("hits").findValuesAsString("title"))
+        .hasSize(200)
+        .containsOnly("Spelt");
   }
 
-  @Test void anyIdCanBeReadBack() {
+  @Test
+  void anyIdCanBeReadBack() {
     String token =
         node.write(put("a/b+c %é", "catalog", 1, "{}"), put("..", "catalog", 1, "{}")).token();
     assertThat(

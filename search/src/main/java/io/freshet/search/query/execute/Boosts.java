@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import io.freshet.search.index.IndexFields;
+import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.Boost;
 import java.io.IOException;
 import java.util.Arrays;
@@ -45,6 +46,14 @@ final class Boosts {
         add(boosts.get(i), count, factors);
       }
     };
+  }
+
+  void read(SearchView view, int[] ordinals, float[] factors) {
+    Arrays.fill(factors, 0, ordinals.length, 1);
+    for (Boost boost : boosts) {
+      view.numbers(Segment.name(boost.getField()), ordinals, values, ABSENT);
+      add(boost, ordinals.length, factors);
+    }
   }
 
   private void add(Boost boost, int count, float[] factors) {

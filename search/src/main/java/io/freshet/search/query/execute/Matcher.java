@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.SearchView;
 import io.freshet.search.query.execute.Condition.Use;
 import io.freshet.search.query.execute.Condition.Way;
 import java.io.IOException;
@@ -60,9 +61,32 @@ final class Matcher {
     }
   }
 
-  /** Looks only among these docs of the segment, which must be visible. */
-  void searchAmong(Segment segment, Bits docs, MatchCollector collector) throws IOException {
-    search(segment, docs, _ -> collector, () -> 0);
+  /** Looks only among some items of one shard. */
+  void searchAmong(
+      SearchView view,
+      List<Segment> segments,
+      int[] ordinals,
+      IOFunction<Segment, MatchCollector> collectors)
+      throws IOException {
+    FixedBitSet visible = new FixedBitSet(view.reader().maxDoc());
+    for (int ordinal : ordinals) {
+      int doc = view.doc(ordinal);
+      if (doc >= 0) {
+        visible.set(doc);
+      }
+    }
+    for (Segment segment : segments) {
+      FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
+      FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
+      if (!own.scanIsEmpty()) {
+        search(segment, own, collectors, () -> 0);
+      }
+    }
+  }
+
+  /** Whether an item matches unless something rules it out. */
+  boolean requiresNothing() {
+    return conditions.stream().allMatch(condition -> condition.use() == Use.EXCLUDED);
   }
 
   private void search(

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.apache.lucene.util.FixedBitSet;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
 final class Neighbours {
@@ -66,19 +65,8 @@ final class Neighbours {
       implements VectorScan.Sieve {
     @Override
     public IntPredicate among(int[] ordinals) throws IOException {
-      FixedBitSet visible = new FixedBitSet(view.reader().maxDoc());
-      for (int ordinal : ordinals) {
-        int doc = view.doc(ordinal);
-        if (doc >= 0) {
-          visible.set(doc);
-        }
-      }
       BitSet accepted = new BitSet();
-      for (Segment segment : segments) {
-        FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
-        FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
-        filter.searchAmong(segment, own, Ordinals.into(accepted, segment));
-      }
+      filter.searchAmong(view, segments, ordinals, segment -> Ordinals.into(accepted, segment));
       return accepted::get;
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.lucene.util.IOFunction;
 
 /**
  * One search over the shards that a node was asked for. It ranks and counts; it reads no record.
@@ -57,7 +58,7 @@ public final class NodeSearch {
     TopHits top = new TopHits(search.getDepth(), search.getAfter());
     List<SortKey> sort = search.getSortList();
     if (!sort.isEmpty() && sort.stream().noneMatch(key -> key.getKind() == SortKey.Kind.SCORE)) {
-      unscoredMatcher().search(all.segments(), segment -> sorter(segment, top, List.of()));
+      sort(all, unscoredMatcher(), top, List.of());
     } else {
       SortedMap<Integer, SearchView> unseen = new TreeMap<>(all.views());
       for (WordStatistics earlier : search.getAfter().getStatisticsList()) {
@@ -87,21 +88,33 @@ public final class NodeSearch {
             .filter(way -> way.scored() != null)
             .toList();
     Matcher matcher = matcher(shards, wanted);
-    if (search.getSortCount() == 0) {
-      matcher.search(
-          shards.segments(),
-          segment ->
-              new ScoreCollector(segment, top, new WordScores(segment, scored), boosts, batch),
-          () -> ScoreCollector.leastUseful(top, boosts.ceiling()));
+    IOFunction<Segment, MatchCollector> scorers =
+        segment -> new ScoreCollector(segment, top, new WordScores(segment, scored), boosts, batch);
+    if (search.getSortCount() > 0) {
+      sort(shards, matcher, top, scored);
+    } else if (matcher.requiresNothing()) {
+      new Browsing(top, ScoreCollector.leadsWithoutWords(boosts, batch), deadline)
+          .search(shards, matcher, scorers);
     } else {
-      matcher.search(shards.segments(), segment -> sorter(segment, top, scored));
+      matcher.search(
+          shards.segments(), scorers, () -> ScoreCollector.leastUseful(top, boosts.ceiling()));
     }
     return statistics.toBuilder().clearShards().addAllShards(shards.views().keySet()).build();
   }
 
-  private SortCollector sorter(Segment segment, TopHits top, List<Way> scored) throws IOException {
-    return new SortCollector(
-        segment, top, search.getSortList(), new WordScores(segment, scored), boosts, batch);
+  private void sort(ShardSet shards, Matcher matcher, TopHits top, List<Way> scored)
+      throws IOException {
+    IOFunction<Segment, MatchCollector> sorters =
+        segment ->
+            new SortCollector(
+                segment, top, search.getSortList(), new WordScores(segment, scored), boosts, batch);
+    SortKey first = search.getSort(0);
+    if (matcher.requiresNothing() && first.getKind() == SortKey.Kind.NUMBER) {
+      new Browsing(top, SortCollector.leadsOfNumber(first), deadline)
+          .search(shards, matcher, sorters);
+    } else {
+      matcher.search(shards.segments(), sorters);
+    }
   }
 
   /** It reads no score, but the statistics lead it to the digests that ranked searches use. */

@@ -33,6 +33,17 @@ final class ScoreCollector implements MatchCollector {
     return top.worstScore() * SLACK / factor;
   }
 
+  /** Without words, an item's score is its boost. */
+  static Browsing.Leads leadsWithoutWords(Boosts boosts, Batch batch) {
+    return (view, ordinals, leads) -> {
+      boosts.read(view, ordinals, batch.scores());
+      view.numbers(IndexFields.ID_HASH, ordinals, leads, 0);
+      for (int i = 0; i < ordinals.length; i++) {
+        leads[i] = TopHits.leadOf(batch.scores()[i], (int) leads[i]);
+      }
+    };
+  }
+
   @Override
   public void collect(int[] docs, int count) throws IOException {
     int kept = score(docs, keepHopeful(docs, count));

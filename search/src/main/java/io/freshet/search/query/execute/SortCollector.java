@@ -91,6 +91,17 @@ final class SortCollector implements MatchCollector {
     }
   }
 
+  static Browsing.Leads leadsOfNumber(SortKey by) {
+    String field = Segment.name(by.getField());
+    long flip = flip(by);
+    return (view, ordinals, leads) -> {
+      view.numbers(field, ordinals, leads, LAST_LEAD ^ flip);
+      for (int i = 0; i < ordinals.length; i++) {
+        leads[i] ^= flip;
+      }
+    };
+  }
+
   /** Turns a signed long into an unsigned one that rises with the rank. */
   private static long flip(SortKey by) {
     return by.getDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
