@@ -2,7 +2,7 @@ package io.freshet.search.index.terms;
 
 import org.apache.lucene.util.ArrayUtil;
 
-/** Keywords that wait to be looked up together. */
+/** Runs of text, or keywords, that wait to be looked up together. */
 final class KeyBatch {
   static final int SIZE = 128;
 
@@ -14,12 +14,12 @@ final class KeyBatch {
   private int used;
 
   /** Returns whether the batch is full now. */
-  boolean add(byte[] bytes, int doc) {
-    int end = used + Keys.size(bytes.length);
+  boolean add(byte[] bytes, int from, int to, int doc) {
+    int end = used + Keys.size(to - from);
     if (end > keys.length) {
       keys = ArrayUtil.grow(keys, end);
     }
-    Keys.write(bytes, 0, bytes.length, keys, used);
+    Keys.write(bytes, from, to, keys, used);
     starts[count] = used;
     hashes[count] = Keys.hash(keys, used);
     docs[count] = doc;

@@ -47,7 +47,7 @@ final class Keys {
   }
 
   /** With zeros for what lies past the end of the array. */
-  private static long eightAt(byte[] bytes, int start) {
+  static long eightAt(byte[] bytes, int start) {
     if (start <= bytes.length - Long.BYTES) {
       return (long) LONGS.get(bytes, start);
     }
@@ -77,21 +77,9 @@ final class Keys {
   static int hash(long[] keys, int at) {
     long hash = SEED + length(keys, at);
     for (int i = at + 1, end = at + size(length(keys, at)); i < end; i++) {
-      hash = mix(hash, keys[i]);
+      hash = (hash ^ keys[i]) * MULTIPLIER;
+      hash ^= hash >>> 32;
     }
-    return finish(hash);
-  }
-
-  static int hash(long first, long second, long third) {
-    return finish(mix(mix(mix(SEED, first), second), third));
-  }
-
-  private static long mix(long hash, long next) {
-    long product = (hash ^ next) * MULTIPLIER;
-    return product ^ (product >>> 32);
-  }
-
-  private static int finish(long hash) {
     return (int) ((hash * MULTIPLIER) >>> 32);
   }
 

@@ -1,7 +1,8 @@
 package io.freshet.search.index.terms;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +12,13 @@ import org.jspecify.annotations.Nullable;
  * documents, until there is enough to look up together or until a view needs it.
  */
 final class OverlayField {
+  private static final long ONES = 0x0101010101010101L;
+
   final TermField field;
   private final Lexicon lexicon;
   private final PostingPool postings;
-  private final KeyBatch keywords = new KeyBatch();
-  private final RunBatch words = new RunBatch();
+  private final KeyBatch waiting = new KeyBatch();
   private final int[] answers = new int[KeyBatch.SIZE];
-
-  /** The latest text, with spaces after it. */
-  private byte[] padded = {};
 
   /** Null for keywords. */
   private @Nullable Runs runs;
@@ -46,64 +45,63 @@ final class OverlayField {
   }
 
   void addKeyword(int newest, byte[] term) {
-    if (keywords.add(term, newest)) {
-      lookUpKeywords();
+    if (waiting.add(term, 0, term.length, newest)) {
+      lookUp();
     }
   }
 
-  private void lookUpKeywords() {
-    lexicon.ids.findMost(keywords, answers);
-    for (int i = 0; i < keywords.count; i++) {
-      int id =
-          answers[i] != KeyTable.ABSENT
-              ? answers[i]
-              : lexicon.idOf(keywords.keys, keywords.starts[i], keywords.hashes[i]);
-      occurs(id, keywords.docs[i], 1);
-    }
-    keywords.clear();
-  }
-
+  @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
   void addText(int newest, ByteBuffer utf8, Analysis analysis) {
     if (runs == null) {
       runs = lexicon.runs(analysis);
     }
-    int end = utf8.remaining();
-    padded = ArrayUtil.growNoCopy(padded, end + RunBatch.TOO_LONG);
-    utf8.get(utf8.position(), padded, 0, end);
-    Arrays.fill(padded, end, end + RunBatch.TOO_LONG, (byte) ' ');
-    for (int at = 0; at < end; ) {
-      at = words.add(padded, at, end, newest);
-      if (words.isFull()) {
-        lookUpWords(runs);
-      } else if (at < end) {
-        lookUpWords(runs);
-        int start = at;
-        while (padded[at] != ' ') {
-          at++;
-        }
-        answered(runs, runs.analyze(ByteBuffer.wrap(padded, start, at - start)), newest);
+    byte[] text = utf8.array();
+    int limit = utf8.limit();
+    for (int start = utf8.position(), end; start < limit; start = end + 1) {
+      end = nextSpace(text, start, limit);
+      if (end > start && waiting.add(text, start, end, newest)) {
+        lookUp();
       }
     }
   }
 
-  private void lookUpWords(Runs known) {
-    known.findAll(words, answers);
-    for (int i = 0; i < words.count; i++) {
-      answered(
-          known, answers[i] != Runs.UNKNOWN ? answers[i] : known.learn(words, i), words.docs[i]);
+  /** Or the limit. It tests eight bytes at a time. */
+  private static int nextSpace(byte[] text, int from, int limit) {
+    for (int at = from; at < limit; at += Long.BYTES) {
+      long zeroAtSpaces = Keys.eightAt(text, at) ^ (' ' * ONES);
+      long marks = (zeroAtSpaces - ONES) & ~zeroAtSpaces & (ONES << 7);
+      if (marks != 0) {
+        return Math.min(limit, at + (Long.numberOfTrailingZeros(marks) >>> 3));
+      }
     }
-    words.count = 0;
+    return limit;
   }
 
-  private void answered(Runs known, int answer, int in) {
-    if (answer >= 0) {
-      occurs(answer, in, 1);
+  private void lookUp() {
+    Runs known = runs;
+    if (known == null) {
+      lexicon.ids.findMost(waiting, answers);
     } else {
-      int[] lists = known.lists();
-      for (int at = ~answer + 1, end = at + 2 * lists[~answer]; at < end; at += 2) {
-        occurs(lists[at], in, lists[at + 1]);
+      known.findMost(waiting, answers);
+    }
+    for (int i = 0; i < waiting.count; i++) {
+      int answer = answers[i] != KeyTable.ABSENT ? answers[i] : learn(i);
+      if (answer >= 0) {
+        occurs(answer, waiting.docs[i], 1);
+      } else {
+        int[] lists = requireNonNull(known).lists();
+        for (int at = ~answer + 1, end = at + 2 * lists[~answer]; at < end; at += 2) {
+          occurs(lists[at], waiting.docs[i], lists[at + 1]);
+        }
       }
     }
+    waiting.clear();
+  }
+
+  private int learn(int index) {
+    return runs == null
+        ? lexicon.idOf(waiting.keys, waiting.starts[index], waiting.hashes[index])
+        : runs.termsOf(waiting.keys, waiting.starts[index], waiting.hashes[index]);
   }
 
   private void occurs(int id, int in, int step) {
@@ -138,16 +136,12 @@ final class OverlayField {
   }
 
   long bytes() {
-    return postings.bytes() + norms.length + padded.length;
+    return postings.bytes() + norms.length;
   }
 
   /** The field as it is now, for any thread; null if it has no terms. */
   @Nullable OverlayTerms freeze(int maxDoc) {
-    if (runs == null) {
-      lookUpKeywords();
-    } else {
-      lookUpWords(runs);
-    }
+    lookUp();
     post();
     writeNorm();
     if (docCount == 0) {
