@@ -38,7 +38,7 @@ final class KeyTable {
       }
       VarHandle.loadLoadFence();
       if ((int) (held >>> Integer.SIZE) == hash && Keys.equal(entries, (int) held, keys, at)) {
-        return (int) (entries[(int) held] >> Integer.SIZE);
+        return valueAt((int) held);
       }
     }
   }
@@ -104,6 +104,10 @@ final class KeyTable {
       slot++;
     }
     table[slot & (table.length - 1)] = ((long) hash << Integer.SIZE) | address;
+  }
+
+  int valueAt(int address) {
+    return (int) (entries[address] >> Integer.SIZE);
   }
 
   /** Holds every entry whose address was read before this call. */

@@ -45,23 +45,16 @@ final class Lexicon {
     return ids.find(key, 0, Keys.hash(key, 0));
   }
 
-  void read(int id, BytesRefBuilder term) {
-    Keys.read(ids.entries(), addresses[id], term);
+  int entryOf(int id) {
+    return addresses[id];
   }
 
-  /** Brings some terms into the cache, and returns a sum that means nothing. */
-  long prefetch(int[] wanted, int from, int to) {
-    int[] known = addresses;
-    long[] entries = ids.entries();
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += entries[known[wanted[i]]];
-    }
-    return sum;
+  int idAt(int entry) {
+    return ids.valueAt(entry);
   }
 
-  int[] addresses() {
-    return addresses;
+  void read(int entry, BytesRefBuilder term) {
+    Keys.read(ids.entries(), entry, term);
   }
 
   int size() {

@@ -17,6 +17,7 @@ final class OverlayField {
   final TermField field;
   private final Lexicon lexicon;
   private final PostingPool postings;
+  private final TermOrder order;
   private final KeyBatch waiting = new KeyBatch();
   private final int[] answers = new int[KeyBatch.SIZE];
 
@@ -41,6 +42,7 @@ final class OverlayField {
   OverlayField(TermField field, Lexicon lexicon, @Nullable OverlayField previous) {
     this.field = field;
     this.lexicon = lexicon;
+    order = new TermOrder(lexicon);
     postings = new PostingPool(field.hasPositions(), previous == null ? null : previous.postings);
   }
 
@@ -151,9 +153,11 @@ final class OverlayField {
         field,
         lexicon,
         postings,
+        order,
         new OverlayTerms.Extent(
             maxDoc,
             lexicon.size(),
+            postings.listing(),
             postings.terms(),
             norms,
             postings.repeats(),

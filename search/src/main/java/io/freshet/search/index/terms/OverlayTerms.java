@@ -18,11 +18,13 @@ final class OverlayTerms extends Terms {
    * How far the field had come.
    *
    * @param lexiconSize every term of these docs has an id below this
+   * @param termIds the first {@code termCount} are these docs' terms
    * @param norms by doc; it ends early if the last docs lack the field
    */
   record Extent(
       int maxDoc,
       int lexiconSize,
+      int[] termIds,
       int termCount,
       byte[] norms,
       int[] repeats,
@@ -37,11 +39,13 @@ final class OverlayTerms extends Terms {
   final Extent extent;
   private final Lexicon lexicon;
   private final PostingPool pool;
+  private final TermOrder order;
 
-  OverlayTerms(TermField field, Lexicon lexicon, PostingPool pool, Extent extent) {
+  OverlayTerms(TermField field, Lexicon lexicon, PostingPool pool, TermOrder order, Extent extent) {
     this.field = field;
     this.lexicon = lexicon;
     this.pool = pool;
+    this.order = order;
     this.extent = extent;
   }
 
@@ -92,6 +96,9 @@ final class OverlayTerms extends Terms {
 
   private final class Cursor extends BaseTermsEnum {
     private final BytesRefBuilder term = new BytesRefBuilder();
+    private int id = KeyTable.ABSENT;
+
+    /** Null until it is asked for, since a walk passes over most terms. */
     private @Nullable PostingList postings;
 
     /** Null until the terms are walked in order, which an exact seek does not need. */
@@ -102,12 +109,15 @@ final class OverlayTerms extends Terms {
 
     /** Keeps the compiler from dropping reads that are made only to fill the cache. */
     @SuppressWarnings("unused")
-    private long touched;
+    private int touched;
 
     @Override
     public boolean seekExact(BytesRef text) {
       sorted = null;
-      return moveTo(lexicon.find(text));
+      term.copyBytes(text);
+      id = lexicon.find(text);
+      postings = pool.find(id, extent.maxDoc());
+      return postings != null;
     }
 
     @Override
@@ -123,15 +133,23 @@ final class OverlayTerms extends Terms {
 
     @Override
     public @Nullable BytesRef next() {
-      if (sorted == null && postings != null) {
+      if (sorted == null && id != KeyTable.ABSENT) {
         next = indexOf(term()) + 1;
       }
-      for (int[] ids = sorted(); next < ids.length; ) {
+      for (int[] entries = sorted(); next < entries.length; ) {
         if (++stepsSinceSeek % READ_AHEAD == 0) {
-          int end = Math.min(ids.length, next + READ_AHEAD);
-          touched = pool.prefetch(ids, next, end) + lexicon.prefetch(ids, next, end);
+          int[] ids = new int[Math.min(READ_AHEAD, entries.length - next)];
+          for (int i = 0; i < ids.length; i++) {
+            ids[i] = lexicon.idAt(entries[next + i]);
+          }
+          touched = pool.prefetch(ids);
         }
-        if (moveTo(ids[next++])) {
+        int entry = entries[next++];
+        id = lexicon.idAt(entry);
+        // A longer order also has terms that only later documents hold.
+        postings = entries.length == extent.termCount() ? null : pool.find(id, extent.maxDoc());
+        if (postings != null || entries.length == extent.termCount()) {
+          lexicon.read(entry, term);
           return term();
         }
       }
@@ -140,22 +158,20 @@ final class OverlayTerms extends Terms {
 
     private int[] sorted() {
       if (sorted == null) {
-        sorted = lexicon.order.covering(extent.lexiconSize());
+        sorted = order.covering(extent.termIds(), extent.termCount(), extent.lexiconSize());
       }
       return sorted;
     }
 
     private int indexOf(BytesRef text) {
-      return lexicon.order.firstAtOrAfter(sorted(), text);
+      return order.firstAtOrAfter(sorted(), text);
     }
 
-    /** False for a term that only other fields or other documents have. */
-    private boolean moveTo(int id) {
-      postings = pool.find(id, extent.maxDoc());
-      if (postings != null) {
-        lexicon.read(id, term);
+    private PostingList list() {
+      if (postings == null) {
+        postings = requireNonNull(pool.find(id, extent.maxDoc()));
       }
-      return postings != null;
+      return postings;
     }
 
     @Override
@@ -165,12 +181,12 @@ final class OverlayTerms extends Terms {
 
     @Override
     public int docFreq() {
-      return requireNonNull(postings).count();
+      return list().count();
     }
 
     @Override
     public long totalTermFreq() {
-      PostingList list = requireNonNull(postings);
+      PostingList list = list();
       long total = 0;
       for (int index = 0; index < list.count(); index++) {
         total += list.frequency(index);
@@ -180,7 +196,7 @@ final class OverlayTerms extends Terms {
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      return new OverlayPostings(requireNonNull(postings), field, extent.repeats());
+      return new OverlayPostings(list(), field, extent.repeats());
     }
 
     @Override

@@ -39,6 +39,10 @@ final class PostingPool {
   private volatile int[] firstSlices = {};
   private volatile int[] pool;
   private int used;
+
+  /** The ids of the terms, in the order in which they came. */
+  private int[] listing = {};
+
   private int terms;
   private long postings;
 
@@ -120,7 +124,8 @@ final class PostingPool {
     }
     if (held == 0) {
       firstSlices[id] = slice;
-      terms++;
+      listing = ArrayUtil.grow(listing, terms + 1);
+      listing[terms++] = id;
     } else {
       pool[link] = slice;
     }
@@ -144,18 +149,18 @@ final class PostingPool {
    * Brings the first slices of some terms into the cache, a level at a time so that the misses
    * overlap, and returns a sum that means nothing. Any thread may call.
    */
-  int prefetch(int[] ids, int from, int to) {
+  int prefetch(int[] ids) {
     long[] known = states;
-    int[] left = new int[to - from];
+    int[] left = new int[ids.length];
     for (int i = 0; i < left.length; i++) {
-      left[i] = ids[from + i] < known.length ? countOf(known[ids[from + i]]) : 0;
+      left[i] = ids[i] < known.length ? countOf(known[ids[i]]) : 0;
     }
     VarHandle.loadLoadFence();
     int[] firsts = firstSlices;
     int[] ints = pool;
     int[] slices = new int[left.length];
     for (int i = 0; i < left.length; i++) {
-      slices[i] = left[i] > 0 ? firsts[ids[from + i]] : 0;
+      slices[i] = left[i] > 0 ? firsts[ids[i]] : 0;
     }
     int sum = 0;
     for (int room = FIRST; room <= MOST_PREFETCHED; room *= 2) {
@@ -184,6 +189,10 @@ final class PostingPool {
     return repeats;
   }
 
+  int[] listing() {
+    return listing;
+  }
+
   int terms() {
     return terms;
   }
@@ -193,6 +202,6 @@ final class PostingPool {
   }
 
   long bytes() {
-    return (long) Integer.BYTES * (used + repeatsUsed + 3L * states.length);
+    return (long) Integer.BYTES * (used + repeatsUsed + 2L * terms + 3L * states.length);
   }
 }
