@@ -22,6 +22,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The shared log](shared-log.md) | One log for each group, or for the node? One for the node, with numbered frames. |
 | [Empty and old disks](disk-check.md) | How is a restored disk kept from voting? Peers witness a rising count. |
 | [Placement and healing](placement-and-healing.md) | Who decides where replicas run? One planner, run again and again. |
+| [Splitting shards](splitting-shards.md) | How do three shards become a hundred while serving? A new shard imports its half as a bulk job, and one delta switches the map with the cut. |
 | [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. |
 | **Reads** | |
 | [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |

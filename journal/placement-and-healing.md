@@ -75,18 +75,3 @@ operator restarts the next node. Now the control leader lists the copies that ha
 staging copy needs the word of both its node and its leader: the leader takes a round to notice an
 emptied disk, and a copy that replays the log sees itself as the voter that it once was. A voter that
 only lags in the log is not noticed.
-
-## Shards are not split
-
-A cluster keeps the shards it started with, so three shards can use nine nodes for staging, not 100.
-Starting with many small shards would lift that, but the prototype figures put 8 shards at about three
-times the query cost of one, which every small cluster would pay. `--shards` leaves the choice to the
-operator.
-
-The design for a split, not built: a `Split` entry in the parent's log fixes a sequence s. Each replica
-makes the child's store from the upper half of its own, which is one key range because rows are
-ordered by hash, and the child's sequences go on from s, so that tokens and as-of fences of the parent
-stay valid for both. Search builds the child by the usual scan, while the parent's frozen view answers
-for that range. One control entry then switches the map and gives the child's cut a floor. That needs
-the map to be read with the cut, which an epoch of the keepers can carry, and it touches staging,
-search and every token.

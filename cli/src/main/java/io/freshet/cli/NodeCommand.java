@@ -110,7 +110,8 @@ public class NodeCommand implements Subcommand {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "A new cluster's shards (default: one for each staging node).")
+      description =
+          "A new cluster's shards, which are then split only on request (default: one for each staging node, and more as it grows).")
   private int shards;
 
   @Option(

@@ -16,6 +16,8 @@ import io.freshet.staging.wire.SplitStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a shard's leader does for a child: it answers the child's pulls, and is sealed when the
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * scan_after} or later.
  */
 final class ParentWork {
+  private static final Logger LOG = LoggerFactory.getLogger(ParentWork.class);
   private static final int ROWS_PER_PAGE = 512;
   private static final int MOST_CHANGES = 16_384;
   private static final int MOST_CHANGED_BYTES = 1 << 20;
@@ -59,12 +62,17 @@ final class ParentWork {
       return completedFuture(ReadReply.getDefaultInstance());
     }
     CompletableFuture<?> sealed =
-        pull.hasSeal() && !isSealedFor(pull)
-            ? Splits.propose(leader, SplitStep.newBuilder().setSeal(pull.getSeal()), 0)
-            : completedFuture(true);
+        pull.hasSeal() && !isSealedFor(pull) ? seal(pull) : completedFuture(true);
     return sealed
         .thenCompose(_ -> scan(pull))
         .thenApply(fill -> ReadReply.newBuilder().setFill(finish(pull, fill)).build());
+  }
+
+  private CompletableFuture<Boolean> seal(Pull pull) {
+    LOG.info(
+        "The parent of shard {} is being sealed, and takes no writes until that shard serves",
+        pull.getChild());
+    return Splits.propose(leader, SplitStep.newBuilder().setSeal(pull.getSeal()), 0);
   }
 
   private CompletableFuture<Fill.Builder> scan(Pull pull) {

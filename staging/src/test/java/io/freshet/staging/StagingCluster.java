@@ -9,6 +9,7 @@ import io.freshet.control.ClusterSettings;
 import io.freshet.control.Control;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
+import io.freshet.control.node.ShardHost;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.WriteResult;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +37,7 @@ final class StagingCluster {
 
   private final Configuration first;
   private final Control[] controls = new Control[NODES.size()];
+  private final Consensus[] consensus = new Consensus[NODES.size()];
   private final StagingService[] services = new StagingService[NODES.size()];
 
   StagingCluster(long seed, String yaml) {
@@ -50,15 +53,20 @@ final class StagingCluster {
   }
 
   private void start(int node, Environment env) {
+    Consensus groups = new Consensus(env);
     Control control =
         new Control(
             env,
-            new Consensus(env),
+            groups,
             new NodeSettings(EnumSet.allOf(Role.class), "", "", NODES),
             ClusterSettings.of(NODES.size()).withConfiguration(first),
             _ -> {});
     controls[node] = control;
     services[node] = new StagingService(env, control.view(), control::hostShards);
+    consensus[node] = groups;
+    control
+        .view()
+        .watch(map -> map.placements().forEach(shard -> control.searchReady(shard.shard(), true)));
     env.rpc()
         .listen(
             StagingMethods.NOTICED,
@@ -92,6 +100,28 @@ final class StagingCluster {
 
   void apply(String yaml) {
     world.await(controls[0].admin().apply(yaml));
+  }
+
+  void requestShards(int shards) {
+    world.await(controls[0].admin().splitInto(shards));
+  }
+
+  /** Returns once the parents have dropped what they handed over. */
+  void splitInto(int shards) {
+    requestShards(shards);
+    world.runUntil(() -> isSplitInto(shards));
+  }
+
+  boolean isSplitInto(int shards) {
+    return map().shards().size() == shards
+        && IntStream.range(0, 3)
+            .noneMatch(shard -> machine(shard).splits.lineage().hasLeftoverItems());
+  }
+
+  /** Node 0's replica. */
+  Shard machine(int shard) {
+    String group = ShardHost.groupName(map().clusterId(), shard, 0);
+    return (Shard) requireNonNull(requireNonNull(consensus[0].openGroups().get(group)).machine());
   }
 
   SimulatedNode node(int node) {

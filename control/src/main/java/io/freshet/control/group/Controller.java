@@ -13,13 +13,17 @@ import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Reply;
+import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,6 +41,7 @@ final class Controller {
   private final Roster roster;
   private final EpochEnder epochEnder;
   private final Loop.Timer ticker;
+  private final Map<Integer, Split.Stage> stages = new HashMap<>();
   private ByteString configuration = ByteString.EMPTY;
   private Collection<String> sources = List.of();
   private GroupMembers controllers = GroupMembers.getDefaultInstance();
@@ -113,6 +118,16 @@ final class Controller {
     hasNews = true;
     roster.forget(delta.getForgottenList());
     tell(roster.alive(), List.of(delta));
+    for (Shard shard : delta.getShardsList()) {
+      Split split = shard.getSplit();
+      if (shard.hasSplit() && stages.put(shard.getNumber(), split.getStage()) != split.getStage()) {
+        LOG.info(
+            "shard {}, split from shard {}, is at {}",
+            shard.getNumber(),
+            split.getParent(),
+            split.getStage());
+      }
+    }
     for (Member member : delta.getMembersList()) {
       LOG.info(
           "node {} is {}{}",

@@ -52,6 +52,10 @@ final class Pace {
     return mayRebalance() && !incoming.containsKey(target) && started(target);
   }
 
+  void stopRebalancing() {
+    rebalancesLeft = 0;
+  }
+
   boolean mayRebalance() {
     return rebalancesLeft > 0;
   }

@@ -28,6 +28,7 @@ final class ShardPlanner {
   private final Spread search;
   private final Spread assemblers;
   private final boolean searchFollowsStaging;
+  private final List<Pace> paces = new ArrayList<>();
   private final Map<String, Integer> leads = new HashMap<>();
 
   private ShardPlanner(Layout layout, Observations seen, List<Shard> shards) {
@@ -71,6 +72,10 @@ final class ShardPlanner {
       }
     }
     ShardPlanner planner = new ShardPlanner(layout, seen, shards);
+    // Splits fill the new nodes by themselves, and a shard that is moving cannot be split.
+    if (splits.isUnderWay() || shards.size() > layout.shards().size()) {
+      planner.paces.forEach(Pace::stopRebalancing);
+    }
     return shards.stream().map(planner::step).map(splits::advance).toList();
   }
 
@@ -99,6 +104,7 @@ final class ShardPlanner {
   private Spread spread(Role role, Function<Shard, Copies> kind) {
     List<Copies> all = shards.stream().map(kind).toList();
     Pace pace = all.isEmpty() ? Pace.unlimited() : Pace.of(layout, all);
+    paces.add(pace);
     return new Spread(layout, role, pace, all.stream().map(Copies::getWantedList));
   }
 

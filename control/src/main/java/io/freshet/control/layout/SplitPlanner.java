@@ -110,6 +110,15 @@ public final class SplitPlanner {
         .build();
   }
 
+  /** Whether a shard is being filled, or is dropping what it handed over. */
+  boolean isUnderWay() {
+    return layout.servingShards() < layout.shards().size()
+        || (layout.hasSplits()
+            && layout.shards().stream()
+                .map(this::report)
+                .anyMatch(report -> report.getSequenceBound() > 0 && !report.getSplittable()));
+  }
+
   /** How many hashes each shard has, or will have once the splits under way have ended. */
   private long[] widths() {
     long[] widths = new long[layout.shards().size()];

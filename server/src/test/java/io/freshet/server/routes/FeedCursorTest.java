@@ -2,10 +2,15 @@ package io.freshet.server.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
+import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class FeedCursorTest {
@@ -36,5 +41,30 @@ class FeedCursorTest {
       }
     }
     assertThat(refused).isBetween(1000, 19_000);
+  }
+
+  @Test
+  void childJoinsOnceItsParentIsReadUpToTheSplitOrIsScanned() {
+    Split split =
+        Split.newBuilder()
+            .setStage(Split.Stage.STAGE_SERVING)
+            .setSealedAt(50)
+            .setOpenedAt(90)
+            .build();
+    ClusterMap map =
+        new ClusterMap(
+            1,
+            "",
+            new TreeMap<>(),
+            List.of(
+                new Placement(0, 0, List.of(), List.of(), List.of()),
+                new Placement(1, 7, List.of(), List.of(), List.of(), split)),
+            null,
+            new TreeMap<>());
+
+    assertThat(FeedCursor.parse("0.49").admitting(map).read()).hasToString("0.49");
+    assertThat(FeedCursor.parse("0.50").admitting(map).read()).hasToString("0.50_1.90");
+    assertThat(FeedCursor.parse("0.20~0.40.61").admitting(map).read()).hasToString("0.20_1.20");
+    assertThat(FeedCursor.parse("0.60_1.95").admitting(map).read()).hasToString("0.60_1.95");
   }
 }

@@ -179,7 +179,7 @@ final class Simulation {
   }
 
   /** Repeats a request until it is answered. */
-  private <T> T insist(BiConsumer<Consumer<T>, Runnable> request) {
+  <T> T insist(BiConsumer<Consumer<T>, Runnable> request) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     new Runnable() {
       @Override

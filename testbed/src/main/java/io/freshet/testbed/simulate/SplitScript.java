@@ -7,6 +7,7 @@ import io.freshet.control.Placement;
 import io.freshet.control.wire.Split;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
+import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ final class SplitScript {
 
   /** One split in peace, then many under random faults, and some with a fault at the switch. */
   void splitUnderFaults() {
+    simulation.checker.allowStrict();
     simulation.boot();
     load(world.random().nextInt(1, 300));
     world.runFor(Duration.ofMillis(world.random().nextInt(3000)));
@@ -44,11 +46,16 @@ final class SplitScript {
       askForMore(world.random().nextInt(1, 4));
       world.runFor(Duration.ofMillis(world.random().nextInt(800)));
       simulation.nemesis.start();
+      if (world.random().nextInt(3) == 0) {
+        referee.tell("a second index is asked for");
+        simulation.operator.requestOf(node -> node.rebuilds().apply(Strict.YAML));
+      }
       world.runFor(ROUND);
       simulation.heal();
       awaitShards();
       strikeASplit();
     }
+    simulation.await(this::leftovers);
   }
 
   /** Random faults seldom hit the few milliseconds of a step, so this one waits for a stage. */
@@ -104,6 +111,7 @@ final class SplitScript {
       simulation.clients.expectAnswers(true);
       awaitShards();
     });
+    simulation.await(this::leftovers);
     for (SimulatedNode machine : all) {
       referee.require(
           map().shards().stream()
@@ -165,6 +173,20 @@ final class SplitScript {
         map().shards().size(),
         wanted);
     referee.tell(wanted + " shards serve");
+  }
+
+  private Optional<String> leftovers() {
+    return map().shards().stream()
+        .map(shard ->
+            simulation.<Staging.ShardStatus>insist((done, failed) ->
+                cluster.ask(
+                    cluster.anyMachine(),
+                    node -> node.staging().status(shard.shard()),
+                    done,
+                    failed)))
+        .filter(status -> status.leftoverItems() != null)
+        .findFirst()
+        .map(status -> "shard " + status.shard() + " has not dropped what it handed over");
   }
 
   private boolean hasReached(int child, Split.Stage stage) {

@@ -1,0 +1,76 @@
+# Splitting shards while serving
+
+## The problem
+
+A cluster kept the shards that it started with, so three shards could use nine nodes, not 100. Starting
+with many would lift that, but the prototype put 8 shards at about three times the query cost of one,
+which every small cluster would pay. A split has to move half of a shard's rows, debts, links and
+writers' windows, and its search index, while no write is lost or doubled and no query sees an item
+twice, not at all, or older than before. It may add nothing to the path of a change.
+
+## Options (weighed; only the last was built)
+
+| Option | Why not |
+|---|---|
+| Each replica forks its own store at one log entry (the first sketch) | The child's rows must exist at that entry, so either writes wait for a copy of gigabytes, or the store needs hard-linked checkpoints. A replica that catches up by a snapshot never sees the entry. A group would have to be founded with data, past the checks against old disks. And the child is born on the nodes that are already full, so everything moves twice. |
+| Two new shards, and the parent retired | Nothing is left to drop or hide. But it copies twice as much, and leaves holes in the shard numbers, which some 25 places use as indexes. |
+| The child mirrors the parent's sequences | Rows would stay equal byte for byte, and every fence would simply carry over. But the copy could not go through the log of changes, which holds one entry a sequence. It needs a second way into the store and the index, with its own pacing. |
+| **The child is a new, empty Raft group that imports its half as a bulk job would** | Chosen. |
+
+The child is placed like any shard, so the rows go straight to the new machines. Each imported row is an
+ordinary change of the child. So debts, links, the item count, the search replicas and the pacing all
+follow from code that was there, and consensus did not change by a line. The storage under it was
+rewritten on the same day, and the split's code needed one adapter changed.
+
+## The steps
+
+1. **Copy.** The child's leader pulls a page of a scan, with the changes since the last pull to the items
+   already scanned, and logs both as one entry, with the place reached. Neither leader holds anything
+   that a new one needs. Following the changes *during* the scan means that it converges at any size,
+   since the parent's ring of changes has to outlast only one step.
+2. **Seal.** When the child is close behind and every copy of both is up, it has the parent log a seal,
+   and pulls the rest. Each batch says how many children of the shard its sender knows, and a sealed shard
+   refuses a batch that knows too few. That is one comparison a batch, and nothing for each change.
+3. **Switch.** Once the child's search replicas hold its last import, the control leader ends the cut's
+   epoch. One delta then names the next epoch, with the child's sequence as a floor, and puts the child
+   in the map. The old keepers are sealed, so whoever can read the cut has the new map.
+4. **Drop.** The parent turns each moved row into a tombstone, as paced work. The index takes those like
+   any delete, and the write-back removes them from the store.
+
+Until the switch the child is not among the map's shards, so no query, feed, audit or backup knows of it.
+
+I first had the child's cut rising above 0 *be* the switch, with gateways learning routes from refused
+writes, to keep the control group off that path. It needed two epoch changes, a second routing table, and
+a pending shard that every reader must skip. One map that is always right is worth the price: a shard
+takes no writes from its seal to the switch, and if the control group loses its majority just then, not
+until it is back.
+
+## What had to survive
+
+| From before the split | How |
+|---|---|
+| `(writer, seq)` | All windows are copied, as are the dead letters of the range. They have no sequence, so the parent's leader notes which keys change during the copy, and sends only those after the seal. |
+| As-of fences, and the order of a parent's values | A cell keeps its precedence. The child starts at a round number above the parent's sequence, and skips sequences whenever the parent overtakes it, so no row's sequence falls. A fence that lacks the child uses its parent's entry. |
+| Tokens | Nothing to do: the child enters the cut with all that the parent ever acknowledged. |
+| Feed cursors | The child joins a cursor once the parent's notices are read up to the seal. Inheriting the parent's place at once is simpler, but each copied row has a new sequence, so a reader that was one change behind would get half a shard again. That now happens only to one who needs a scan anyway. |
+| Paging cursors | They carry word statistics by shard. A child scores with its parent's. |
+| A fan-out under way | The old home finishes it before it drops the parent's row. A spreader starts again when the number of shards changes. |
+
+## Hiding what was handed over
+
+Dropping millions of records takes minutes, and the switch an instant. So a query names the parent's last
+hash, and the replica masks its live documents with a bit set that it computes once for each segment. I
+meant to stop masking after the drop. But a replica that was away then catches up by a scan, which cannot
+show rows that are gone. The mask therefore stays, and a right answer never depends on the drop. It costs
+nothing for a segment without such documents.
+
+## When to split
+
+One shard a node, split one at a time, gives shards of two sizes, and the planner balances by count. So
+shards are halved in waves, when each holds more than 1.5 nodes' shares: at 5, 10, 19, 37 and 73 nodes.
+Replacing one of three nodes by way of a fourth then splits nothing, which matters because nothing merges.
+
+A group is founded only by all its founders. For the first shards an operator is present, but a split
+must not hang on a machine that died in that second. So a child that is not yet founded is placed again
+under a new group name, and does nothing until the layout says that it is founded.
+

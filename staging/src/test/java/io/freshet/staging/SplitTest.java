@@ -1,0 +1,144 @@
+package io.freshet.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.RowKeys;
+import io.freshet.model.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the simulator's split scenarios do not reach. */
+class SplitTest {
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        a: {fields: {text: text}}
+        b: {fields: {text: text}}
+        c: {fields: {text: text}}
+        d: {fields: {text: text}}
+        e: {fields: {text: text}}
+        f: {fields: {text: text}}
+        g: {fields: {text: text}}
+        h: {fields: {text: text}}
+        i: {fields: {text: text}}
+      """;
+
+  private final StagingCluster cluster = new StagingCluster(1, YAML);
+
+  @Test
+  void parentKeepsNoRowThatItHandedOver() {
+    List<ItemId> ids = IntStream.range(0, 3000).mapToObj(i -> ItemId.of("item" + i)).toList();
+    cluster.write(ids.stream().map(id -> put(id, 0, "title of " + id + ".".repeat(50))).toList());
+
+    cluster.splitInto(6);
+
+    for (int shard = 0; shard < 6; shard++) {
+      int number = shard;
+      List<ItemId> own =
+          ids.stream().filter(id -> cluster.map().shardOf(id) == number).sorted().toList();
+      assertThat(own).hasSizeBetween(400, 600);
+      assertThat(cluster.world.await(cluster.staging().status(shard)).items())
+          .isEqualTo(own.size());
+      Shard machine = cluster.machine(shard);
+      cluster.world.await(machine.writeBack());
+      List<byte[]> keys = new ArrayList<>();
+      machine.store.scan(new byte[] {1}, null, (key, _) -> keys.add(key));
+      assertThat(keys.stream().filter(RowKeys::isRow).map(RowKeys::idOfRow)).isEqualTo(own);
+      assertThat(keys)
+          .as("a row and a large value for each item, and the state")
+          .hasSize(2 * own.size() + 1);
+    }
+  }
+
+  @Test
+  void rowLargerThanAnEntryMovesWhole() {
+    ItemId id = movedBy(6, "item");
+    String text = "x".repeat(1 << 20);
+    for (int group = 0; group < 10; group++) {
+      cluster.write(List.of(put(id, group, text)));
+    }
+
+    cluster.splitInto(6);
+
+    assertThat(cluster.map().shardOf(id)).isGreaterThan(2);
+    assertThat(cluster.world.await(cluster.staging().read(id)).cells())
+        .hasSize(10)
+        .allMatch(cell -> Fields.of(text).equals(cell.fields()));
+  }
+
+  @Test
+  void deadLettersMoveWithTheirSourceThoughTheyChangeMeanwhile() {
+    String source = movedBy(6, "source").toString();
+    LetterStore letters = cluster.staging().letters().orElseThrow();
+    NavigableMap<String, LetterStore.Entry> kept = new TreeMap<>();
+    IntStream.range(1000, 2500).forEach(at -> kept.put("p" + at, letter("p" + at)));
+    cluster.world.await(letters.keep(source, List.copyOf(kept.values())));
+
+    cluster.requestShards(6);
+    for (int at = 2500; !cluster.isSplitInto(6); at++) {
+      String added = "p" + at;
+      String removed = kept.pollFirstEntry().getKey();
+      kept.put(added, letter(added));
+      insist(() -> letters.keep(source, List.of(letter(added))));
+      insist(() -> letters.remove(source, List.of(removed)));
+    }
+
+    assertThat(cluster.world.await(letters.list(source, "", 10_000)))
+        .isEqualTo(List.copyOf(kept.values()));
+    assertThat(cluster.world.await(letters.size(source)).letters()).isEqualTo(kept.size());
+    for (int parent = 0; parent < 3; parent++) {
+      assertThat(MovingKeys.leftovers(cluster.machine(parent), 0)).isEmpty();
+    }
+  }
+
+  @Test
+  void secondIndexAndSplitWaitForEachOther() {
+    String retyped = YAML.replace("title: text", "title: keyword");
+    cluster.requestShards(4);
+    cluster.world.runUntil(() -> cluster.map().placements().size() == 4);
+    assertThatThrownBy(() -> cluster.apply(retyped))
+        .hasMessageContaining("while a shard is being split");
+
+    cluster.splitInto(4);
+    cluster.apply(retyped);
+    assertThatThrownBy(() -> cluster.requestShards(5))
+        .hasMessageContaining("a second index is being built");
+  }
+
+  private void insist(Supplier<CompletableFuture<?>> request) {
+    while (!cluster.world.await(request.get().handle((_, failure) -> failure == null))) {
+      cluster.world.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  /** A name in the upper half of one of the three first shards. */
+  private static ItemId movedBy(int shards, String prefix) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> ItemId.of(prefix + i))
+        .filter(id -> ((Integer.toUnsignedLong(id.hash()) * shards) >> Integer.SIZE) % 2 == 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static LetterStore.Entry letter(String position) {
+    return new LetterStore.Entry(position, ByteString.copyFromUtf8("letter " + position));
+  }
+
+  private static Change put(ItemId id, int group, String text) {
+    return new Change.Put(id, group, Version.of(1), Fields.of(text));
+  }
+}
