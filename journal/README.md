@@ -10,10 +10,10 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
 | [The baseline](baseline.md) | How fast was the first working version? Right, and too slow for the 5 s. |
-| [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Not solved; upkeep is the suspect. |
+| [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | **Writes** | |
 | [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
-| [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Recent rows live in a log of bytes. |
+| [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Each row lives once in pages of bytes, beside a log of notices. |
 | [Bulk pacing](bulk-pacing.md) | How many bulk rows may enter beside live edits? A window that adapts to their delay. |
 | [Linked groups](linked-groups.md) | How does one ban reach 150,000 items? One home row, and paced rounds. |
 | [The gateway](the-gateway.md) | How is JSON read strictly and cheaply, within a bounded heap? Streamed, with no tree. |

@@ -44,6 +44,34 @@ at all. The gain came from the collector, and showed in the tail.
 The price is that the cache keeps recent changes, not distinct rows. At a high rate it forgets a cold
 row that a map of the same size would have kept, and that row costs a RocksDB read.
 
+## Each row once
+
+That price turned out to be half of the apply step. At 110,000 changes a second on 500,000 items, RocksDB reads
+took 3.1 to 8.5% of a node, although every row would have fitted in a quarter of the memory that the log used.
+
+| Option | Why not, or result |
+|---|---|
+| One array for each row, overwritten in place | The simplest, but 1.5 million objects to mark in each cycle of the collector. Not built |
+| Slabs by size class | Evicting by page fails when every page holds an unstored row. Not built |
+| **Pages of slots, overwritten in place, cleaned from the oldest** (`4907027`) | Apply fell from 14.2% of a node to 5.2% in one profile, and to 9.6% at a higher rate. Cheaper row decoding came with it |
+
+The log of changes now holds only notices and large values. An entry names its item's previous sequence, so a fetch
+sends an item with its first change, and skips the later ones without a lookup.
+
+A write-back must store one moment while rows are overwritten. Copying them all in one task was built first
+(`4907027`) and [held the loop too long](stalls.md). Now the loop and the worker take turns, a page at a time,
+and a row that changes before its turn is copied early.
+
+With the rows on the heap, RocksDB's own memory went from a third of the heap's size to a tenth. On a node of
+4 GiB, memory outside mapped files then stayed at 1.9 to 2.0 GB for half an hour, where it had grown from 2.3 to 2.8.
+
+Write-backs, flushes and compactions are still 11% of a node. Ingesting each write-back as a table file would save
+perhaps a third of that. It was not built: RocksDB's file writer drops what it writes from the page cache by default, and
+a shard larger than its cache would then read cold rows from the disk, on the loop.
+
+The forced write-back before each page of a scan was suspected of the stalls, and cleared: at a high rate it adds one
+write-back to about ten.
+
 ## Commits cost by the round
 
 A commit cost about 1.9 ms of CPU across the cluster whatever it carried (`journal/shared-log.md`). A

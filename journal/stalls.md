@@ -1,35 +1,65 @@
-# The stalls that cap the rate: not solved
+# Stalls: where the slowest changes waited
 
 ## The problem
 
-Flat out, three nodes of two cores take 110,000 to 140,000 changes a second. With p99 freshness held to 1 s
-they take 67,000 to 100,000, with more than a core idle, because of stalls of 1 to 3 s. That gap is the
-difference between missing five times the peer and reaching seven or eight.
+In 0.1.0, three nodes of two cores took 110,000 to 140,000 changes a second flat out, but only 67,000 to 100,000
+with p99 freshness within 1 s. Stalls of 1 to 3 s came with more than a core idle. During a bulk load p99 was
+243 to 296 ms, against a goal of 250.
 
-## What is known
+The first guess was one long pause. A flight recording showed none over 150 ms. The second was that upkeep
+takes the cores in bursts, and that a lower priority would cure it. That was half right.
 
-- In a run driven past saturation, with a flight recording, no pause of the collector, write or fsync of the
-  recorded node took longer than 150 ms. So a single long pause is not the likely cause.
-- The guess is upkeep: a write-back, a compaction, a drain or a merge takes a whole core for seconds. Their
-  triggers count bytes, and every replica sees the same bytes, so all three may do it at once. Then waiting for
-  only two of three does not help. This has not been confirmed by a timeline.
+## How they were found
 
-## Tried: upkeep at a lower priority (`d1be350`, taken back out)
+Averages hid everything, so two throwaway instruments were built:
 
-The threads for write-backs, RocksDB, drains, merges and checkpoints ran at niceness 12. Alternating runs
-on a 32-core machine: 250,000 items, 100,000 changes a second, 35 s after a warm-up of 35.
+- A timer around each stage that a change passes (the loop's lag, append, fsync, commit, the index's apply,
+  the release), printing the median, p99 and maximum every 20 s.
+- CPU by thread for each second and each node, set beside the worst freshness of that second.
 
-| Pair | p99 freshness without, ms | With | p99 acknowledgement without | With |
-|---|---|---|---|---|
-| 1 (a busy host; both overloaded) | 8,872 | 6,124 | 7,930 | 5,407 |
-| 2 | 966 | 730 | 550 | 310 |
-| 3 | 1,177 | 923 | 703 | 466 |
+All runs below: an 8-core virtual machine, 3 nodes of 2 cores, 500,000 items, one run each.
 
-It won every pair, by about a quarter, which supports the guess. It is not in the product, because a run of
-70 s cannot tell work saved from work put off, and on one saturated core it could starve compaction. It needs a
-five-minute run, the half-hour run on one core, and the promise check.
+## Seven causes
 
-## Not tried
+| What the instruments showed | Cause | Change |
+|---|---|---|
+| The checkpoint thread at 49% of a core, in one method | A slow index checkpoint read each value through an ever longer undo log, which made it slower still | The checkpoint is linear ([the index](index-layout.md)) |
+| The loop held for 45 to 100 ms, every 2.5 s | A write-back copied all its rows in one task. The estimate had been 20 ms | A page at a time, with a row that changes first copied early (`fb675a2`) |
+| 120 to 160 ms on the log's thread, at each checkpoint | Old segments were deleted between two fsyncs | A thread of their own (`fb675a2`) |
+| The longest commit in every 20 s was about 100 ms, even on a quiet cluster | MicroRaft sends nothing after a reply that only confirms a read, so an entry proposed during a read waited for the next heartbeat | The transport sends it (`e3ed88d`) |
+| Full collections of 150 to 230 ms | The young generation grew to 60% of the heap, and the index's large arrays then found no room | It is capped at 25% (`c98d3bc`) |
+| Both cores of all three nodes busy for 2 to 3 s, half of it in write-backs and flushes | The log's length made every shard on every node checkpoint at once | Shards take turns, and the log is twice as long on a 3 GiB heap (`c98d3bc`) |
+| Drains, merges and compactions beside live work | They had the same priority | Niceness 12 (`d28ec91`) |
 
-Random thresholds, so that replicas do their upkeep at different times. Write-backs in small slices. Ingesting
-each sorted write-back as a table file, which skips the memtable and its flush.
+| During a bulk load | p99 freshness, ms | Bulk rows a second |
+|---|---|---|
+| 0.1.0, three runs of 5 minutes | 243, 244, 296 | 103,000 to 143,000 |
+| With niceness and the [row cache](staging-row-store.md#each-row-once) | 239, 271, 288 | 167,000 to 192,000 |
+| With paged write-backs and the sweeper | 192, 202 | 144,000, 204,000 |
+| With the fix to reads | 189 | 193,000 |
+
+At 125,000 changes a second, taking turns cut p99 from 988 to 755 ms, and the acknowledgement's from 576 to 341.
+Its price is a longer replay after a crash: up to 256 MiB of log, where it was 128.
+
+## What failed
+
+- **Write-backs at a low priority nearly killed a node.** On one core, during a first load, they got no time at all.
+  The log grew to 500 MB with 1 MB in the stores, the heap filled, and 20 full collections in 25 s cost the node
+  its leaderships. Freshness was up to 111 s, and stayed over 20 s for five minutes, though [a fault in searches](fleet.md) of that build may
+  have added to it. Short runs on two cores had shown
+  only the gain. Work that frees memory must not give way (`a7d4559`). The index moves a starved drain or merge to a
+  thread of normal priority.
+- **A lower priority for the compiler:** 271 against 288 ms, on different machines. Within noise, and left out.
+- **A pause target of 12 ms:** 192 against 202 ms, with 29% fewer bulk rows. Left out.
+- **The JVM's default inlining:** 3% less CPU at 120,000 a second, one node against its neighbours. It makes the
+  first minute slower, which is the weakest, and was left out.
+- **Regions of 16 MB:** no difference.
+
+## What is left
+
+Bursts remain, of up to a second at 85% of the cores. In them the kernel's share doubles. The likely cause is
+the first touch of fresh pages, which is slow in these virtual machines; that was not confirmed.
+
+A takedown during a bulk load takes about 80 ms at the median: 35 to be acknowledged, lookup included, about 30 to
+reach the cut, and the rest for the probe's two searches. No single stage is long. Each of some twenty hand-overs between threads
+waits a few milliseconds for a core. A p99 of 100 ms would need a much slower bulk load, and the pacer was not set for that.
