@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardAssembler {
   private static final Duration PERIOD = Duration.ofMillis(50);
-  private static final Duration URGENT_PERIOD = Duration.ofMillis(20);
+  private static final Duration HURRIED_PERIOD = Duration.ofMillis(20);
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
 
   /** Without notices for this long, it stops as soon as it sees another assembler's work. */
@@ -53,7 +53,7 @@ final class ShardAssembler {
   private NodeId leader;
   private long noticed;
   private long noticedAtNanos;
-  private boolean urgent;
+  private boolean hurried;
 
   /** Where the next shared generation starts. */
   private long front;
@@ -97,7 +97,7 @@ final class ShardAssembler {
       noticed = notices.getSequence();
       leader = from;
       source.prefer(from);
-      urgent |= notices.getUrgent();
+      hurried |= notices.getHurry();
       if (repeated) {
         tellLeader();
       }
@@ -198,13 +198,13 @@ final class ShardAssembler {
       return;
     }
     long now = env.loop().nanoTime();
-    long due = closedAtNanos + (urgent ? URGENT_PERIOD : PERIOD).toNanos();
+    long due = closedAtNanos + (hurried ? HURRIED_PERIOD : PERIOD).toNanos();
     if (due - now > 0) {
       wakeAt(due);
       return;
     }
     closedAtNanos = now;
-    urgent = false;
+    hurried = false;
     fetching = true;
     Futures.guard(
         env.loop(),

@@ -2,33 +2,18 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
-import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
-import io.freshet.model.Notice;
-import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.runtime.NodeId;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
-import io.freshet.staging.wire.Standing;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of {@link Staging}, as a shard's leader answers them and as the client decodes them.
+ * The reads of {@link Staging}, as a shard's leader answers them. {@link ReadReplies} decodes them.
  */
 final class LeaderReads {
   private static final int MAX_REPLY_BYTES = 4 << 20;
@@ -97,14 +82,6 @@ final class LeaderReads {
                 .build());
   }
 
-  static Staging.Page toPage(ReadReply reply) {
-    List<Staging.Item> items = new ArrayList<>();
-    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
-      items.add(new Staging.Item(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized())));
-    }
-    return new Staging.Page(items, reply.getSequence(), optionalId(reply.getNext()));
-  }
-
   /** The items of a linked group wait for their parents, so its source owes only those. */
   static ReadReply debts(ShardLeader leader, ReadRequest request) {
     Shard shard = leader.shard();
@@ -112,7 +89,7 @@ final class LeaderReads {
       return debts(shard, request);
     }
     NavigableMap<ItemId, Version> due = leader.links().owedParents.due(request.getGroup());
-    ItemId after = optionalId(request.getId());
+    ItemId after = ReadReplies.optionalId(request.getId());
     ByteWriter out = new ByteWriter(256);
     (after == null ? due : due.tailMap(after, false))
         .entrySet().stream()
@@ -138,7 +115,7 @@ final class LeaderReads {
         shard.debts.owing(
             request.getGroup(),
             request.getBulk(),
-            optionalId(request.getId()),
+            ReadReplies.optionalId(request.getId()),
             request.getLimit())) {
       if (!shard.splits.owns(id)) {
         break;
@@ -154,18 +131,6 @@ final class LeaderReads {
       }
     }
     return reply(shard).setPayload(out.toByteString()).build();
-  }
-
-  static List<Staging.Debt> toDebts(ReadReply reply) {
-    List<Staging.Debt> debts = new ArrayList<>();
-    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
-      debts.add(
-          new Staging.Debt(
-              ItemId.fromUtf8(in.sized()),
-              Version.readFrom(in),
-              in.varint() == 1 ? Fields.wrap(in.sized()) : null));
-    }
-    return debts;
   }
 
   static ReadReply notices(Shard shard, ReadRequest request) {
@@ -188,16 +153,6 @@ final class LeaderReads {
     return reply(shard).setPayload(out.toByteString()).build();
   }
 
-  static Optional<List<Notice>> toNotices(ReadReply reply) {
-    List<Notice> notices = new ArrayList<>();
-    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
-      notices.add(
-          new Notice(
-              in.varint(), ItemId.fromUtf8(in.sized()), in.varint32(), Version.readFrom(in)));
-    }
-    return reply.getTooOld() ? Optional.empty() : Optional.of(notices);
-  }
-
   /** The age of the first change after a sequence. */
   static ReadReply age(Shard shard, long after, long nowNanos) {
     ByteWriter out = new ByteWriter(16);
@@ -207,42 +162,23 @@ final class LeaderReads {
     return reply(shard).setPayload(out.toByteString()).build();
   }
 
-  static Optional<Duration> toAge(ReadReply reply) {
-    ByteReader in = new ByteReader(reply.getPayload());
-    return in.hasMore() ? Optional.of(Duration.ofNanos(in.varint())) : Optional.empty();
-  }
-
   static ReadReply status(ShardLeader leader, String noRoom) {
     return reply(leader.shard())
         .setStanding(leader.standing().toBuilder().setNoRoom(noRoom))
         .build();
   }
 
-  static Staging.ShardStatus toStatus(int shard, ReadReply reply) {
-    Standing standing = reply.getStanding();
-    return new Staging.ShardStatus(
-        shard,
-        new NodeId(standing.getLeader()),
-        reply.getSequence(),
-        standing.getReleased(),
-        standing.getItems(),
-        standing.getConfiguration(),
-        durations(standing.getUnservedNanosMap()),
-        standing.getOwedMap(),
-        durations(standing.getOwedNanosMap()),
-        standing.getNoRoom(),
-        standing.hasLeftoverItems() ? standing.getLeftoverItems() : null);
-  }
-
-  private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {
-    return new TreeMap<>(Maps.transformValues(nanos, Duration::ofNanos));
-  }
-
-  private static @Nullable ItemId optionalId(ByteString id) {
-    return id.isEmpty() ? null : ItemId.fromUtf8(id.toByteArray());
-  }
-
   private static ReadReply.Builder reply(Shard shard) {
     return ReadReply.newBuilder().setSequence(shard.sequence());
+  }
+
+  /**
+   * A sequence that covers the answers to the links set up to the one asked about; 0 if none does
+   * yet.
+   */
+  static ReadReply linkedThrough(ShardLeader leader, ReadRequest request) {
+    return ReadReply.newBuilder()
+        .setSequence(leader.links().linkedThrough(request.getAfter()))
+        .build();
   }
 }

@@ -86,7 +86,7 @@ public final class ShardBackups {
   private static Page toPage(ReadReply reply) {
     return new Page(
         reply.getSequence(),
-        LeaderReads.toPage(reply).items(),
+        ReadReplies.toPage(reply).items(),
         reply.getWritersList().stream()
             .map(window -> new Window(window.getWriter(), window.getFloor(), window.getSeqsList()))
             .toList(),

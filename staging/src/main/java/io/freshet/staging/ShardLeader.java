@@ -15,6 +15,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.Noticed;
+import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.Standing;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -258,7 +259,7 @@ final class ShardLeader {
     for (int i = 0; i < writes.size(); i++) {
       Admission.Write write = writes.get(i);
       if (SplitState.MOVED.equals(decisions.get(i))) {
-        write.reply().complete(Splits.moved());
+        write.reply().complete(moved());
         continue;
       }
       if (write.batch().hasSplit()) {
@@ -299,7 +300,16 @@ final class ShardLeader {
   }
 
   private WriteReply redirect() {
-    return WriteReply.newBuilder().setRedirect(StagingService.redirect(replica)).build();
+    return WriteReply.newBuilder().setRedirect(redirectTo(replica.leader())).build();
+  }
+
+  static Redirect redirectTo(@Nullable NodeId leader) {
+    return Redirect.newBuilder().setLeader(leader == null ? "" : leader.address()).build();
+  }
+
+  /** The refusal of a write whose sender's map lacks a child. Nothing of it was applied. */
+  private static WriteReply moved() {
+    return WriteReply.newBuilder().setMoved(true).setThrottled("it is being split").build();
   }
 
   private @Nullable Configuration newerConfiguration() {
@@ -309,7 +319,7 @@ final class ShardLeader {
   }
 
   /** This node assembles if it may, since then the fetch costs no round trip and no failover. */
-  private void notifyAssembler(boolean urgent) {
+  private void notifyAssembler(boolean hurry) {
     noticedAtNanos = env.loop().nanoTime();
     ClusterMap map = cluster.map();
     List<NodeId> assemblers = map == null ? List.of() : map.placement(number).assemblers();
@@ -331,7 +341,7 @@ final class ShardLeader {
             Noticed.newBuilder()
                 .setShard(number)
                 .setSequence(shard.sequence())
-                .setUrgent(urgent)
+                .setHurry(hurry)
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

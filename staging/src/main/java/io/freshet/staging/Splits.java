@@ -20,7 +20,6 @@ import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.ShardState;
 import io.freshet.staging.wire.SplitStep;
-import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.HashMap;
 import java.util.Map;
@@ -108,11 +107,6 @@ final class Splits {
                 .build())
         .handle((reply, failure) ->
             failure == null && !reply.hasRedirect() && reply.getThrottled().isEmpty());
-  }
-
-  /** The refusal of a write whose sender's map lacks a child. Nothing of it was applied. */
-  static WriteReply moved() {
-    return WriteReply.newBuilder().setMoved(true).setThrottled("it is being split").build();
   }
 
   /** The answer to a read, unless the shard's range is not the one that the request means. */

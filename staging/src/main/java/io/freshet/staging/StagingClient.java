@@ -50,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 /** Reaches every shard's leader from one node. Changes are encoded on the caller's thread. */
 final class StagingClient implements Staging {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SPREAD_POLL = Duration.ofMillis(20);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
 
   private static final String NOT_JOINED = "this node has not joined a cluster yet";
@@ -59,6 +58,7 @@ final class StagingClient implements Staging {
   private final ClusterView cluster;
   private final LeaderRouter router;
   private final Switches switches;
+  private final TokenSettler settler;
 
   /**
    * @param knownLeaders a shard's leader, if this node's own replica knows it; called on the loop
@@ -68,6 +68,7 @@ final class StagingClient implements Staging {
     this.cluster = cluster;
     this.switches = new Switches(loop, cluster);
     this.router = new LeaderRouter(env, cluster, knownLeaders);
+    this.settler = new TokenSettler(loop, cluster, this);
   }
 
   @Override
@@ -101,7 +102,7 @@ final class StagingClient implements Staging {
     ReadRequest.Builder request = about(shard, null);
     ids.forEach(id -> request.addIds(ByteString.copyFrom(id.utf8())));
     return ask(StagingMethods.ROWS, request)
-        .thenApply(reply -> LeaderReads.toPage(reply).items())
+        .thenApply(reply -> ReadReplies.toPage(reply).items())
         .thenCompose(first ->
             first.size() == ids.size()
                 ? completedFuture(first)
@@ -156,7 +157,7 @@ final class StagingClient implements Staging {
   public CompletableFuture<Page> scan(
       int shard, long changedAfter, @Nullable ItemId from, int limit) {
     return ask(StagingMethods.SCAN, about(shard, from).setAfter(changedAfter).setLimit(limit))
-        .thenApply(LeaderReads::toPage);
+        .thenApply(ReadReplies::toPage);
   }
 
   @Override
@@ -165,7 +166,7 @@ final class StagingClient implements Staging {
     return ask(
             StagingMethods.SCAN,
             about(shard, from).setAfter(changedAfter).setLimit(limit).setWithParents(true))
-        .thenApply(LeaderReads::toPage);
+        .thenApply(ReadReplies::toPage);
   }
 
   @Override
@@ -173,25 +174,25 @@ final class StagingClient implements Staging {
       int shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
     return ask(
             StagingMethods.DEBTS, about(shard, after).setGroup(group).setBulk(bulk).setLimit(limit))
-        .thenApply(LeaderReads::toDebts);
+        .thenApply(ReadReplies::toDebts);
   }
 
   @Override
   public CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit) {
     return ask(StagingMethods.NOTICES, about(shard, null).setAfter(after).setLimit(limit))
-        .thenApply(LeaderReads::toNotices);
+        .thenApply(ReadReplies::toNotices);
   }
 
   @Override
   public CompletableFuture<Optional<Duration>> age(int shard, long sequence) {
     return call(StagingMethods.AGE, about(shard, null).setAfter(sequence - 1))
-        .thenApply(LeaderReads::toAge);
+        .thenApply(ReadReplies::toAge);
   }
 
   @Override
   public CompletableFuture<ShardStatus> status(int shard) {
     return call(StagingMethods.STATUS, about(shard, null))
-        .thenApply(reply -> LeaderReads.toStatus(shard, reply));
+        .thenApply(reply -> ReadReplies.toStatus(shard, reply));
   }
 
   @Override
@@ -201,56 +202,7 @@ final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<Fence> settle(Fence token, Duration timeout) {
-    CompletableFuture<Fence> spread = settleSpreads(token, timeout);
-    return token.sequences().isEmpty() || !hasLinksToAwait()
-        ? spread
-        : spread.thenCompose(fence ->
-            Futures.onLoop(loop, () -> LinkWait.extend(loop, this::linkedThrough, fence, timeout)));
-  }
-
-  private boolean hasLinksToAwait() {
-    ClusterMap map = cluster.map();
-    Configuration configuration = map == null ? null : map.configuration();
-    return map != null
-        && configuration != null
-        && configuration.groups().stream().anyMatch(group -> group.link() != null)
-        && map.isUpgraded();
-  }
-
-  private CompletableFuture<Long> linkedThrough(int shard, long sequence) {
-    return ask(StagingMethods.LINKED, about(shard, null).setAfter(sequence))
-        .thenApply(ReadReply::getSequence);
-  }
-
-  private CompletableFuture<Fence> settleSpreads(Fence token, Duration timeout) {
-    SortedMap<Integer, Long> spreads = token.sequences().tailMap(Parents.SPREAD_TOKEN);
-    if (spreads.isEmpty()) {
-      return completedFuture(token);
-    }
-    long deadline = loop.nanoTime() + timeout.toNanos();
-    Fence ordinary = new Fence(token.sequences().headMap(Parents.SPREAD_TOKEN));
-    return CompletableFuture.allOf(
-            spreads.entrySet().stream()
-                .map(spread ->
-                    awaitSpread(
-                        spread.getKey() - Parents.SPREAD_TOKEN, spread.getValue(), deadline))
-                .toArray(CompletableFuture[]::new))
-        .thenCompose(_ -> fence())
-        .thenApply(ordinary::merge);
-  }
-
-  private CompletableFuture<Boolean> awaitSpread(int shard, long sequence, long deadlineNanos) {
-    return call(StagingMethods.SPREAD, about(shard, null))
-        .thenCompose(reply -> {
-          if (reply.getSequence() >= sequence) {
-            return completedFuture(true);
-          }
-          return loop.nanoTime() - deadlineNanos > 0
-              ? failedFuture(
-                  new UnavailableException("the change has not reached all the parent's items yet"))
-              : Futures.delay(loop, SPREAD_POLL)
-                  .thenCompose(_ -> awaitSpread(shard, sequence, deadlineNanos));
-        });
+    return settler.settle(token, timeout);
   }
 
   @Override
@@ -325,7 +277,7 @@ final class StagingClient implements Staging {
             .toList();
   }
 
-  private static ReadRequest.Builder about(int shard, @Nullable ItemId id) {
+  static ReadRequest.Builder about(int shard, @Nullable ItemId id) {
     return ReadRequest.newBuilder()
         .setShard(shard)
         .setId(id == null ? ByteString.EMPTY : ByteString.copyFrom(id.utf8()));
@@ -353,7 +305,8 @@ final class StagingClient implements Staging {
     return map == null ? 0 : map.sharding().splitsOf(shard);
   }
 
-  private CompletableFuture<ReadReply> call(
+  /** A read whose answer does not depend on the shard's range. */
+  CompletableFuture<ReadReply> call(
       Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
     return router.call(
         new LeaderRouter.Call<>(

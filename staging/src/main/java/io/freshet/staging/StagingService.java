@@ -2,23 +2,18 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
 import io.freshet.model.Fence;
-import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
-import io.freshet.runtime.UnavailableException;
-import io.freshet.staging.wire.FetchReply;
-import io.freshet.staging.wire.FetchRequest;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
@@ -33,15 +28,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's staging role: its shard replicas, and the calls that they answer. Made on the loop. */
 public final class StagingService {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration FENCE_POLL = Duration.ofMillis(2);
-  private static final int FENCE_POLLS = 25;
-  private static final int ROWS_PER_CATCH_UP_PAGE = 20_000;
   private static final double ROW_CACHE_SHARE_OF_HEAP = 0.2;
 
   /** Puts this node's replicas where placement wants them. */
@@ -80,8 +73,9 @@ public final class StagingService {
     Rpc rpc = env.rpc();
     serveWrite(StagingMethods.WRITE);
     serveWrite(StagingMethods.WRITE_BULK);
-    rpc.serve(StagingMethods.FETCH, (_, request) -> fetch(request, FENCE_POLLS));
-    rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetch(request, FENCE_POLLS));
+    FencedFetches fetches = new FencedFetches(env, replicas, fetcher);
+    rpc.serve(StagingMethods.FETCH, (_, request) -> fetches.answer(request));
+    rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answer(request));
     rpc.listen(
         StagingMethods.RELEASED,
         (_, released) -> {
@@ -97,11 +91,7 @@ public final class StagingService {
     serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
     serveRead(
         StagingMethods.LINKED,
-        (leader, request) ->
-            completedFuture(
-                ReadReply.newBuilder()
-                    .setSequence(leader.links().linkedThrough(request.getAfter()))
-                    .build()));
+        (leader, request) -> completedFuture(LeaderReads.linkedThrough(leader, request)));
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,
@@ -156,11 +146,6 @@ public final class StagingService {
     return replica == null ? null : replica.leader();
   }
 
-  static Redirect redirect(@Nullable Replica<?, ?> replica) {
-    NodeId leader = replica == null ? null : replica.leader();
-    return Redirect.newBuilder().setLeader(leader == null ? "" : leader.address()).build();
-  }
-
   private long cacheBytesPerShard() {
     return (long) (env.heapBytes() * ROW_CACHE_SHARE_OF_HEAP) / replicaCount;
   }
@@ -205,18 +190,42 @@ public final class StagingService {
     env.rpc()
         .serve(
             method,
-            (_, request) -> {
-              NodeId next = request.getRelay() ? otherLeader(request.getShard()) : null;
-              return next == null
-                  ? write(request)
-                  : env.rpc()
-                      .call(next, method, request.toBuilder().clearRelay().build(), RELAY_TIMEOUT);
-            });
+            (_, request) ->
+                request.getRelay()
+                    ? relay(
+                        request.getShard(),
+                        method,
+                        request.toBuilder().clearRelay().build(),
+                        this::write)
+                    : write(request));
   }
 
-  private @Nullable NodeId otherLeader(int shard) {
+  private void serveRead(
+      Rpc.Method<ReadRequest, ReadReply> method,
+      BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> answer) {
+    env.rpc()
+        .serve(
+            method,
+            (_, request) ->
+                request.getRelay()
+                    ? relay(
+                        request.getShard(),
+                        method,
+                        request.toBuilder().clearRelay().build(),
+                        own -> read(own, answer))
+                    : read(request, answer));
+  }
+
+  /**
+   * Passes a call on for a sender that cannot reach the leader, unless no other node is known to
+   * lead.
+   */
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> relay(
+      int shard, Rpc.Method<Q, R> method, Q request, Function<Q, CompletableFuture<R>> here) {
     NodeId leader = knownLeader(shard);
-    return env.self().equals(leader) ? null : leader;
+    return leader == null || leader.equals(env.self())
+        ? here.apply(request)
+        : env.rpc().call(leader, method, request, RELAY_TIMEOUT);
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
@@ -227,68 +236,23 @@ public final class StagingService {
         || leader.configurationVersion() < request.getConfiguration()
         || !map().placement(request.getShard()).serves()) {
       return completedFuture(
-          WriteReply.newBuilder()
-              .setRedirect(redirect(replicas.local().get(request.getShard())))
-              .build());
+          WriteReply.newBuilder().setRedirect(redirect(request.getShard())).build());
     }
     return room.write(leader, request);
   }
 
-  private void serveRead(
-      Rpc.Method<ReadRequest, ReadReply> method,
-      BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> read) {
-    env.rpc()
-        .serve(
-            method,
-            (_, request) -> {
-              NodeId next = request.getRelay() ? otherLeader(request.getShard()) : null;
-              if (next != null) {
-                return env.rpc()
-                    .call(next, method, request.toBuilder().clearRelay().build(), RELAY_TIMEOUT);
-              }
-              ShardLeader leader = leader(request.getShard());
-              return leader != null
-                  ? read.apply(leader, request)
-                      .thenApply(reply -> Splits.checked(leader.shard(), request, reply))
-                  : completedFuture(
-                      ReadReply.newBuilder()
-                          .setRedirect(redirect(replicas.local().get(request.getShard())))
-                          .build());
-            });
+  private CompletableFuture<ReadReply> read(
+      ReadRequest request,
+      BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> answer) {
+    ShardLeader leader = leader(request.getShard());
+    return leader == null
+        ? completedFuture(ReadReply.newBuilder().setRedirect(redirect(request.getShard())).build())
+        : answer
+            .apply(leader, request)
+            .thenApply(reply -> Splits.checked(leader.shard(), request, reply));
   }
 
-  /** A replica behind the fence waits briefly, then says so, and the assembler asks another. */
-  private CompletableFuture<FetchReply> fetch(FetchRequest request, int pollsLeft) {
-    Replica<Shard, List<ByteString>> replica = replicas.local().get(request.getShard());
-    Shard shard = replica == null ? null : replica.machine();
-    if (shard == null) {
-      return failedFuture(
-          new UnavailableException(
-              env.self() + " has no current replica of shard " + request.getShard()));
-    }
-    long fence = Math.max(request.getFence(), request.getAfter());
-    if (shard.sequence() < fence && !env.has(Defence.FETCH_FENCE) && !request.getScan()) {
-      return completedFuture(
-          fetcher.noticedAfter(shard, request.getAfter()).toBuilder()
-              .setThrough(fence)
-              .setAsOf(fence)
-              .build());
-    }
-    if (shard.sequence() < fence) {
-      return pollsLeft == 0
-          ? failedFuture(
-              new UnavailableException(
-                  env.self() + " is behind the fence of shard " + request.getShard()))
-          : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, pollsLeft - 1));
-    }
-    int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
-    return request.getScan()
-        ? fetcher.scan(
-            shard,
-            request.getAfter(),
-            request.getFrom(),
-            Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
-            RowFetcher.Extent.CHANGED_VALUES)
-        : completedFuture(fetcher.noticedAfter(shard, request.getAfter(), limit));
+  private Redirect redirect(int shard) {
+    return ShardLeader.redirectTo(knownLeader(shard));
   }
 }

@@ -197,7 +197,7 @@ class ShardTest {
     ReadRequest.Builder request = ReadRequest.newBuilder().setAfter(after).setLimit(9);
     do {
       ReadReply reply = world.await(LeaderReads.scan(fetcher, shard, request.build()));
-      scanned.addAll(LeaderReads.toPage(reply).items());
+      scanned.addAll(ReadReplies.toPage(reply).items());
       request.setId(reply.getNext());
     } while (!request.getId().isEmpty());
     assertThat(scanned)
