@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class Round {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(20);
   private static final Duration RESEND_AFTER = Duration.ofMillis(100);
+
+  /** For the other keepers' answers. With all of them there is nothing to write back. */
+  private static final Duration WRITE_BACK_AFTER = Duration.ofMillis(5);
+
   private static final int MAX_RESENDS = 20;
 
   final CompletableFuture<List<Long>> result = new CompletableFuture<>();
@@ -35,6 +39,7 @@ final class Round {
   private Answers answers = new Answers(epoch);
   private Loop.@Nullable Timer timer;
   private boolean writingBack;
+  private boolean disagreed;
   private int resends;
 
   Round(Environment env) {
@@ -56,7 +61,8 @@ final class Round {
   /**
    * Starts, or starts again in a later epoch. A plain read asks only a majority at first.
    *
-   * @param quickest the keepers that answered the last round of this epoch, if there was one
+   * @param quickest whom to ask: the keepers that answered the last round of this epoch. If there
+   *     are none, all.
    */
   void start(Epoch in, Collection<Integer> quickest) {
     epoch = in;
@@ -73,8 +79,9 @@ final class Round {
     }
   }
 
+  /** None if they disagreed: the range is busy, so the next round will need every keeper too. */
   Collection<Integer> quickest() {
-    return answers.areMajority() ? answers.keepers() : List.of();
+    return answers.areMajority() && !disagreed ? answers.keepers() : List.of();
   }
 
   private void resend() {
@@ -132,9 +139,19 @@ final class Round {
       requireNonNull(timer).cancel();
       result.complete(held);
     } else if (!writingBack) {
-      // More answers can only lower what is needed, so one write-back is enough.
       writingBack = true;
-      raise = needed;
+      disagreed = true;
+      boolean othersAreAsked = asked.cardinality() > answers.keepers().size();
+      env.loop()
+          .schedule(
+              othersAreAsked ? WRITE_BACK_AFTER : Duration.ZERO, () -> writeBack(epochNumber));
+    }
+  }
+
+  /** More answers can only lower what is needed, so one write-back is enough. */
+  private void writeBack(long epochNumber) {
+    if (!result.isDone() && epochNumber == epoch.getNumber()) {
+      raise = Sequences.max(raise, answers.needed());
       asked.clear();
       askTheRest();
     }

@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Epoch;
@@ -9,6 +10,7 @@ import io.freshet.control.wire.Shard;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +24,29 @@ public final class KeeperPlanner {
   /** A keeper then takes about 1,300 releases a second, however large the cluster is. */
   public static final int SHARDS_A_RANGE = 32;
 
+  /**
+   * Shards are placed in the order of addresses. In that order the busy keepers of a large cluster
+   * would hold all the copies of the same shards, and searches could not turn to a freer node.
+   */
+  private static final Comparator<String> SHUFFLED =
+      Comparator.comparingInt(
+              (String node) -> Hashing.murmur3_32_fixed().hashUnencodedChars(node).asInt())
+          .thenComparing(Comparator.naturalOrder());
+
   private final Layout layout;
   private final Observations seen;
   private final Spread spread;
 
-  private KeeperPlanner(Layout layout, Observations seen) {
+  private KeeperPlanner(Layout layout, Observations seen, int shards) {
     this.layout = layout;
     this.seen = seen;
     spread =
         new Spread(
-            layout, Role.CONTROL, Pace.unlimited(), layout.epochs().stream().map(Layout::keepers));
+            layout,
+            Role.CONTROL,
+            Pace.unlimited(),
+            layout.epochs().stream().map(Layout::keepers),
+            shards > SHARDS_A_RANGE ? SHUFFLED : Comparator.naturalOrder());
   }
 
   /**
@@ -40,7 +55,7 @@ public final class KeeperPlanner {
    * @param opened a child that waits to be admitted
    */
   static List<Epoch> plan(Layout layout, Observations seen, int shards, @Nullable Shard opened) {
-    KeeperPlanner planner = new KeeperPlanner(layout, seen);
+    KeeperPlanner planner = new KeeperPlanner(layout, seen, shards);
     if (layout.epochs().isEmpty()) {
       return IntStream.range(0, IntMath.divide(shards, SHARDS_A_RANGE, RoundingMode.CEILING))
           .mapToObj(range -> planner.first(range, shards))
@@ -67,7 +82,7 @@ public final class KeeperPlanner {
     if (!seen.floors().keySet().containsAll(affected)) {
       return List.of();
     }
-    KeeperPlanner planner = new KeeperPlanner(layout, seen);
+    KeeperPlanner planner = new KeeperPlanner(layout, seen, layout.shards().size());
     List<Epoch> next = new ArrayList<>(affected.stream().map(planner::step).toList());
     int range = child.getNumber() / SHARDS_A_RANGE;
     if (range == layout.epochs().size()) {

@@ -36,8 +36,7 @@ final class Spread {
   private final Role role;
   private final Pace pace;
   private final Map<String, Integer> loads = new HashMap<>();
-  private final NavigableSet<String> candidates =
-      new TreeSet<>(Comparator.comparingInt(this::load).thenComparing(Comparator.naturalOrder()));
+  private final NavigableSet<String> candidates;
   private final int zones;
   private final List<String> absent;
 
@@ -45,6 +44,19 @@ final class Spread {
    * @param duties the nodes of every set of copies of this kind
    */
   Spread(Layout layout, Role role, Pace pace, Stream<? extends List<String>> duties) {
+    this(layout, role, pace, duties, Comparator.naturalOrder());
+  }
+
+  /**
+   * @param ties orders the nodes that have the same load
+   */
+  Spread(
+      Layout layout,
+      Role role,
+      Pace pace,
+      Stream<? extends List<String>> duties,
+      Comparator<String> ties) {
+    this.candidates = new TreeSet<>(Comparator.comparingInt(this::load).thenComparing(ties));
     this.layout = layout;
     this.role = role;
     this.pace = pace;
