@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.terms.SegmentView;
+import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +30,9 @@ final class FilterCache {
 
   /** A test that comes once, such as a range that ends now, is not worth finding every doc. */
   private static final int USES_BEFORE_FINDING_ALL = 3;
+
+  private static final int AGE_CLASSES = 3;
+  private static final int BITS_AN_AGE_CLASS = 3;
 
   private final Cache<ColumnTest, Entry> entries =
       Caffeine.newBuilder().maximumSize(MAX_TESTS).executor(Runnable::run).build();
@@ -43,31 +52,54 @@ final class FilterCache {
     }
   }
 
+  /**
+   * Queries that have waited read older views, and an answer can only be carried forward. So a few
+   * earlier answers are kept, or a queue would make each query in it many times as costly.
+   */
   private static final class Entry {
-    private @Nullable Answer latest;
-
-    /** For queries that read the cut just before it moved. */
-    private @Nullable Answer previous;
+    /** By the number of their snapshots. */
+    private final NavigableMap<Long, Answer> answers = new TreeMap<>();
 
     private int uses;
 
     synchronized @Nullable Answer at(ColumnTest test, ColumnarView view) {
       long number = view.snapshot.number();
-      if (latest != null && number <= latest.snapshot().number()) {
-        Answer held = number == latest.snapshot().number() ? latest : previous;
-        return held != null && held.snapshot().number() == number ? held : null;
+      Map.Entry<Long, Answer> floor = answers.floorEntry(number);
+      Answer earlier = floor == null ? null : floor.getValue();
+      if (earlier != null && earlier.snapshot().number() == number) {
+        return earlier;
       }
-      int[] changed = latest == null ? null : changes(test, latest.snapshot(), view.snapshot);
+      int[] changed = earlier == null ? null : changes(test, earlier.snapshot(), view.snapshot);
       if (changed == null) {
-        latest = null;
+        answers.headMap(number).clear();
         if (++uses < USES_BEFORE_FINDING_ALL) {
           return null;
         }
         uses = 0;
       }
-      previous = latest;
-      latest = carry(previous, changed == null ? new int[0] : changed, test, view);
-      return latest;
+      Answer answer =
+          changed == null
+              ? carry(null, new int[0], test, view)
+              : carry(earlier, changed, test, view);
+      answers.put(number, answer);
+      thin();
+      return answer;
+    }
+
+    /** Keeps the newest answer, and the oldest of those under 8, 64 and 512 views behind it. */
+    private void thin() {
+      long newest = answers.lastKey();
+      int keptClass = AGE_CLASSES;
+      for (Iterator<Long> numbers = answers.headMap(newest).keySet().iterator();
+          numbers.hasNext(); ) {
+        int ageClass =
+            LongMath.log2(newest - numbers.next(), RoundingMode.FLOOR) / BITS_AN_AGE_CLASS;
+        if (ageClass < keptClass) {
+          keptClass = ageClass;
+        } else {
+          numbers.remove();
+        }
+      }
     }
   }
 
