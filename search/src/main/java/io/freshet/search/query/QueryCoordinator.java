@@ -47,6 +47,7 @@ public final class QueryCoordinator {
   private final CutReader cuts;
   private final Tokens tokens;
   private final ReplicaChooser replicas;
+  private final ViewLeases leases;
   private final AtomicInteger open = new AtomicInteger();
 
   /** Turns a write's token into the sequences that the cut must reach for queries to show it. */
@@ -60,6 +61,7 @@ public final class QueryCoordinator {
     this.cluster = cluster;
     this.cuts = new CutReader(loop, cuts);
     this.replicas = new ReplicaChooser(environment);
+    this.leases = new ViewLeases(replicas);
     QueryRelay.serve(environment, cluster, replicas);
   }
 
@@ -79,7 +81,8 @@ public final class QueryCoordinator {
     return atCut(
         request.waitFor(),
         request.timeout(),
-        attempt -> new SearchRun(forIndexOf(attempt, request, body), replicas, attempt).run());
+        attempt ->
+            new SearchRun(forIndexOf(attempt, request, body), replicas, leases, attempt).run());
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */

@@ -61,7 +61,7 @@ final class QueryRelay {
     }
     return new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards(), false)
         .ask(shards)
-        .thenApply(gathered -> pack(gathered, request.getSearch().getDepth()));
+        .thenApply(gathered -> pack(gathered, request.getMergedDepth()));
   }
 
   private static RelayedReplies pack(Gathered gathered, int depth) {

@@ -57,12 +57,12 @@ public final class QueryServer {
     this.cache = new SegmentCache(environment.heapBytes());
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
-    environment
-        .rpc()
-        .serve(
-            Scatter.QUERY,
-            (_, request) ->
-                request.getHoldMillis() > 0 ? completedFuture(hold(request)) : admit(request));
+    environment.rpc().serve(Scatter.QUERY, (_, request) -> answer(request));
+  }
+
+  private CompletableFuture<QueryReply> answer(QueryRequest request) {
+    QueryReply held = request.getHoldMillis() > 0 ? hold(request) : null;
+    return held == null || request.hasSearch() ? admit(request) : completedFuture(held);
   }
 
   /** How many searches it has taken, not counting reads by id. On the loop only. */

@@ -1,14 +1,17 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Merges the rankings of several nodes into one page. */
@@ -36,18 +39,35 @@ final class Rankings {
     return all.subList(Math.min(request.offset(), end), end);
   }
 
-  /** The same replies, with the best hits of all of them in the first, and no others. */
+  /** The same replies, without the hits that are not among the best of them all. */
   static List<QueryReply> withOnlyTheBest(List<QueryReply> replies, int depth) {
-    List<QueryReply> trimmed = new ArrayList<>();
-    for (QueryReply reply : replies) {
-      QueryReply.Builder rest = reply.toBuilder().clearHits().clearNeighbours();
-      if (trimmed.isEmpty()) {
-        rest.addAllHits(merge(replies, QueryReply::getHitsList, depth));
-        rest.addAllNeighbours(merge(replies, QueryReply::getNeighboursList, depth));
-      }
-      trimmed.add(rest.build());
-    }
-    return trimmed;
+    Set<RankedItem> hits = new HashSet<>(merge(replies, QueryReply::getHitsList, depth));
+    Set<RankedItem> neighbours =
+        new HashSet<>(merge(replies, QueryReply::getNeighboursList, depth));
+    return replies.stream()
+        .map(reply ->
+            reply.toBuilder()
+                .clearHits()
+                .clearNeighbours()
+                .addAllHits(Iterables.filter(reply.getHitsList(), hits::contains))
+                .addAllNeighbours(Iterables.filter(reply.getNeighboursList(), neighbours::contains))
+                .build())
+        .toList();
+  }
+
+  /**
+   * How many hits to ask of a node that has this share of the items. Ids are hashed, so it seldom
+   * has that many of the best: about one search in a thousand finds one that does.
+   */
+  static int depthForShare(int depth, double share) {
+    double expected = depth * share;
+    return Math.min(depth, (int) Math.ceil(expected + 4 * Math.sqrt(expected) + 2));
+  }
+
+  /** Whether no node that was asked for so few hits can have kept back one of the best. */
+  static boolean areComplete(List<QueryReply> replies, int asked, int depth) {
+    return withOnlyTheBest(replies, depth).stream()
+        .allMatch(reply -> Math.max(reply.getHitsCount(), reply.getNeighboursCount()) < asked);
   }
 
   private static List<RankedItem> merge(

@@ -7,9 +7,11 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,9 @@ public final class Rehearsal {
   private final LongSupplier items;
   private int sent;
 
+  /** Searches of a small index warm little, so they do not count. */
+  private long searchesWhileSmall;
+
   /**
    * @param items how many this node's search replicas hold
    */
@@ -57,16 +62,18 @@ public final class Rehearsal {
   }
 
   private void takeSample() {
-    if (isOver()) {
-      return;
-    }
     if (items.getAsLong() < LEAST_ITEMS) {
+      searchesWhileSmall = server.searches();
       start();
-      return;
+    } else if (!isOver()) {
+      Futures.guard(loop, sampleAndRehearse());
     }
-    queries
+  }
+
+  private CompletableFuture<Boolean> sampleAndRehearse() {
+    return queries
         .search(Json.MAPPER.createObjectNode().put("limit", SAMPLE_RECORDS))
-        .whenCompleteAsync(
+        .handleAsync(
             (page, failure) -> {
               if (failure != null) {
                 start();
@@ -75,6 +82,7 @@ public final class Rehearsal {
                     page.hits().stream().map(SearchResult.Hit::record).toList();
                 rehearse(new SampleSearches(page.configuration(), records, loop.random()));
               }
+              return true;
             },
             loop);
   }
@@ -102,6 +110,6 @@ public final class Rehearsal {
   }
 
   private boolean isOver() {
-    return Math.max(server.searches(), sent) >= SEARCHES;
+    return Math.max(server.searches() - searchesWhileSmall, sent) >= SEARCHES;
   }
 }

@@ -20,6 +20,7 @@ import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
 import io.freshet.search.query.wire.WordStatistics;
 import java.util.BitSet;
@@ -40,36 +41,50 @@ final class SearchRun {
   private final Attempt attempt;
   private final BitSet shards;
   private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
-  private boolean fetchesLater;
+  private final ViewLeases.Lease lease;
 
-  SearchRun(SearchRequest request, ReplicaChooser replicas, Attempt attempt) {
+  SearchRun(SearchRequest request, ReplicaChooser replicas, ViewLeases leases, Attempt attempt) {
     this.request = request;
     this.replicas = replicas;
     this.attempt = attempt;
     this.shards = ShardsInPlay.of(request.search(), attempt.map());
+    this.lease = leases.new Lease(attempt, shards);
   }
 
+  /** Of many nodes each is asked for a few hits, and only if that was too few, for all. */
   CompletableFuture<SearchResult> run() {
-    CompletableFuture<Gathered> ranked =
-        new Scatter(replicas, attempt, this::searchOf, request.partial()).askThroughRelays(shards);
-    if (fetchesLater) {
-      ViewLease lease = new ViewLease(replicas, attempt, shards);
-      ranked.whenComplete((_, _) -> lease.end());
-    }
-    return ranked.thenCompose(this::fetchPage);
+    int depth = request.search().getDepth();
+    boolean asksAll = shards.cardinality() == attempt.map().shards().size();
+    int few = asksAll ? Rankings.depthForShare(depth, replicas.largestShare(attempt.map())) : depth;
+    return rank(few)
+        .thenCompose(first ->
+            few == depth || Rankings.areComplete(first.replies(), few, depth)
+                ? completedFuture(first)
+                : rank(depth))
+        .whenComplete((_, _) -> lease.end())
+        .thenCompose(this::fetchPage);
   }
 
-  private QueryRequest.Builder searchOf(BitSet some) {
+  private CompletableFuture<Gathered> rank(int depth) {
+    Search search =
+        Cursors.afterSplits(request.search(), attempt.map()).toBuilder().setDepth(depth).build();
+    return new Scatter(replicas, attempt, some -> callFor(search, some), request.partial())
+        .askThroughRelays(shards);
+  }
+
+  private QueryRequest.Builder callFor(Search search, BitSet some) {
     QueryRequest.Builder call =
         QueryRequest.newBuilder()
-            .setSearch(Cursors.afterSplits(request.search(), attempt.map()))
+            .setSearch(search)
+            .setMergedDepth(request.search().getDepth())
             .setLot(lot());
     Fetch fetch = request.fetch();
-    boolean decidesAlone = some.equals(shards) && !request.isHybrid();
-    fetchesLater |= fetch != null && !decidesAlone;
-    return fetch != null && decidesAlone
+    if (fetch == null) {
+      return call;
+    }
+    return some.equals(shards) && !request.isHybrid()
         ? call.setFetch(fetch).setFirstHit(request.offset())
-        : call;
+        : call.setHoldMillis(lease.millisForCall());
   }
 
   /** As good as random, and the same for every attempt. */

@@ -4,6 +4,7 @@ import static io.freshet.search.query.TestCluster.ids;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -79,6 +80,19 @@ class FanOutTest {
     assertThat(calledBy(gateway(), Scatter.QUERY))
         .as("only to fetch the hits")
         .hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void aNodeThatHasAllTheBestHitsIsAskedAgainForThem() {
+    List<String> neighbours =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> "n" + i)
+            .filter(id -> cluster.map().shardOf(ItemId.of(id)) == 3)
+            .limit(10)
+            .toList();
+    cluster.commit(neighbours.stream().map(id -> cluster.titled(id, "coffee")).toList());
+    assertThat(ids(cluster.search("{'q':'coffee'}"))).hasSize(10).hasSameElementsAs(neighbours);
+    cluster.commit(neighbours.stream().map(cluster::tombstone).toList());
   }
 
   @Test

@@ -72,9 +72,11 @@ class RehearsalTest {
         .start();
     cluster.world.runFor(Duration.ofMinutes(1));
     assertThat(node.server.searches()).isZero();
+    IntStream.range(0, 100).forEach(_ -> cluster.search("{}"));
+    cluster.world.runFor(Duration.ofMinutes(1));
 
     items.incrementAndGet();
     cluster.world.runFor(Duration.ofMinutes(5));
-    assertThat(node.server.searches()).isBetween(2990L, 3001L);
+    assertThat(node.server.searches()).isBetween(3090L, 3101L);
   }
 }

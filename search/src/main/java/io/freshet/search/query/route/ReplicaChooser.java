@@ -36,6 +36,7 @@ public final class ReplicaChooser {
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
   private List<Integer> lagging = List.of();
+  private double largestShare = 1;
   private long mapVersion = Long.MIN_VALUE;
   private double savedHedges = MOST_SAVED_HEDGES;
 
@@ -48,6 +49,12 @@ public final class ReplicaChooser {
   public List<Integer> laggingShards(ClusterMap map) {
     follow(map);
     return lagging;
+  }
+
+  /** The most that one node holds of all items, from 0 to 1, going by its number of shards. */
+  public double largestShare(ClusterMap map) {
+    follow(map);
+    return largestShare;
   }
 
   /** A number that differs from gateway to gateway, and never changes. */
@@ -137,6 +144,9 @@ public final class ReplicaChooser {
       }
     }
     nodes.keySet().retainAll(placed.keySet());
+    largestShare =
+        placed.values().stream().mapToInt(BitSet::cardinality).max().orElse(0)
+            / (double) map.shards().size();
     lagging = map.shards().stream().filter(at -> lags(map, at)).map(Placement::shard).toList();
   }
 

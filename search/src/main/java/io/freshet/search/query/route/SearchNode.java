@@ -163,7 +163,8 @@ final class SearchNode {
         lacks.remove(cut.getShard());
       }
     }
-    if (request.getHoldMillis() == 0 && reply.getMissingShardsCount() < request.getShardsCount()) {
+    boolean worked = request.hasSearch() || request.hasFetch();
+    if (worked && reply.getMissingShardsCount() < request.getShardsCount()) {
       double kept = (1 - RECENCY) * fade(heardNanos);
       callNanos = kept * callNanos + (1 - kept) * tookNanos;
       nanosPerOpenCall = kept * nanosPerOpenCall + (1 - kept) * tookNanos / (1 + ahead);

@@ -1,0 +1,89 @@
+package io.freshet.search.query;
+
+import io.freshet.runtime.Loop;
+import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryRequest;
+import java.time.Duration;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a replica of each shard keep its view while a slow search ranks. Without that its hits could
+ * no longer be fetched, and it would start over, again and again. One for each gateway, on the
+ * loop.
+ */
+final class ViewLeases {
+  /** Well inside the time for which replicas keep a view unasked. */
+  private static final Duration FIRST_ASKED_AT = Duration.ofMillis(200);
+
+  /** Each lease is this many times the last, so that a search asks three or four times at most. */
+  private static final int GROWTH = 6;
+
+  /**
+   * For so long after a slow search, the first lease goes with the search itself. Under overload
+   * all are slow, and calls of their own would double the messages.
+   */
+  private static final Duration WARY_FOR = Duration.ofSeconds(2);
+
+  private final Loop loop;
+  private final ReplicaChooser replicas;
+  private long waryUntilNanos;
+
+  ViewLeases(ReplicaChooser replicas) {
+    this.loop = replicas.loop();
+    this.replicas = replicas;
+    this.waryUntilNanos = loop.nanoTime();
+  }
+
+  /** The leases of one search, from its first calls until it has ranked. */
+  final class Lease {
+    private final Attempt attempt;
+    private final BitSet shards;
+    private final long beganNanos = loop.nanoTime();
+    private final boolean inAdvance = beganNanos - waryUntilNanos < 0;
+    private Loop.@Nullable Timer timer;
+    private boolean ended;
+
+    Lease(Attempt attempt, BitSet shards) {
+      this.attempt = attempt;
+      this.shards = shards;
+    }
+
+    /** What a search call asks for. The first one starts the renewals. */
+    int millisForCall() {
+      Duration first = inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
+      if (timer == null && !ended) {
+        timer = loop.schedule(first, () -> renew(first));
+      }
+      return inAdvance ? withMargin(first) : 0;
+    }
+
+    void end() {
+      ended = true;
+      if (timer != null) {
+        timer.cancel();
+        if (loop.nanoTime() - beganNanos >= FIRST_ASKED_AT.toNanos()) {
+          waryUntilNanos = loop.nanoTime() + WARY_FOR.toNanos();
+        }
+      }
+    }
+
+    private void renew(Duration last) {
+      Duration next = last.multipliedBy(GROWTH);
+      new Scatter(
+              replicas,
+              attempt,
+              _ -> QueryRequest.newBuilder().setHoldMillis(withMargin(next)),
+              false)
+          .ask(shards);
+      timer = loop.schedule(next, () -> renew(next));
+    }
+
+    /** The margin is for the renewal, or the fetch, to arrive in. */
+    private static int withMargin(Duration time) {
+      return (int) time.plus(FIRST_ASKED_AT.multipliedBy(2)).toMillis();
+    }
+  }
+}
