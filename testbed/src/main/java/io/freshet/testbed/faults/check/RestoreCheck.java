@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * A restored cluster holds every write that was acknowledged before the last whole backup began,
- * and nothing that nobody wrote. It serves what it holds.
+ * and nothing that nobody wrote. It serves what it holds, and knows the adds that it has counted.
  */
 final class RestoreCheck {
   private final Ledger before;
@@ -48,6 +48,14 @@ final class RestoreCheck {
           findings.add(Promise.BACKUP, "restored too old, or untrue: " + shown.json());
         }
       }
+    }
+    for (Event.Write resend : restored.resends()) {
+      resend.forEach((add, answer) -> {
+        if (!answer.needsResend() && !answer.outcome().equals("duplicate")) {
+          findings.add(
+              Promise.BACKUP, add + " was sent again after the restore, and got " + answer);
+        }
+      });
     }
     before.items().stream()
         .filter(item -> !rows.containsKey(item))

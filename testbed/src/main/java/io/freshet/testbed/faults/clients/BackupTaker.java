@@ -2,11 +2,15 @@ package io.freshet.testbed.faults.clients;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.testbed.faults.history.Change;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.load.Http;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Adds to one backup all through the run. In the end it restores that into a new cluster, which has
@@ -17,6 +21,7 @@ final class BackupTaker implements Client {
   private final Access access;
   private final Path backup;
   private final Path restored;
+  private volatile long lastWholeBegan;
 
   BackupTaker(Recorder recorder, Access access, Path dir) {
     this.recorder = recorder;
@@ -34,7 +39,9 @@ final class BackupTaker implements Client {
     long start = recorder.now();
     Access.Exit exit = access.run("backup", backup.toString());
     recorder.add(new Event.Backup(start, recorder.now(), exit.code() == 0, exit.output()));
-    if (exit.code() != 0 && !exit.asksForRerun()) {
+    if (exit.code() == 0) {
+      lastWholeBegan = start;
+    } else if (!exit.asksForRerun()) {
       recorder.failed("backup: " + exit);
     }
   }
@@ -54,6 +61,22 @@ final class BackupTaker implements Client {
     }
   }
 
+  /** The Java client's are left out, since it keeps its seqs to itself. */
+  private List<Change> addsInBackup() {
+    Set<Change> adds = new LinkedHashSet<>();
+    for (Event.Write write : recorder.writes()) {
+      write.forEach((change, answer) -> {
+        if (write.end() < lastWholeBegan
+            && write.node() != Event.Write.ANY_NODE
+            && change.kind() == Change.Kind.ADD
+            && answer.isAcknowledgement()) {
+          adds.add(change);
+        }
+      });
+    }
+    return List.copyOf(adds);
+  }
+
   private void restore(Access target) {
     long start = recorder.now();
     Access.Exit exit = target.run("restore", backup.toString());
@@ -66,8 +89,13 @@ final class BackupTaker implements Client {
       operator.awaitConnectors(recorder.writes());
       operator.await("the restored cluster to settle", operator::isSettled);
       operator.readFinalState(recorder.writes());
+      reads.deliver("", addsInBackup());
       recorder.add(
-          new Event.Restored(start, recorder.now(), Event.only(Event.Read.class, reads.history())));
+          new Event.Restored(
+              start,
+              recorder.now(),
+              Event.only(Event.Read.class, reads.history()),
+              reads.writes()));
     }
   }
 }

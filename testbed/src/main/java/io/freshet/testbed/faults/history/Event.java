@@ -107,8 +107,12 @@ public sealed interface Event {
 
   record Backup(long start, long end, boolean whole, String output) implements Event {}
 
-  /** The final pass over a cluster that was restored from the backup. */
-  record Restored(long start, long end, List<Read> reads) implements Event {}
+  /**
+   * The final pass over a cluster that was restored from the backup.
+   *
+   * @param resends of adds that the backup must hold
+   */
+  record Restored(long start, long end, List<Read> reads, List<Write> resends) implements Event {}
 
   /** The bad events that were sent, and the dead letters in the end. */
   record Letters(long start, long end, List<String> sent, List<String> kept) implements Event {}

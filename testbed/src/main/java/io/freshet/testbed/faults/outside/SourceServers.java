@@ -7,6 +7,7 @@ import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
 import io.freshet.testbed.sources.SqlClient;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -79,14 +80,16 @@ public final class SourceServers implements AutoCloseable {
     }
   }
 
-  /** Drops the replication slots that nobody is reading, and says whether there was one. */
-  public boolean dropIdleSlots() {
-    return !sql.query(
-            """
-            select slot_name, pg_drop_replication_slot(slot_name)
-            from pg_replication_slots where not active
-            """)
-        .isEmpty();
+  /** Cuts off the slots' readers and drops the slots. It fails if a reader is back too soon. */
+  public boolean dropSlots() {
+    try {
+      sql.tryQuery("select pg_terminate_backend(active_pid, 5000) from pg_replication_slots");
+      return !sql.tryQuery(
+              "select slot_name, pg_drop_replication_slot(slot_name) from pg_replication_slots")
+          .isEmpty();
+    } catch (SQLException inUse) {
+      return false;
+    }
   }
 
   @Override

@@ -88,7 +88,7 @@ public final class Nemesis {
       case LOSE_SLOT -> sources.loseSlot();
       case OVERLOAD -> overload(traffic);
       case CRASH_IN_REBUILD -> crashInRebuild();
-      case SPLIT -> splits.split(3, () -> {});
+      case SPLIT -> splits.split(3, blows::hold);
       case CRASH_IN_SPLIT -> splits.strikeInEachStage(blows::crash);
       case FREEZE_IN_SPLIT -> splits.strikeInEachStage(blows::freeze);
       case KILL_ALL_IN_SPLIT -> splits.strikeInEachStage(_ -> crashAll());

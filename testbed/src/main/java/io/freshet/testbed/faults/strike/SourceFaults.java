@@ -48,7 +48,7 @@ final class SourceFaults {
   void loseSlot() {
     int victim = victims.connector(SourceServers.DATABASE_SOURCE);
     blows.kill(victim);
-    operator.await("the slot to fall idle", outside.servers()::dropIdleSlots);
+    operator.await("the slot to be dropped", outside.servers()::dropSlots);
     blows.note("drop the slot");
     blows.hold();
     blows.start(victim);

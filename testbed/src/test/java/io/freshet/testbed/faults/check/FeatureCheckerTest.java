@@ -144,6 +144,14 @@ class FeatureCheckerTest {
   }
 
   @Test
+  void findsAnAddThatCountsAgainAfterARestore() {
+    Event.Write resend =
+        new Event.Write(
+            0, 0, 0, List.of(Change.add(A, 1)), List.of(new Event.Answer("applied", 2, 0)), "");
+    backUp(true).breaks(Promise.BACKUP, () -> restore(record(A, 1), 1, resend));
+  }
+
+  @Test
   void findsAKeyThatOutlivesItsRevocation() {
     history.add((from, to) -> new Event.KeyChange(from, to, "k", true));
     useKey(null, 200).pass(Duration.ofSeconds(2));
@@ -207,7 +215,7 @@ class FeatureCheckerTest {
     return history.add((from, to) -> new Event.Backup(from, to, whole, ""));
   }
 
-  private void restore(ObjectNode row, int hits) {
+  private void restore(ObjectNode row, int hits, Event.Write... resends) {
     Question staged = new Question(Kind.STAGED, List.of(A), 0);
     Question search = new Question(Kind.BY_IDS, List.of(A), 0);
     String found = "{\"hits\":[%s]}".formatted(hits == 0 ? "" : row);
@@ -217,7 +225,8 @@ class FeatureCheckerTest {
             to,
             List.of(
                 new Event.Read(0, from, to, staged, 200, row.toString()),
-                new Event.Read(0, from, to, search, 200, found))));
+                new Event.Read(0, from, to, search, 200, found)),
+            List.of(resends)));
   }
 
   private MadeUp useKey(@Nullable String beyondRole, int status) {
