@@ -25,10 +25,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One run against a cluster: set-up, load while faults strike, the final pass, and the verdict. */
 final class Trial implements AutoCloseable {
-  static final String HISTORY = "history.jsonl.gz";
+  private static final String HISTORY = "history.jsonl.gz";
+
+  /** Below this rate the features' clients slow down with the load, to suit a small machine. */
+  private static final int FULL_PACE_RATE = 2000;
 
   /**
    * @param rate live changes a second
@@ -68,10 +72,9 @@ final class Trial implements AutoCloseable {
   Result run(Load load, Duration expected, boolean timed, Consumer<Traffic> faults)
       throws IOException {
     Traffic traffic = new Traffic(recorder, http, run, load.rate(), load.items(), expected);
-    List<Client> clients = new ArrayList<>(List.of(traffic));
-    clients.addAll(
-        new FeatureClients(recorder, operator, http, access, outside, dir, run)
-            .of(load.features()));
+    List<Client> others =
+        new FeatureClients(recorder, operator, http, access, outside, dir, run).of(load.features());
+    List<Client> clients = Stream.concat(Stream.of(traffic), others.stream()).toList();
     List<String> troubles = new ArrayList<>();
     try {
       try (Pacer pacer = new Pacer(recorder, load.seed())) {
@@ -79,7 +82,9 @@ final class Trial implements AutoCloseable {
         clients.forEach(Client::create);
         clients.forEach(Client::awaitArrival);
         operator.await("the first items to be served", operator::isSettled);
-        clients.forEach(client -> client.start(pacer));
+        traffic.start(pacer);
+        pacer.slowDown(Math.max(1, FULL_PACE_RATE / load.rate()));
+        others.forEach(client -> client.start(pacer));
         attempt(() -> faults.accept(traffic), troubles);
         pacer.stopWriting();
         attempt(() -> drain(pacer, clients), troubles);

@@ -20,6 +20,7 @@ public final class Pacer implements AutoCloseable {
   private final Tasks tasks = new Tasks();
   private final Recorder recorder;
   private final Random seeds;
+  private int slowness = 1;
   private volatile boolean writing = true;
   private volatile boolean reading = true;
 
@@ -29,7 +30,7 @@ public final class Pacer implements AutoCloseable {
   }
 
   public void read(Duration pace, Function<Random, Runnable> next) {
-    every(pace, OPEN_REQUESTS, () -> reading, next);
+    every(pace.multipliedBy(slowness), OPEN_REQUESTS, () -> reading, next);
   }
 
   /** Skips its turn while the last one is under way. */
@@ -38,12 +39,17 @@ public final class Pacer implements AutoCloseable {
   }
 
   public void write(Duration pace, Function<Random, Runnable> next) {
-    every(pace, OPEN_REQUESTS, () -> writing, counted(next));
+    every(pace.multipliedBy(slowness), OPEN_REQUESTS, () -> writing, counted(next));
   }
 
   /** Skips its turn while the last one is under way. */
   void writeSingly(Duration pace, Function<Random, Runnable> next) {
     every(pace, 1, () -> writing, counted(next));
+  }
+
+  /** Slows the kinds that are started from now on, but for those that go singly. */
+  public void slowDown(int times) {
+    slowness = times;
   }
 
   public void stopWriting() {
