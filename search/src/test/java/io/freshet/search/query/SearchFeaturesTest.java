@@ -249,7 +249,8 @@ class SearchFeaturesTest {
         .containsExactly("2", "3");
     assertThatThrownBy(
             () -> cluster.search("{'q':'oat','after':'" + first.get("next").asString() + "'}"))
-        .hasMessage("after: this cursor is from a search with other words, boosts or sort keys");
+        .hasMessageStartingWith(
+            "after: this cursor is from a search with other words, boosts or sort keys");
   }
 
   private void titles(String... titles) {

@@ -10,6 +10,7 @@ import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.SortKey;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ public final class Cursors {
     PageCursor cursor =
         PageCursor.newBuilder()
             .setFormat(FORMAT)
-            .setQueryHash(hash(search))
+            .setQueryHash(firstReleaseHash(search))
+            .setOrderHash(hash(withoutIdleSettings(search)))
             .setKey(last.getKey())
             .setId(last.getId())
             .addAllStatistics(statistics)
@@ -50,8 +52,14 @@ public final class Cursors {
     if (cursor.getFormat() != FORMAT) {
       throw notACursor(text);
     }
-    if (cursor.getQueryHash() != hash(search)) {
-      throw text.refuse("this cursor is from a search with other words, boosts or sort keys");
+    if (cursor.getOrderHash() == 0
+        ? cursor.getQueryHash() != firstReleaseHash(search)
+        : cursor.getOrderHash() != hash(withoutIdleSettings(search))) {
+      throw text.refuse(
+          "this cursor is from a search with other words, boosts or sort keys, or the configuration has since changed their order; start again from the first page");
+    }
+    if (!isOrderedByWords(search)) {
+      return cursor.toBuilder().clearStatistics().build();
     }
     if (!cursor.getStatisticsList().stream().allMatch(held -> fits(held, search.getWords()))) {
       throw notACursor(text);
@@ -116,6 +124,33 @@ public final class Cursors {
             .addAllSort(search.getSortList())
             .build();
     return Hashing.murmur3_32_fixed().hashBytes(order.toByteArray()).asInt();
+  }
+
+  /** What release 0.1.0 writes and checks, so that cursors pass both ways during an upgrade. */
+  private static int firstReleaseHash(Search search) {
+    Search.Builder known = search.toBuilder();
+    known.getSortBuilderList().forEach(SortKey.Builder::clearIsDouble);
+    return hash(known.build());
+  }
+
+  private static boolean isOrderedByWords(Search search) {
+    return search.getWords().getWantedCount() > 0
+        && (search.getSortCount() == 0
+            || search.getSortList().stream().anyMatch(key -> key.getKind() == SortKey.Kind.SCORE));
+  }
+
+  /** Leaves out what the configuration put into a search, where no hit's key depends on it. */
+  private static Search withoutIdleSettings(Search search) {
+    Search.Builder bare = search.toBuilder();
+    Words.Builder words = bare.getWordsBuilder();
+    words.getUnwantedBuilderList().forEach(Clause.Builder::clearStemmed);
+    if (!isOrderedByWords(search)) {
+      words.clearFields().getWantedBuilderList().forEach(Clause.Builder::clearStemmed);
+    } else if (withStems(words.getWantedList()).stream()
+        .allMatch(clause -> clause.getTermsCount() <= 1)) {
+      words.getFieldsBuilderList().forEach(field -> field.clearPhrases());
+    }
+    return bare.build();
   }
 
   private static InvalidInputException notACursor(Input text) {

@@ -80,6 +80,7 @@ final class RankingParser {
     SortKey.Builder parsed = SortKey.newBuilder().setDescending(direction.equals("desc"));
     if (!byScore) {
       NamedField field = NamedField.indexed(configuration, parts[0], NamedField.COMPARABLE, key);
+      parsed.setIsDouble(field.spec().type() == FieldType.DOUBLE);
       boolean keyword = field.spec().type() == FieldType.KEYWORD;
       parsed.setField(field.id()).setKind(keyword ? SortKey.Kind.KEYWORD : SortKey.Kind.NUMBER);
     }
