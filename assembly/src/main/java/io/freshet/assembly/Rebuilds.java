@@ -1,5 +1,7 @@
 package io.freshet.assembly;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -98,7 +100,7 @@ public final class Rebuilds {
         () -> {
           List<CompletableFuture<BuildStanding>> shards =
               shards().stream().map(placement -> ask(placement, index)).toList();
-          return all(shards).thenApply(Rebuilds::sum);
+          return Futures.all(shards).thenApply(Rebuilds::sum);
         });
   }
 
@@ -114,7 +116,7 @@ public final class Rebuilds {
     BuildQuestion question =
         BuildQuestion.newBuilder().setShard(placement.shard()).setIndex(index).build();
     BuildStanding unknown = BuildStanding.getDefaultInstance();
-    return all(placement.assemblers().stream()
+    return Futures.all(placement.assemblers().stream()
             .filter(requireNonNull(cluster.map())::isAlive)
             .map(node ->
                 env.rpc()
@@ -149,7 +151,7 @@ public final class Rebuilds {
     if (target == null || target.indexing().reshaped().isEmpty()) {
       return completedFuture(plan);
     }
-    return all(shards().stream()
+    return Futures.all(shards().stream()
             .limit(SAMPLED_SHARDS)
             .map(placement -> staging.scan(placement.shard(), 0, null, SAMPLED_ROWS))
             .toList())
@@ -216,8 +218,4 @@ public final class Rebuilds {
     return map == null ? List.of() : map.shards();
   }
 
-  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
-  }
 }

@@ -21,7 +21,4 @@ public record Members(List<NodeId> voters, List<NodeId> learners) {
     return new Members(List.copyOf(voters), List.copyOf(learners));
   }
 
-  public boolean contains(NodeId node) {
-    return voters.contains(node) || learners.contains(node);
-  }
 }

@@ -1,5 +1,7 @@
 package io.freshet.runtime;
 
+import java.util.List;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -67,6 +69,12 @@ public final class Futures {
     });
   }
 
+  /** The results in order, once all are there. It fails, after all have ended, if any did. */
+  public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
   /** Completes on the loop after a delay. Call it on the loop. */
   public static CompletableFuture<Void> delay(Loop loop, Duration delay) {
     CompletableFuture<Boolean> future = new CompletableFuture<>();
@@ -74,25 +82,6 @@ public final class Futures {
     return future.thenRun(() -> {});
   }
 
-  /**
-   * Follows a future that completes on the loop, but fails with {@link UnavailableException} once
-   * the limit has passed. Call it on the loop.
-   *
-   * @param what names the wait in the failure's message
-   */
-  public static <T extends @Nullable Object> CompletableFuture<T> within(
-      Loop loop, Duration limit, String what, CompletableFuture<T> future) {
-    CompletableFuture<T> limited = new CompletableFuture<>();
-    Loop.Timer timer =
-        loop.schedule(
-            limit,
-            () ->
-                limited.completeExceptionally(
-                    new UnavailableException(what + " took over " + limit.toMillis() + " ms")));
-    future.whenComplete((_, _) -> timer.cancel());
-    forward(future, limited);
-    return limited;
-  }
 
   /** Ends a chain: any failure of it but an {@link UnavailableException} stops the node. */
   public static void guard(Loop loop, CompletableFuture<?> future) {

@@ -76,10 +76,6 @@ public final class World {
     return node;
   }
 
-  /** Every node, in the order they were made. */
-  public List<SimulatedNode> nodes() {
-    return List.copyOf(nodes.values());
-  }
 
   public Network network() {
     return network;

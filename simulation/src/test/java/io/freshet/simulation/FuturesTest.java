@@ -28,14 +28,6 @@ class FuturesTest {
     assertThat(onLoop).containsExactly(false, true);
   }
 
-  @Test
-  void aWaitEndsAtItsLimit() {
-    CompletableFuture<String> never = new CompletableFuture<>();
-    assertThatThrownBy(
-            () -> world.await(Futures.within(loop, Duration.ofSeconds(3), "the fetch", never)))
-        .isInstanceOf(UnavailableException.class)
-        .hasMessage("the fetch took over 3000 ms");
-  }
 
   @Test
   void aGuardedChainStopsTheNodeOnlyForTheUnexpected() {

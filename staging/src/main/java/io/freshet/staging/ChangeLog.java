@@ -135,9 +135,6 @@ final class ChangeLog {
     return tail;
   }
 
-  long heldBytes() {
-    return heldBytes;
-  }
 
   /** About the memory that all entries ever appended took. */
   long appendedBytes() {

@@ -1,5 +1,7 @@
 package io.freshet.assembly.audit;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.Empty;
@@ -45,7 +47,7 @@ public final class Audits {
 
   /** The replicas that differed and are not back yet, from the auditors that answer. */
   public CompletableFuture<List<String>> problems() {
-    return all(map.shards().stream()
+    return Futures.all(map.shards().stream()
             .flatMap(placement -> auditorOf(map, placement.shard()).stream())
             .distinct()
             .map(auditor ->
@@ -59,8 +61,4 @@ public final class Audits {
     return map.placement(shard).search().stream().filter(map::isAlive).findFirst();
   }
 
-  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
-  }
 }

@@ -1,5 +1,7 @@
 package io.freshet.assembly.audit;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -98,7 +100,7 @@ final class PageAudit {
             .setFirstOrdinal(cursor.getOrdinal())
             .setOrdinalCount(limit)
             .build();
-    return Audits.all(
+    return Futures.all(
         replicas.stream()
             .filter(node -> !cursor.getSkippedList().contains(node.address()))
             .map(node ->

@@ -1,5 +1,7 @@
 package io.freshet.assembly.audit;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -137,7 +139,7 @@ final class Repairs {
                   .setConfiguration(configuration.version())
                   .setFence(status.head())
                   .build();
-          return Audits.all(
+          return Futures.all(
               nodes.stream()
                   .map(node ->
                       digests

@@ -1,5 +1,7 @@
 package io.freshet.cli.backup;
 
+import io.freshet.runtime.disk.DurableFiles;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.freshet.model.InvalidInputException;
@@ -90,10 +92,10 @@ record Manifest(
 
   private static void replace(Path folder, String name, String text) throws IOException {
     Path draft = Files.writeString(Files.createTempFile(folder, name, ".tmp"), text);
-    sync(draft);
-    sync(folder);
+    DurableFiles.sync(draft);
+    DurableFiles.sync(folder);
     Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-    sync(folder);
+    DurableFiles.sync(folder);
   }
 
   List<Part> allParts() {
@@ -108,9 +110,4 @@ record Manifest(
     return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
   }
 
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
-  }
 }

@@ -1,5 +1,7 @@
 package io.freshet.cli.backup;
 
+import io.freshet.runtime.disk.DurableFiles;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -51,7 +53,7 @@ final class PartFile implements Closeable {
   /** Makes the file durable. One without lines is no part. */
   List<Manifest.Part> finish() throws IOException {
     close();
-    Manifest.sync(file);
+    DurableFiles.sync(file);
     return lines == 0
         ? List.of()
         : List.of(new Manifest.Part(file.getFileName().toString(), lines, Manifest.sha256(file)));

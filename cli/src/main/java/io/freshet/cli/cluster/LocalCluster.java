@@ -358,7 +358,6 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<String> javaArguments(int node) {
-
     List<String> arguments = new ArrayList<>();
     arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size) + "m"));
     settings.jvmOptions.forEach(option -> arguments.add(option.replace("{node}", "" + node)));

@@ -67,7 +67,8 @@ public record Ports(int first) {
     return Stream.of(httpPort(node), peerPort(node)).filter(Ports::isTaken).findFirst();
   }
 
-  private static boolean isTaken(int port) {
+  /** Whether this process could not listen on a loopback port just now. */
+  public static boolean isTaken(int port) {
     try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return false;
     } catch (IOException e) {

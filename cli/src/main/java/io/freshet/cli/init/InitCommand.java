@@ -40,7 +40,7 @@ public final class InitCommand implements Subcommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "FILE",
-      description = "CSV, JSON Lines or Parquet, with an id column.")
+      description = "A sample that has a column of ids: CSV, JSON Lines or Parquet.")
   private @Nullable Path file;
 
   @Option(

@@ -37,7 +37,6 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final SortedMap<Integer, HostedGroup<M, R>> groups = new TreeMap<>();
   private final Map<Integer, Integer> checksLeadingForAnother = new HashMap<>();
   private final Map<Integer, Integer> attempts = new HashMap<>();
-  private final List<Runnable> listeners = new ArrayList<>();
   private SortedMap<Integer, Replica<M, R>> replicas = Collections.emptySortedMap();
 
   public ShardHost(
@@ -63,10 +62,6 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     return replicas;
   }
 
-  @Override
-  public void onChange(Runnable listener) {
-    listeners.add(listener);
-  }
 
   @Override
   public void report(int shard, @Nullable ShardReport report) {
@@ -153,7 +148,6 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
             && replica.machine() != null
             && replica.leader() != null
             && replica.members().voters().contains(env.self()));
-    listeners.forEach(Runnable::run);
   }
 
   /** A transfer holds up writes, so it waits for a returning node, and is seldom tried again. */

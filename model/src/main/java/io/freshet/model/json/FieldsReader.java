@@ -17,14 +17,8 @@ public final class FieldsReader {
 
   private FieldsReader() {}
 
-  /** Reads a whole value, in which a null is an absent field. */
-  public static Fields read(JsonNode object, GroupSpec group) {
-    try (JsonParser in = Json.parser(object)) {
-      return read(in, group);
-    }
-  }
 
-  /** As above, for the object whose first token the parser stands on. */
+  /** Reads the object whose first token the parser stands on. A null is an absent field. */
   public static Fields read(JsonParser in, GroupSpec group) {
     @Nullable Object[] values = values(in, group);
     for (int field = 0; field < values.length; field++) {

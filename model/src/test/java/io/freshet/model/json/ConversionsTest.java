@@ -1,5 +1,7 @@
 package io.freshet.model.json;
 
+import tools.jackson.core.JsonParser;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Fields;
@@ -58,6 +60,8 @@ class ConversionsTest {
   }
 
   private static Fields value(String type, String json) {
-    return FieldsReader.read(Json.MAPPER.readTree("{\"f\": " + json + "}"), group(type));
+    try (JsonParser in = Json.parser(Json.MAPPER.readTree("{\"f\": " + json + "}"))) {
+ return FieldsReader.read(in, group(type));
+ }
   }
 }

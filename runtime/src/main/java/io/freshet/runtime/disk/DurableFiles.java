@@ -10,11 +10,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** File operations that survive a power cut. */
-final class DurableFiles {
+public final class DurableFiles {
   private DurableFiles() {}
 
   /** Fsyncs a file's content, or a folder's names. */
-  static void sync(Path path) throws IOException {
+  public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.runtime.Futures;
+
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.audit.Audits;
 import io.freshet.consensus.Consensus;
@@ -68,7 +70,7 @@ public record Backend(
 
   /** Each shard's status in the order of the shards; empty where no leader answers in time. */
   CompletableFuture<List<Optional<Staging.ShardStatus>>> shardStatuses(ClusterMap map) {
-    return all(
+    return Futures.all(
         map.shards().stream()
             .map(placement -> attempt(staging.status(placement.shard())))
             .toList());
@@ -81,8 +83,4 @@ public record Backend(
     return result.completeOnTimeout(Optional.empty(), 2, TimeUnit.SECONDS);
   }
 
-  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
-  }
 }

@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -51,7 +53,7 @@ final class ClusterMeters {
             ? List.of()
             : map.shards().stream().filter(shard -> shard.staging().contains(self)).toList();
     var shards =
-        Backend.all(
+        Futures.all(
             placed.stream()
                 .map(shard -> backend.attempt(backend.staging().status(shard.shard())))
                 .toList());

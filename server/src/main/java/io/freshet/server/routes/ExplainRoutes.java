@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.runtime.Futures;
+
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
@@ -37,7 +39,7 @@ final class ExplainRoutes {
 
   private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup served) {
     List<Cell> cells = row.cells();
-    return Backend.all(
+    return Futures.all(
             cells.stream()
                 .map(cell -> backend.staging().age(served.shard(), cell.changedAt()))
                 .toList())

@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
@@ -81,7 +83,7 @@ final class Feed {
             .filter(shard -> scan == null || scan.shard() != shard)
             .toList();
     int share = Math.max(1, limit / (behind.size() + 1));
-    return Backend.all(
+    return Futures.all(
             behind.stream()
                 .map(shard -> staging.notices(shard, cursor.read().sequence(shard), share))
                 .toList())
@@ -114,7 +116,7 @@ final class Feed {
             .map(Notice::id)
             .distinct()
             .collect(Collectors.groupingBy(map::shardOf));
-    return Backend.all(
+    return Futures.all(
             byShard.entrySet().stream()
                 .map(ids -> staging.rows(ids.getKey(), ids.getValue()))
                 .toList())

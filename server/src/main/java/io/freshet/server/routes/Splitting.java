@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.runtime.Futures;
+
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
@@ -34,7 +36,7 @@ record Splitting(boolean automatic, int shardsWanted, List<Progress> splits) {
       CompletableFuture<List<Optional<Staging.ShardStatus>>> serving) {
     List<Placement> filling =
         map.placements().subList(map.shards().size(), map.placements().size());
-    return Backend.all(
+    return Futures.all(
             filling.stream()
                 .map(child -> backend.attempt(backend.staging().status(child.shard())))
                 .toList())

@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.cli.cluster.Ports;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.freshet.cli.CommandException;
@@ -42,13 +44,9 @@ final class ServerProcess implements AutoCloseable {
     for (int tries = 0; tries < 100; tries++) {
       // Below the ports of outgoing connections, so that it is still free when its server restarts.
       int port = ThreadLocalRandom.current().nextInt(16_000, 32_000);
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (GIVEN_PORTS.add(port)) {
-          return port;
-        }
-      } catch (BindException taken) {
-        // Another program has it.
-      }
+      if (!Ports.isTaken(port) && GIVEN_PORTS.add(port)) {
+ return port;
+ }
     }
     throw new IOException("no free port was found from 16000 to 31999");
   }
