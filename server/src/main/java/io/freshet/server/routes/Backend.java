@@ -1,7 +1,5 @@
 package io.freshet.server.routes;
 
-import io.freshet.runtime.Futures;
-
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.audit.Audits;
 import io.freshet.consensus.Consensus;
@@ -12,6 +10,7 @@ import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.QueryCoordinator;
@@ -38,7 +37,7 @@ public record Backend(
     Sources sources) {
 
   /** The node's newest map. */
-  ClusterMap map() {
+  public ClusterMap map() {
     ClusterMap map = view.map();
     if (map == null) {
       throw new UnavailableException("this node has not joined its cluster yet");
@@ -47,7 +46,7 @@ public record Backend(
   }
 
   /** The newest configuration that this node has heard of. */
-  Configuration configuration() {
+  public Configuration configuration() {
     Configuration configuration = map().configuration();
     if (configuration == null) {
       throw new InvalidInputException(
@@ -56,12 +55,12 @@ public record Backend(
     return configuration;
   }
 
-  Audits audits() {
+  public Audits audits() {
     return new Audits(environment.rpc(), map());
   }
 
   /** Completes after a delay, on the loop. Any thread may call. */
-  CompletableFuture<Void> pause(Duration delay) {
+  public CompletableFuture<Void> pause(Duration delay) {
     Loop loop = environment.loop();
     CompletableFuture<Boolean> over = new CompletableFuture<>();
     loop.execute(() -> loop.schedule(delay, () -> over.complete(true)));
@@ -69,7 +68,7 @@ public record Backend(
   }
 
   /** Each shard's status in the order of the shards; empty where no leader answers in time. */
-  CompletableFuture<List<Optional<Staging.ShardStatus>>> shardStatuses(ClusterMap map) {
+  public CompletableFuture<List<Optional<Staging.ShardStatus>>> shardStatuses(ClusterMap map) {
     return Futures.all(
         map.shards().stream()
             .map(placement -> attempt(staging.status(placement.shard())))
@@ -77,10 +76,9 @@ public record Backend(
   }
 
   /** The result, or nothing if the future fails or takes over two seconds. */
-  <T> CompletableFuture<Optional<T>> attempt(CompletableFuture<T> future) {
+  public <T> CompletableFuture<Optional<T>> attempt(CompletableFuture<T> future) {
     CompletableFuture<Optional<T>> result =
         future.thenApply(Optional::of).exceptionally(_ -> Optional.empty());
     return result.completeOnTimeout(Optional.empty(), 2, TimeUnit.SECONDS);
   }
-
 }

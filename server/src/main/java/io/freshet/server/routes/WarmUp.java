@@ -47,7 +47,7 @@ public final class WarmUp {
     probe();
   }
 
-  List<String> problems() {
+  public List<String> problems() {
     return over ? List.of() : List.of(STARTING);
   }
 

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Making, listing and revoking API keys. */
-final class KeyRoutes {
+public final class KeyRoutes {
   private static final int MAX_GROUPS = 64;
 
   /** A key as users describe it. Its secret is shown once, when it is made. */
@@ -29,11 +29,11 @@ final class KeyRoutes {
 
   private final @Nullable Keys keys;
 
-  KeyRoutes(@Nullable Keys keys) {
+  public KeyRoutes(@Nullable Keys keys) {
     this.keys = keys;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get(
             "/v1/keys",

@@ -1,6 +1,4 @@
-package io.freshet.server.routes;
-
-import io.freshet.runtime.Futures;
+package io.freshet.server.routes.status;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +6,8 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.Placement;
 import io.freshet.control.wire.Split;
+import io.freshet.runtime.Futures;
+import io.freshet.server.routes.Backend;
 import io.freshet.staging.Staging;
 import java.util.List;
 import java.util.Locale;

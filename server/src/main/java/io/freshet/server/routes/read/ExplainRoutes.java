@@ -1,14 +1,14 @@
-package io.freshet.server.routes;
-
-import io.freshet.runtime.Futures;
+package io.freshet.server.routes.read;
 
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
+import io.freshet.runtime.Futures;
 import io.freshet.search.query.ItemLookup;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -16,14 +16,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Why an item looks as it does: its staged row beside its served record. */
-final class ExplainRoutes {
+public final class ExplainRoutes {
   private final Backend backend;
 
-  ExplainRoutes(Backend backend) {
+  public ExplainRoutes(Backend backend) {
     this.backend = backend;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(Route.get("/v1/explain/{id}", this::explain));
   }
 

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +13,7 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** The feed, for users' own derivers and sinks. */
-final class FeedRoutes {
+public final class FeedRoutes {
   private static final int MAX_READERS = 256;
   private static final int MAX_NOTICES = 10_000;
   private static final int MAX_RECORDS = 1_000;
@@ -35,12 +36,12 @@ final class FeedRoutes {
   private final Feed feed;
   private final Semaphore readers = new Semaphore(MAX_READERS);
 
-  FeedRoutes(Backend backend) {
+  public FeedRoutes(Backend backend) {
     this.backend = backend;
     feed = new Feed(backend.staging(), backend::map);
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/v1/feed/notices", this::notices)
             .allow(Permission.FEED)

@@ -1,6 +1,4 @@
-package io.freshet.server.routes;
-
-import io.freshet.runtime.Futures;
+package io.freshet.server.routes.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,6 +10,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.Staging;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.read;
 
 import static io.freshet.model.json.RecordWriter.writeVersion;
 

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.assembly.audit.wire.AuditCursor;
@@ -7,6 +7,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An audit of every shard, a page for each call. The caller holds all its state, as a cursor. */
-final class AuditRoutes {
+public final class AuditRoutes {
   private record Page(int shard, int rows, List<Copy> replicas, @Nullable String cursor) {}
 
   private record Copy(
@@ -25,11 +26,11 @@ final class AuditRoutes {
 
   private final Backend backend;
 
-  AuditRoutes(Backend backend) {
+  public AuditRoutes(Backend backend) {
     this.backend = backend;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.post("/v1/audit", this::page).taking("cursor"),
         Route.post("/v1/audit/sources", this::sourcePage).taking("cursor"));

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.write;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,14 +12,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Counts the lines that this gateway has answered, by their outcome. */
-final class OutcomeCounters {
+public final class OutcomeCounters {
   private static final String NAME = "freshet.changes";
 
   private final Map<Outcome, Counter> live = new EnumMap<>(Outcome.class);
   private final Map<Outcome, Counter> bulk = new EnumMap<>(Outcome.class);
 
   /** Every counter exists from the start, so that its first rise shows in a rate. */
-  OutcomeCounters(MeterRegistry meters) {
+  public OutcomeCounters(MeterRegistry meters) {
     for (Outcome outcome : Outcome.values()) {
       live.put(outcome, counter(meters, "live", outcome));
       bulk.put(outcome, counter(meters, "bulk", outcome));
@@ -32,7 +32,7 @@ final class OutcomeCounters {
   }
 
   /** Live and bulk together, by outcome. Empty on a node that is no gateway. */
-  static SortedMap<String, Long> totals(MeterRegistry meters) {
+  public static SortedMap<String, Long> totals(MeterRegistry meters) {
     SortedMap<String, Long> totals = new TreeMap<>();
     meters
         .find(NAME)

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
@@ -6,6 +6,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.sources.SourceBackups;
 import io.freshet.sources.support.Task;

@@ -1,6 +1,4 @@
-package io.freshet.server.routes;
-
-import io.freshet.runtime.Futures;
+package io.freshet.server.routes.status;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,7 +8,9 @@ import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.server.routes.Backend;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.staging.Staging;

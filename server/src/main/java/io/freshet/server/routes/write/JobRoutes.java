@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The record of bulk jobs. An importer reads its own files and reports here, so that anyone can
  * watch or cancel it, and a later run can resume it.
  */
-final class JobRoutes {
+public final class JobRoutes {
   /** Past this many jobs, the one that reported longest ago is forgotten. */
   private static final int MAX_JOBS = 500;
 
@@ -60,11 +60,11 @@ final class JobRoutes {
 
   private final Metadata metadata;
 
-  JobRoutes(Metadata metadata) {
+  public JobRoutes(Metadata metadata) {
     this.metadata = metadata;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/v1/jobs", call -> list(call.grant()))
             .allow(Permission.WRITE, Permission.MONITOR),

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.write;
 
 import java.io.ByteArrayOutputStream;
 

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.read;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

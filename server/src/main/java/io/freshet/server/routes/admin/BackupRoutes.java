@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -22,6 +22,7 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.sources.Sources;
 import io.freshet.staging.ShardBackups;
 import io.freshet.staging.Staging;
@@ -38,9 +39,9 @@ import tools.jackson.core.JsonGenerator;
  * Reads staging out as the lines of {@code /v1/changes} that would build it again. The lines
  * commute, so those of several backups can be sent in any order, and more than once.
  */
-final class BackupRoutes {
+public final class BackupRoutes {
   /** The bulk job that loads a backup. */
-  static final String RESTORE_JOB = "restore";
+  public static final String RESTORE_JOB = "restore";
 
   private static final Map<String, String> NO_STORE = Map.of("Cache-Control", "no-store");
   private static final String HEX = "(?:[0-9a-f]{2}){1,1024}";
@@ -73,12 +74,12 @@ final class BackupRoutes {
   private final Backend backend;
   private final BackupState state;
 
-  BackupRoutes(Backend backend) {
+  public BackupRoutes(Backend backend) {
     this.backend = backend;
     state = new BackupState(backend);
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/v1/backup", _ -> start()),
         Route.put(

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
@@ -12,14 +12,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Connectors and their dead letters. */
-final class SourceRoutes {
+public final class SourceRoutes {
   private final Sources sources;
 
-  SourceRoutes(Sources sources) {
+  public SourceRoutes(Sources sources) {
     this.sources = sources;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/v1/sources", _ -> named("sources", sources.status())).allow(Permission.MONITOR),
         Route.post(

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +17,7 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Reading and changing the configuration. */
-final class ConfigRoutes {
+public final class ConfigRoutes {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
@@ -37,11 +38,11 @@ final class ConfigRoutes {
 
   private final Backend backend;
 
-  ConfigRoutes(Backend backend) {
+  public ConfigRoutes(Backend backend) {
     this.backend = backend;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/v1/config", _ -> completedFuture(schema(backend.configuration())))
             .allowAnyKey(),

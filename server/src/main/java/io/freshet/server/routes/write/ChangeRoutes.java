@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.write;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -13,6 +13,8 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes. */
-final class ChangeRoutes {
+public final class ChangeRoutes {
   /** A large request goes to staging in slices, so that it does not overflow a shard's queue. */
   private static final int SLICE_LINES = 8192;
 
@@ -32,12 +34,12 @@ final class ChangeRoutes {
   /** Shards' sequences that staging has been seen to reach. */
   private volatile Fence reached = Fence.NONE;
 
-  ChangeRoutes(Backend backend, OutcomeCounters counters) {
+  public ChangeRoutes(Backend backend, OutcomeCounters counters) {
     this.counters = counters;
     this.backend = backend;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.post("/v1/changes", this::write)
             .allow(Permission.WRITE)

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

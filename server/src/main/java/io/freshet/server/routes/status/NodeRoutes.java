@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -11,6 +11,9 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.WarmUp;
+import io.freshet.server.routes.write.OutcomeCounters;
 import io.freshet.server.security.Permission;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.management.ManagementFactory;
@@ -20,7 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** What a node says about itself alone. */
-final class NodeRoutes {
+public final class NodeRoutes {
   /**
    * This process's use of its machine.
    *
@@ -49,14 +52,14 @@ final class NodeRoutes {
   private final PrometheusMeterRegistry meters;
   private final ClusterMeters cluster;
 
-  NodeRoutes(Backend backend, WarmUp warmUp, PrometheusMeterRegistry meters) {
+  public NodeRoutes(Backend backend, WarmUp warmUp, PrometheusMeterRegistry meters) {
     this.backend = backend;
     this.warmUp = warmUp;
     this.meters = meters;
     cluster = new ClusterMeters(backend);
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/health/live", _ -> live()).allowEveryone(),
         Route.get("/health/ready", _ -> ready()).allowEveryone(),

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.admin;
 
 import io.freshet.control.Admin;
 import io.freshet.model.InvalidInputException;
@@ -12,18 +12,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Changing where replicas live. */
-final class ClusterRoutes {
+public final class ClusterRoutes {
   private record Copies(@Nullable Integer staging, @Nullable Integer search) {}
 
   private record Shards(@Nullable Integer shards, @Nullable Boolean automatic) {}
 
   private final Admin admin;
 
-  ClusterRoutes(Admin admin) {
+  public ClusterRoutes(Admin admin) {
     this.admin = admin;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.put(
             "/v1/nodes/{node}/drain",

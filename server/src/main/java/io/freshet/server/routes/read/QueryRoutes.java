@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.read;
 
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
@@ -11,6 +11,7 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
@@ -18,17 +19,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** What viewers see: search, get-by-id and the cut. */
-final class QueryRoutes {
+public final class QueryRoutes {
   /** A thousand records take 20 ms to write out, and every other request would wait for them. */
   private static final int MOST_HITS_ON_THE_EVENT_LOOP = 64;
 
   private final Backend backend;
 
-  QueryRoutes(Backend backend) {
+  public QueryRoutes(Backend backend) {
     this.backend = backend;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.post("/v1/search", this::search).allow(Permission.SEARCH),
         Route.get("/v1/items/{id}", this::item).allow(Permission.SEARCH).taking("wait_for"),

@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.read;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -13,6 +13,7 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import java.util.List;
@@ -21,14 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The writers' view: acknowledged rows and fences, read linearizably. */
-final class StagingRoutes {
+public final class StagingRoutes {
   private final Backend backend;
 
-  StagingRoutes(Backend backend) {
+  public StagingRoutes(Backend backend) {
     this.backend = backend;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.get("/v1/staging/{id}", this::row).allow(Permission.WRITE).taking("group"),
         Route.get("/v1/fence", _ -> fence()).allow(Permission.WRITE, Permission.FEED));

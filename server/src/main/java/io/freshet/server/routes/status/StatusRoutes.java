@@ -1,4 +1,4 @@
-package io.freshet.server.routes;
+package io.freshet.server.routes.status;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,22 +7,24 @@ import io.freshet.control.ControlStatus;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Permission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The health of the whole cluster. It answers within seconds, also when much of it is down. */
-final class StatusRoutes {
+public final class StatusRoutes {
   private final Backend backend;
   private final WarmUp warmUp;
 
-  StatusRoutes(Backend backend, WarmUp warmUp) {
+  public StatusRoutes(Backend backend, WarmUp warmUp) {
     this.backend = backend;
     this.warmUp = warmUp;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(Route.get("/v1/status", this::status).allow(Permission.MONITOR));
   }
 
