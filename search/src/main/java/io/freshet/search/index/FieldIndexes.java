@@ -17,6 +17,8 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.index.text.WordAnalysis;
+import io.freshet.search.index.text.WordSplitter;
 import io.freshet.search.index.upkeep.Workspace;
 import io.freshet.search.vector.VectorIndex;
 import java.io.Closeable;

@@ -8,8 +8,8 @@ import org.apache.lucene.util.NumericUtils;
  * How an item's indexed fields appear in a {@link SearchView#reader}.
  *
  * <ul>
- *   <li>Text has postings from {@link TextAnalyzer}, with frequencies and norms, and with positions
- *       if the field allows phrases. A field with a language has those of a {@link Stemmer} too.
+ *   <li>Text has postings from {@code TextAnalyzer}, with frequencies and norms, and with positions
+ *       if the field allows phrases. A field with a language has those of a {@code Stemmer} too.
  *   <li>Longs, doubles, booleans and timestamps are {@code NumericDocValues}, as {@link #toLong}
  *       gives them. {@code DocValues.getNumeric} also serves a leaf that lacks the field.
  *   <li>Keywords are reached only through the view's own methods.

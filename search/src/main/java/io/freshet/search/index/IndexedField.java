@@ -9,6 +9,7 @@ import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Language;
 import io.freshet.search.index.terms.TermField;
+import io.freshet.search.index.text.Stemmer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.IndexOptions;

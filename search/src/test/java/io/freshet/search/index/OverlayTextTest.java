@@ -11,6 +11,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.index.text.TextAnalyzer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

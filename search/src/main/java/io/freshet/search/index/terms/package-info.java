@@ -8,5 +8,7 @@
  *
  * <p>A checkpoint names only the segments. What the overlays held is indexed again from the
  * records.
+ *
+ * <p>The index's one writer adds documents, and any thread may read a view.
  */
 package io.freshet.search.index.terms;

@@ -1,8 +1,8 @@
 package io.freshet.search.query.request;
 
 import io.freshet.model.config.Language;
-import io.freshet.search.index.Stemmer;
-import io.freshet.search.index.TextAnalyzer;
+import io.freshet.search.index.text.Stemmer;
+import io.freshet.search.index.text.TextAnalyzer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.freshet.search.index;
+package io.freshet.search.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,7 +28,7 @@ import org.apache.lucene.util.BytesRef;
  * <p>ICU decides, but it is asked about one run of text between spaces at a time, so that its
  * answers can be remembered. A run of ASCII letters and digits needs only to be put in lower case.
  */
-final class WordSplitter {
+public final class WordSplitter {
   /** Longer words are left out, which keeps every term below Lucene's limit. */
   static final int MAX_WORD_CHARS = 255;
 

@@ -1,4 +1,4 @@
-package io.freshet.search.index;
+package io.freshet.search.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,11 +1,11 @@
-package io.freshet.search.index;
+package io.freshet.search.index.text;
 
 import io.freshet.search.index.terms.Analysis;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A text field's terms: its words, each followed by its stem if the field has a language. */
-record WordAnalysis(WordSplitter splitter, @Nullable Stemmer stemmer) implements Analysis {
+public record WordAnalysis(WordSplitter splitter, @Nullable Stemmer stemmer) implements Analysis {
   @Override
   public void analyze(ByteBuffer utf8, Sink sink) {
     WordSplitter.Sink words = (term, from, to, step, _, _) -> sink.accept(term, from, to, step);
