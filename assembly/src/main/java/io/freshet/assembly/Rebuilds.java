@@ -1,7 +1,5 @@
 package io.freshet.assembly;
 
-import io.freshet.runtime.Futures;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -116,13 +114,14 @@ public final class Rebuilds {
     BuildQuestion question =
         BuildQuestion.newBuilder().setShard(placement.shard()).setIndex(index).build();
     BuildStanding unknown = BuildStanding.getDefaultInstance();
-    return Futures.all(placement.assemblers().stream()
-            .filter(requireNonNull(cluster.map())::isAlive)
-            .map(node ->
-                env.rpc()
-                    .call(node, Assemblers.STANDING, question, ASK_TIMEOUT)
-                    .exceptionally(_ -> unknown))
-            .toList())
+    return Futures.all(
+            placement.assemblers().stream()
+                .filter(requireNonNull(cluster.map())::isAlive)
+                .map(node ->
+                    env.rpc()
+                        .call(node, Assemblers.STANDING, question, ASK_TIMEOUT)
+                        .exceptionally(_ -> unknown))
+                .toList())
         .thenApply(answers ->
             answers.stream()
                 .max(Comparator.comparingLong(BuildStanding::getNoticed))
@@ -151,10 +150,11 @@ public final class Rebuilds {
     if (target == null || target.indexing().reshaped().isEmpty()) {
       return completedFuture(plan);
     }
-    return Futures.all(shards().stream()
-            .limit(SAMPLED_SHARDS)
-            .map(placement -> staging.scan(placement.shard(), 0, null, SAMPLED_ROWS))
-            .toList())
+    return Futures.all(
+            shards().stream()
+                .limit(SAMPLED_SHARDS)
+                .map(placement -> staging.scan(placement.shard(), 0, null, SAMPLED_ROWS))
+                .toList())
         .thenApply(pages -> {
           Misfits misfits = new Misfits(target);
           pages.forEach(page -> page.items().forEach(item -> misfits.check(item.id(), item.row())));
@@ -217,5 +217,4 @@ public final class Rebuilds {
     ClusterMap map = cluster.map();
     return map == null ? List.of() : map.shards();
   }
-
 }

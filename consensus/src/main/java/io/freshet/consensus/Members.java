@@ -20,5 +20,4 @@ public record Members(List<NodeId> voters, List<NodeId> learners) {
         });
     return new Members(List.copyOf(voters), List.copyOf(learners));
   }
-
 }

@@ -22,7 +22,6 @@ public interface ShardReplicas<M extends StateMachine<R>, R> {
   /** By shard. It changes as replicas come and go. */
   SortedMap<Integer, Replica<M, R>> local();
 
-
   /** Tells the control leader how a shard stands while this node leads it, and null after that. */
   void report(int shard, @Nullable ShardReport report);
 }

@@ -1,8 +1,7 @@
 package io.freshet.runtime;
 
-import java.util.List;
-
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -81,7 +80,6 @@ public final class Futures {
     loop.schedule(delay, () -> future.complete(true));
     return future.thenRun(() -> {});
   }
-
 
   /** Ends a chain: any failure of it but an {@link UnavailableException} stops the node. */
   public static void guard(Loop loop, CompletableFuture<?> future) {

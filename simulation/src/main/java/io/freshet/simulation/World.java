@@ -76,7 +76,6 @@ public final class World {
     return node;
   }
 
-
   public Network network() {
     return network;
   }

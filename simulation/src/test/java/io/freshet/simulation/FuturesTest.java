@@ -11,7 +11,6 @@ import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FuturesTest {
@@ -27,7 +26,6 @@ class FuturesTest {
             .thenRun(() -> onLoop.add(loop.isCurrent())));
     assertThat(onLoop).containsExactly(false, true);
   }
-
 
   @Test
   void aGuardedChainStopsTheNodeOnlyForTheUnexpected() {

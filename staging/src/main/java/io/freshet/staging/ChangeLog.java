@@ -135,7 +135,6 @@ final class ChangeLog {
     return tail;
   }
 
-
   /** About the memory that all entries ever appended took. */
   long appendedBytes() {
     return appendedBytes;

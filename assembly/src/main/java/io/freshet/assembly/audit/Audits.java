@@ -1,7 +1,5 @@
 package io.freshet.assembly.audit;
 
-import io.freshet.runtime.Futures;
-
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.Empty;
@@ -9,6 +7,7 @@ import io.freshet.assembly.audit.wire.AuditCursor;
 import io.freshet.assembly.audit.wire.AuditPage;
 import io.freshet.assembly.audit.wire.Findings;
 import io.freshet.control.ClusterMap;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
@@ -47,18 +46,18 @@ public final class Audits {
 
   /** The replicas that differed and are not back yet, from the auditors that answer. */
   public CompletableFuture<List<String>> problems() {
-    return Futures.all(map.shards().stream()
-            .flatMap(placement -> auditorOf(map, placement.shard()).stream())
-            .distinct()
-            .map(auditor ->
-                rpc.call(auditor, FINDINGS, Empty.getDefaultInstance(), FINDINGS_TIMEOUT)
-                    .exceptionally(_ -> Findings.getDefaultInstance()))
-            .toList())
+    return Futures.all(
+            map.shards().stream()
+                .flatMap(placement -> auditorOf(map, placement.shard()).stream())
+                .distinct()
+                .map(auditor ->
+                    rpc.call(auditor, FINDINGS, Empty.getDefaultInstance(), FINDINGS_TIMEOUT)
+                        .exceptionally(_ -> Findings.getDefaultInstance()))
+                .toList())
         .thenApply(all -> all.stream().flatMap(one -> one.getProblemsList().stream()).toList());
   }
 
   static Optional<NodeId> auditorOf(ClusterMap map, int shard) {
     return map.placement(shard).search().stream().filter(map::isAlive).findFirst();
   }
-
 }

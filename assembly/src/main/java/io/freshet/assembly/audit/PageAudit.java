@@ -1,7 +1,5 @@
 package io.freshet.assembly.audit;
 
-import io.freshet.runtime.Futures;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

@@ -1,18 +1,15 @@
 package io.freshet.cli.backup;
 
-import io.freshet.runtime.disk.DurableFiles;
-
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
+import io.freshet.runtime.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -109,5 +106,4 @@ record Manifest(
   static String sha256(Path file) throws IOException {
     return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
   }
-
 }

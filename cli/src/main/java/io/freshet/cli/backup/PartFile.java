@@ -1,9 +1,8 @@
 package io.freshet.cli.backup;
 
-import io.freshet.runtime.disk.DurableFiles;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.runtime.disk.DurableFiles;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.Closeable;

@@ -12,7 +12,6 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +60,6 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   public SortedMap<Integer, Replica<M, R>> local() {
     return replicas;
   }
-
 
   @Override
   public void report(int shard, @Nullable ShardReport report) {

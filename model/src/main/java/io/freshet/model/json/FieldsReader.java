@@ -9,14 +9,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.JsonNode;
 
 /** Reads a JSON object as the value of a group. */
 public final class FieldsReader {
   public static final int MAX_GROUP_BYTES = 2 << 20;
 
   private FieldsReader() {}
-
 
   /** Reads the object whose first token the parser stands on. A null is an absent field. */
   public static Fields read(JsonParser in, GroupSpec group) {

@@ -1,7 +1,5 @@
 package io.freshet.model.json;
 
-import tools.jackson.core.JsonParser;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Fields;
@@ -9,6 +7,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.core.JsonParser;
 
 class ConversionsTest {
   @ParameterizedTest
@@ -61,7 +60,7 @@ class ConversionsTest {
 
   private static Fields value(String type, String json) {
     try (JsonParser in = Json.parser(Json.MAPPER.readTree("{\"f\": " + json + "}"))) {
- return FieldsReader.read(in, group(type));
- }
+      return FieldsReader.read(in, group(type));
+    }
   }
 }

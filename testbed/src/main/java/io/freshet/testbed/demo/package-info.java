@@ -1,2 +1,6 @@
-/** {@code freshet demo}: a local cluster with Quillmarket's data and live traffic. */
+/**
+ * {@code freshet demo}: a local cluster with Quillmarket's data and live traffic.
+ *
+ * <p>It listens on loopback only. The main thread waits while the traffic runs.
+ */
 package io.freshet.testbed.demo;

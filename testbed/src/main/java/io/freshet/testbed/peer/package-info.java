@@ -1,5 +1,7 @@
 /**
  * The peer of {@code bench compare}: OpenSearch, taking version-guarded partial updates straight
  * into one index. Its settings are in this package's resources.
+ *
+ * <p>Calls block, and come from the same threads that load Freshet.
  */
 package io.freshet.testbed.peer;

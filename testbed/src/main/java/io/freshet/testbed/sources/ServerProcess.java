@@ -1,16 +1,12 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.cli.cluster.Ports;
-
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.freshet.cli.CommandException;
+import io.freshet.cli.cluster.Ports;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,8 +41,8 @@ final class ServerProcess implements AutoCloseable {
       // Below the ports of outgoing connections, so that it is still free when its server restarts.
       int port = ThreadLocalRandom.current().nextInt(16_000, 32_000);
       if (!Ports.isTaken(port) && GIVEN_PORTS.add(port)) {
- return port;
- }
+        return port;
+      }
     }
     throw new IOException("no free port was found from 16000 to 31999");
   }
