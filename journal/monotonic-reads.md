@@ -32,7 +32,7 @@ silently. So scan pages name the replica's incarnation, which changes whenever i
 
 ## Departures from the first design
 
-- **Notices travel as one number.** The design had the assembler receive item ids and send them back
+- **Notices travel as one number.** The first design had the assembler receive item ids and send them back
   in its fetch. But the fetch must return every item changed up to its snapshot anyway, so the ids
   add nothing. Staging still holds whole notices, for the fetch and for the public feed.
 - **The staging leader picks the assembler,** and picks its own node if it can. The fetch is then a

@@ -7,8 +7,8 @@ and the same code has to run under a seeded simulator. We write no Raft of our o
 
 ## Options
 
-These are **prototype figures**: throwaway programs, 3 processes of 2 cores, 32 groups, real fsync,
-2 KB entries, on a busy machine where repeats varied by 30% or more.
+These are **prototype figures**: throwaway programs wrote entries of 2 KB to 32 groups, with fsync,
+in three two-core processes. The machine was busy, and repeats varied by 30% or more.
 
 | | Ratis 3.3.0 | SOFAJRaft 1.4.1 | MicroRaft 0.9 |
 |---|---|---|---|
