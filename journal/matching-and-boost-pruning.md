@@ -93,6 +93,10 @@ it now forces segments, changes items between searches, and fails when the diges
 `-word` was first meant to exclude a word. A title such as `gcc -O2` would then not have found itself, so exclusion became
 the `without` key.
 
+The promise check found that a cursor was refused once a second index was switched in. Its hash covered every setting of the searched
+fields, whether or not the order depended on it. It also missed one that does: a sort field's change from `long` to `double`. A second
+hash (`b32e3a6`) covers both cases, and the first is kept for release 0.1.0.
+
 ## Still slow
 
 Facets and sorts on a keyword with many values took 3.4 s for a common word among 2 million items, [until they got a table](facets-and-slow-requests.md).
