@@ -162,7 +162,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (tick % 2 == 0 && reconciler != null) {
       reconciler.round(desired);
     }
-    if (tick % 10 == 0 && isLeader() && services.log().isNearlyFull()) {
+    if (tick % 10 == 0 && isLeader() && (services.log().isNearlyFull() || running.isFull())) {
       handOver(_ -> true);
     }
     probeSilentLeader();

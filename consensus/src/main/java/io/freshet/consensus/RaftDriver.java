@@ -36,6 +36,9 @@ final class RaftDriver {
     /** Applies a committed entry. Its result completes the proposal, if this node made it. */
     void apply(long index, ByteString entry);
 
+    /** See {@link StateMachine#isFull}. */
+    boolean isFull();
+
     /** The leader or the members have changed. */
     void changed();
   }
@@ -66,7 +69,8 @@ final class RaftDriver {
     this.scheduler = new RaftScheduler(loop, this::observe);
     RaftStorage storage = new RaftStorage(services.log(), stored, scheduler, this::node);
     this.transport =
-        new RaftTransport(services, stored, scheduler, storage, this::node, this::heapLog);
+        new RaftTransport(
+            services, stored, scheduler, storage, this::node, this::heapLog, host::isFull);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)

@@ -14,6 +14,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class RaftTransport implements Transport {
   private final RaftStorage storage;
   private final Supplier<RaftNodeImpl> node;
   private final Supplier<HeapLog> heapLog;
+  private final BooleanSupplier machineIsFull;
 
   /** On a leader: the flow number of the last append to each follower that wants a reply. */
   private final Map<RaftEndpoint, Long> awaited = new HashMap<>();
@@ -54,13 +56,15 @@ final class RaftTransport implements Transport {
       RaftScheduler scheduler,
       RaftStorage storage,
       Supplier<RaftNodeImpl> node,
-      Supplier<HeapLog> heapLog) {
+      Supplier<HeapLog> heapLog,
+      BooleanSupplier machineIsFull) {
     this.services = services;
     this.stored = stored;
     this.scheduler = scheduler;
     this.storage = storage;
     this.node = node;
     this.heapLog = heapLog;
+    this.machineIsFull = machineIsFull;
   }
 
   @Override
@@ -174,7 +178,7 @@ final class RaftTransport implements Transport {
           silentTicks = 0;
           raft.leaderHeartbeatReceived();
         }
-        boolean busy = held > 0 || services.log().isFull();
+        boolean busy = held > 0 || isFull();
         sendAfter(
             0, sender, addressed(sender, in.getTerm()).setPong(busy ? 0 : in.getPing()).build());
       }
@@ -213,7 +217,7 @@ final class RaftTransport implements Transport {
   private boolean receiveAppend(Member sender, GroupMessage in) {
     RaftNodeImpl raft = node.get();
     Append append = in.getAppend();
-    if (append.getEntriesCount() > 0 && services.log().isFull()) {
+    if (append.getEntriesCount() > 0 && isFull()) {
       return false;
     }
     boolean current = in.getTerm() >= raft.state().term();
@@ -229,6 +233,10 @@ final class RaftTransport implements Transport {
         outOfReach ? in.toBuilder().setAppend(append.toBuilder().clearFlow()).build() : in;
     raft.handle(RaftMessages.decode(sender, handled));
     return current && outOfReach;
+  }
+
+  private boolean isFull() {
+    return services.log().isFull() || machineIsFull.getAsBoolean();
   }
 
   /** After a reply that only confirms a read, the library would wait for the next heartbeat. */

@@ -88,6 +88,11 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   }
 
   @Override
+  public boolean isFull() {
+    return machine.isFull();
+  }
+
+  @Override
   public void changed() {
     onChange.run();
   }

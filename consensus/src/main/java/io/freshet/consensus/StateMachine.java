@@ -26,6 +26,14 @@ public interface StateMachine<R> {
   R apply(long index, ByteString entry);
 
   /**
+   * Whether it holds as much as it can that its store has yet to take. Its replica then takes no
+   * entries, and gives up leading. That must end without another entry, once the store keeps up.
+   */
+  default boolean isFull() {
+    return false;
+  }
+
+  /**
    * Writes every applied entry's effects to the store, without a sync. It completes on the loop.
    */
   CompletableFuture<Void> writeBack();

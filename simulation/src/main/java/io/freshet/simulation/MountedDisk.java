@@ -144,6 +144,13 @@ final class MountedDisk implements Disk {
     }
   }
 
+  void beforeWriteToStore() {
+    beforeWriteThatNeedsSpace();
+    if (device.areStoresBroken()) {
+      throw failure("Input/output error");
+    }
+  }
+
   private void beforeWrite() {
     checkMounted();
     device.beforeWrite();

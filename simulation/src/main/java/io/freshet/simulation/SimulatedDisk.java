@@ -18,6 +18,7 @@ public final class SimulatedDisk {
   private @Nullable MountedDisk mounted;
   private Duration latency = HEALTHY_LATENCY;
   private boolean full;
+  private boolean storesBroken;
   private int writesUntilCrash;
 
   SimulatedDisk(RandomGenerator random, Runnable cutPower) {
@@ -35,15 +36,21 @@ public final class SimulatedDisk {
     full = true;
   }
 
+  /** Makes every write to a store fail, as RocksDB's do after an error in the background. */
+  public void breakStores() {
+    storesBroken = true;
+  }
+
   /** Cuts the node's power just before its n-th write, sync or delete from now, counted from 1. */
   public void crashAtWrite(int n) {
     writesUntilCrash = n;
   }
 
-  /** Ends the slowness and the lack of space, and calls off a crash that has not come yet. */
+  /** Ends each lasting fault, and calls off a crash that has not come yet. */
   public void heal() {
     latency = HEALTHY_LATENCY;
     full = false;
+    storesBroken = false;
     writesUntilCrash = 0;
   }
 
@@ -122,6 +129,10 @@ public final class SimulatedDisk {
 
   long drawLatencyNanos() {
     return random.nextLong(latency.toNanos() / 10, latency.toNanos() + 1);
+  }
+
+  boolean areStoresBroken() {
+    return storesBroken;
   }
 
   boolean isFull() {

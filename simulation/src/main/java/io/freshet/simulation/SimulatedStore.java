@@ -43,7 +43,7 @@ final class SimulatedStore implements KeyValueStore {
       @Override
       public void write() {
         checkOpen();
-        disk.beforeWriteThatNeedsSpace();
+        disk.beforeWriteToStore();
         content.write(List.copyOf(gathered));
       }
 

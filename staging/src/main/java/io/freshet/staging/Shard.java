@@ -141,9 +141,27 @@ final class Shard implements StateMachine<List<ByteString>> {
     return rows.get(id).whole();
   }
 
-  /** Whether rows change faster than the store takes them, so that writers must wait. */
+  /**
+   * Whether rows change faster than the store takes them, so that writers must wait. If so, a
+   * write-back is on its way, also where the budget has shrunk since the last entry.
+   */
   boolean isBehindOnWriteBack() {
-    return rows.changedBytes() + letters.changedBytes() > cacheBytes.getAsLong();
+    boolean behind = changedBytes() > cacheBytes.getAsLong();
+    if (behind) {
+      writeBack.request();
+    }
+    return behind;
+  }
+
+  /** A leader throttles first, so this stops only a replica whose store is the slower, or fails. */
+  @Override
+  public boolean isFull() {
+    return isBehindOnWriteBack()
+        && (writeBack.isFailing() || changedBytes() > cacheBytes.getAsLong() * 3 / 2);
+  }
+
+  private long changedBytes() {
+    return rows.changedBytes() + letters.changedBytes();
   }
 
   /** Gives each batch's decisions, encoded. */
@@ -345,7 +363,7 @@ final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
-    long bytes = rows.changedBytes() + letters.changedBytes();
+    long bytes = changedBytes();
     letters.markTaken();
     OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(

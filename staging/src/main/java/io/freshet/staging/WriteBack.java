@@ -45,6 +45,7 @@ final class WriteBack {
   private @Nullable CompletableFuture<Void> running;
   private @Nullable CompletableFuture<Void> next;
   private KeyValueStore.@Nullable Batch batch;
+  private boolean failing;
   private boolean closed;
 
   WriteBack(Loop loop, Executor worker, KeyValueStore store, Supplier<Changes> source) {
@@ -85,6 +86,11 @@ final class WriteBack {
       loop.execute(() -> left.complete(null));
     });
     return left;
+  }
+
+  /** Whether the store refused the last write. */
+  boolean isFailing() {
+    return failing;
   }
 
   private void startNext() {
@@ -135,15 +141,17 @@ final class WriteBack {
     changes.stored().run();
     running = null;
     batch = null;
+    failing = false;
     startNext();
     done.complete(null);
   }
 
   /** The batch stays first in line, because each later one builds on it. */
   private void retry(Changes changes, UncheckedIOException cause) {
-    if (!requireNonNull(running).isDone()) {
+    if (!failing) {
       LOG.warn("A shard cannot write to its store, and keeps trying: {}", cause.getMessage());
     }
+    failing = true;
     failWaiting(cause);
     loop.schedule(
         RETRY,

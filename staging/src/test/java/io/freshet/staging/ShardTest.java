@@ -47,6 +47,7 @@ class ShardTest {
   private final Environment env = world.node("a").environment();
   private final KeyValueStore store = env.disk().openStore("shard");
   private final Executor worker = env.workers().serial("write-back");
+  private long budget = 6000;
   private Shard shard = open();
   private long index;
 
@@ -62,7 +63,7 @@ class ShardTest {
   }
 
   private Shard open() {
-    return new Shard(env, store, Shard.stateOf(null), worker, () -> 6000);
+    return new Shard(env, store, Shard.stateOf(null), worker, () -> budget);
   }
 
   private void reopen() {
@@ -128,6 +129,15 @@ class ShardTest {
             model.values().stream()
                 .mapToInt(row -> (int) row.cells().stream().filter(Cell::carriesLargeValue).count())
                 .sum());
+  }
+
+  @Test
+  void writersThatASmallerBudgetHoldsBackDoNotWaitForAnotherEntry() {
+    apply(Fixtures.put(Fixtures.CATALOG, 1, "x".repeat(3000)), false);
+    budget /= 3;
+    assertThat(shard.isBehindOnWriteBack()).isTrue();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(shard.isBehindOnWriteBack()).isFalse();
   }
 
   @Test
