@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
@@ -18,7 +19,9 @@ import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -41,24 +44,25 @@ final class ShardWrite {
       List<? extends Change> changes,
       WriteResult[] results) {}
 
+  /** The changes of one target must apply in their order. */
+  private record Target(ItemId id, int group) {}
+
   /** One request's changes, with their places in the whole. */
   private final class Part {
     final ByteWriter encoded = new ByteWriter(1024);
     final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
-    final List<Integer> urgent = new ArrayList<>();
     int count;
+    int urgent;
     boolean repeatable = true;
     boolean moved;
 
-    void add(int place) {
+    void add(int place, boolean isUrgent) {
       Change change = whole.changes().get(place);
       ChangeCodec.write(encoded, change);
       places.add(place);
       count++;
       repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
-      if (!whole.origin().bulk() && isUrgent(change)) {
-        urgent.add(place);
-      }
+      urgent += isUrgent ? 1 : 0;
     }
 
     boolean isFull() {
@@ -100,13 +104,20 @@ final class ShardWrite {
   }
 
   private void add(int place) {
+    add(place, !whole.origin().bulk() && isUrgent(whole.changes().get(place)));
+  }
+
+  private void add(int place, boolean urgent) {
     if (parts.isEmpty() || parts.getLast().isFull()) {
       parts.add(new Part());
     }
-    parts.getLast().add(place);
+    parts.getLast().add(place, urgent);
   }
 
   private CompletableFuture<Boolean> send() {
+    if (parts.isEmpty()) {
+      return completedFuture(true);
+    }
     CompletableFuture<?> sent =
         whole.origin().bulk()
             ? CompletableFuture.allOf(
@@ -118,10 +129,7 @@ final class ShardWrite {
 
   /** Sends what a sealed shard refused again, by the next map. Without one, it stays throttled. */
   private CompletableFuture<Boolean> followSplit() {
-    IntStream places =
-        parts.stream()
-            .filter(part -> part.moved)
-            .flatMapToInt(part -> part.places.build().stream());
+    IntStream places = placesOf(parts.stream().filter(part -> part.moved).toList());
     return whole
         .switches()
         .after(shard, splits)
@@ -134,7 +142,7 @@ final class ShardWrite {
     return send(parts.get(index))
         .thenCompose(refusal -> {
           if (refusal.isEmpty()) {
-            return index + 1 == parts.size() ? completedFuture(true) : sendInOrder(index + 1);
+            return index + 1 == parts.size() ? completedFuture(true) : sendAfter(index);
           }
           List<Part> refused = parts.subList(index, parts.size());
           refused.stream().skip(1).forEach(part -> refuse(part, refusal.get()));
@@ -146,13 +154,58 @@ final class ShardWrite {
         });
   }
 
-  /** Takedowns and deletes go through even when the changes beside them are throttled. */
-  private CompletableFuture<Boolean> sendUrgentOnly(List<Part> refused) {
-    ShardWrite urgent = new ShardWrite(whole, shard, splits);
-    if (refused.stream().anyMatch(part -> part.urgent.size() < part.count)) {
-      refused.forEach(part -> part.urgent.forEach(urgent::add));
+  /** A change that the leader had no {@link Room} for holds back the later ones of its target. */
+  private CompletableFuture<Boolean> sendAfter(int index) {
+    Map<Target, WriteResult> waiting = new HashMap<>();
+    placesOf(List.of(parts.get(index)))
+        .filter(place -> whole.results()[place].outcome() == Outcome.THROTTLED)
+        .forEach(place -> waiting.put(target(place), whole.results()[place]));
+    if (waiting.isEmpty()) {
+      return sendInOrder(index + 1);
     }
-    return urgent.parts.isEmpty() ? completedFuture(true) : urgent.send();
+    ShardWrite rest = new ShardWrite(whole, shard, splits);
+    placesOf(parts.subList(index + 1, parts.size()))
+        .forEach(place -> {
+          WriteResult refusal = isDelete(place) ? null : waiting.get(target(place));
+          if (refusal == null) {
+            rest.add(place);
+          } else {
+            whole.results()[place] = refusal;
+          }
+        });
+    return rest.send();
+  }
+
+  /**
+   * Takedowns and deletes go through even when the changes beside them are throttled. A takedown
+   * takes along the earlier changes of its target, whose resend could otherwise undo it.
+   */
+  private CompletableFuture<Boolean> sendUrgentOnly(List<Part> refused) {
+    if (refused.stream().allMatch(part -> part.urgent == part.count)) {
+      return completedFuture(true);
+    }
+    Map<Target, Integer> lastTakedown = new HashMap<>();
+    placesOf(refused)
+        .filter(place -> !isDelete(place) && isUrgent(whole.changes().get(place)))
+        .forEach(place -> lastTakedown.put(target(place), place));
+    ShardWrite urgent = new ShardWrite(whole, shard, splits);
+    placesOf(refused)
+        .filter(place -> isDelete(place) || place <= lastTakedown.getOrDefault(target(place), -1))
+        .forEach(place -> urgent.add(place, true));
+    return urgent.send();
+  }
+
+  private static IntStream placesOf(List<Part> some) {
+    return some.stream().flatMapToInt(part -> part.places.build().stream());
+  }
+
+  private Target target(int place) {
+    Change change = whole.changes().get(place);
+    return new Target(change.id(), change.group());
+  }
+
+  private boolean isDelete(int place) {
+    return whole.changes().get(place) instanceof Change.Delete;
   }
 
   /** Gives the refusal, if the part as a whole was refused. */
@@ -162,7 +215,7 @@ final class ShardWrite {
             .setShard(shard)
             .setConfiguration(whole.configuration().version())
             .setSource(whole.origin().source())
-            .setUrgent(part.urgent.size())
+            .setUrgent(part.urgent)
             .setBatch(
                 Batch.newBuilder()
                     .setBulk(whole.origin().bulk())

@@ -40,11 +40,19 @@ final class StagingCluster {
   private final Consensus[] consensus = new Consensus[NODES.size()];
   private final StagingService[] services = new StagingService[NODES.size()];
 
+  /** Whether the stand-in assembler keeps up. */
+  boolean releases = true;
+
   StagingCluster(long seed, String yaml) {
+    this(seed, yaml, 256 << 20);
+  }
+
+  StagingCluster(long seed, String yaml, long heapBytes) {
     world = new World(seed);
     first = Configuration.parse(yaml);
     for (int node = 0; node < NODES.size(); node++) {
-      start(node, world.node(NODES.get(node)).environment());
+      node(node).setHeapBytes(heapBytes);
+      start(node, node(node).restart());
     }
     world.runUntil(() ->
         Arrays.stream(controls)
@@ -77,7 +85,7 @@ final class StagingCluster {
                         StagingMethods.RELEASED,
                         Released.newBuilder()
                             .setShard(notices.getShard())
-                            .setSequence(notices.getSequence())
+                            .setSequence(releases ? notices.getSequence() : 0)
                             .build()));
   }
 

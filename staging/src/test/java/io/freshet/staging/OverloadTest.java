@@ -1,0 +1,131 @@
+package io.freshet.staging;
+
+import static io.freshet.model.Outcome.APPLIED;
+import static io.freshet.model.Outcome.THROTTLED;
+import static io.freshet.staging.Fixtures.A;
+import static io.freshet.staging.Fixtures.once;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.staging.wire.Shortage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What is throttled, and what is not, while a part of the cluster cannot keep up. */
+class OverloadTest {
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        review: {versions: staging, fields: {state: keyword}, hide_when: {state: [down]}}
+        notes: {versions: staging, fields: {note: text}}
+      """;
+  private static final int CATALOG = 0;
+  private static final int REVIEW = 1;
+  private static final int NOTES = 2;
+
+  @Test
+  void resentLineDoesNotUndoTheTakedownThatFollowedIt() {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    cluster.releases = false;
+    cluster.write(IntStream.rangeClosed(1, 11_000).mapToObj(v -> title(A, v, "")).toList());
+    cluster.world.runFor(Duration.ofSeconds(3));
+    List<Change> lines =
+        List.of(title(A, 20_000, ""), patch(REVIEW, "up", 1), patch(REVIEW, "down", 2));
+
+    List<Outcome> outcomes = send(cluster, lines);
+    assertThat(outcomes).startsWith(THROTTLED).endsWith(APPLIED);
+    cluster.releases = true;
+    resend(cluster, lines, outcomes);
+
+    assertThat(valueOf(cluster, REVIEW)).isEqualTo(Fields.of("down"));
+  }
+
+  @Test
+  void lineWithoutRoomIsNotOvertakenInALongRequest() {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
+    cluster.world.runFor(Duration.ofMillis(100));
+    // The review gives the item a row, so that there is room for the last line.
+    List<Change> lines =
+        List.of(
+            patch(NOTES, "first", 1),
+            patch(REVIEW, "up", 2),
+            title(A, 1, "x".repeat(600_000)),
+            patch(NOTES, "last", 3),
+            patch(REVIEW, "down", 4));
+
+    List<Outcome> outcomes = send(cluster, lines);
+    assertThat(outcomes).startsWith(THROTTLED).endsWith(APPLIED);
+    cluster.world.runFor(Duration.ofSeconds(6));
+    resend(cluster, lines, outcomes);
+
+    assertThat(valueOf(cluster, NOTES)).isEqualTo(Fields.of("last"));
+  }
+
+  @Test
+  void nodeWhoseStoresFailNeitherRunsOutOfHeapNorStopsItsShards() {
+    long heapBytes = 1 << 20;
+    StagingCluster cluster = new StagingCluster(1, YAML, heapBytes);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    cluster.node(1).disk().breakStores();
+
+    int throttled = 0;
+    for (int item = 0; item < 30_000; item += 30) {
+      List<Change> lines =
+          IntStream.range(item, item + 30)
+              .mapToObj(id -> title(ItemId.of("i" + id), 1, "x".repeat(1000)))
+              .toList();
+      while (send(cluster, lines).stream().anyMatch(Outcome::asksForResend)) {
+        assertThat(++throttled).isLessThan(50);
+      }
+    }
+
+    cluster.node(1).disk().heal();
+    cluster.world.runFor(Duration.ofSeconds(30));
+    cluster.node(2).crash();
+    cluster.write(List.of(patch(NOTES, "with the healed node", 1)));
+    assertThat(valueOf(cluster, NOTES)).isEqualTo(Fields.of("with the healed node"));
+  }
+
+  private static Change title(ItemId id, long version, String title) {
+    return new Change.Put(id, CATALOG, Version.of(version), Fields.of(title));
+  }
+
+  private static Change patch(int group, String value, long seq) {
+    return new Change.Patch(A, group, Fields.of(value), once(seq));
+  }
+
+  private static List<Outcome> send(StagingCluster cluster, List<Change> lines) {
+    return cluster
+        .world
+        .await(cluster.staging().write(cluster.configuration(), Origin.live("test"), lines))
+        .stream()
+        .map(WriteResult::outcome)
+        .toList();
+  }
+
+  private static void resend(StagingCluster cluster, List<Change> lines, List<Outcome> outcomes) {
+    List<Change> again = new ArrayList<>();
+    for (int i = 0; i < lines.size(); i++) {
+      if (outcomes.get(i).asksForResend()) {
+        again.add(lines.get(i));
+      }
+    }
+    cluster.write(again);
+  }
+
+  private static Object valueOf(StagingCluster cluster, int group) {
+    return cluster.world.await(cluster.staging().read(A)).cell(group).fields();
+  }
+}
