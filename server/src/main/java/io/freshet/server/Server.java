@@ -112,10 +112,7 @@ public final class Server implements AutoCloseable {
             .environment();
     Backend backend = startNode(settings, environment);
 
-    Keys keys =
-        adminDigest == null
-            ? null
-            : new Keys(backend.metadata(), environment.loop()::nanoTime, adminDigest);
+    Keys keys = adminDigest == null ? null : new Keys(environment, backend.metadata(), adminDigest);
     WarmUp warmUp = new WarmUp(backend);
     warmUp.start();
     List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());

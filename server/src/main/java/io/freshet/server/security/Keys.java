@@ -7,6 +7,8 @@ import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,14 +25,17 @@ import tools.jackson.databind.JsonNode;
  * The cluster's API keys, kept in the control group and cached on each node.
  *
  * <p>A request is checked against a copy at most {@link #MAX_AGE} old, so a revocation takes no
- * longer. A busy node refreshes its copy ahead of that, and an idle one not at all. While the
- * control group cannot be reached, the last copy stands.
+ * longer. A busy node refreshes its copy ahead of that, and an idle one now and then. While the
+ * control group cannot be reached, the last copy stands, also after a restart.
  */
 public final class Keys {
   public static final int MAX_KEYS = 1000;
   public static final String FIRST_ADMIN = "admin";
   static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
+
+  /** Bounds the age of the copy that an outage leaves an idle node with. */
+  private static final Duration IDLE_REFRESH = Duration.ofSeconds(30);
 
   /** An unknown key may be new, but guessing must not flood the control group with reads. */
   private static final Duration MAX_AGE_FOR_UNKNOWN_KEY = Duration.ofMillis(50);
@@ -47,21 +52,25 @@ public final class Keys {
   private final Metadata metadata;
   private final LongSupplier nanoTime;
   private final Stored firstAdmin;
+  private final SavedKeys saved;
   private volatile Copy copy;
   private CompletableFuture<Copy> refresh;
 
-  public Keys(Metadata metadata, LongSupplier nanoTime, String firstAdminDigest) {
+  public Keys(Environment environment, Metadata metadata, String firstAdminDigest) {
     this.metadata = metadata;
-    this.nanoTime = nanoTime;
+    this.nanoTime = environment.loop()::nanoTime;
     firstAdmin =
         new Stored(
             new Grant(FIRST_ADMIN, Set.of(Permission.ADMIN), Set.of()), firstAdminDigest, false);
+    saved = new SavedKeys(environment, firstAdminDigest);
     copy =
         new Copy(
-            Map.of(firstAdminDigest, firstAdmin.grant()),
+            saved.read().orElse(Map.of(firstAdminDigest, firstAdmin.grant())),
             nanoTime.getAsLong() - MAX_AGE.toNanos(),
             true);
     refresh = completedFuture(copy);
+    Loop loop = environment.loop();
+    loop.execute(() -> loop.repeat(IDLE_REFRESH, this::refresh));
   }
 
   /** What the key may do; empty if it is unknown or revoked. Fails if that cannot be told. */
@@ -166,7 +175,10 @@ public final class Keys {
                   keys.stream()
                       .collect(
                           Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
-              .thenApply(byDigest -> new Copy(byDigest, startedAt, true))
+              .thenApply(byDigest -> {
+                saved.save(byDigest);
+                return new Copy(byDigest, startedAt, true);
+              })
               .exceptionally(_ -> new Copy(copy.byDigest(), startedAt, false))
               .thenApply(fresh -> copy = fresh);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Metadata;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,11 +21,12 @@ import org.junit.jupiter.api.Test;
 class KeysTest {
   private static final String ADMIN = Secrets.newKey();
   private static final Grant READER = new Grant("site", Set.of(Permission.SEARCH), Set.of());
+  private static final Grant OPERATOR = new Grant("ops", Set.of(Permission.ADMIN), Set.of());
 
   private final FakeMetadata metadata = new FakeMetadata();
-  private long now;
-  private final Keys here = new Keys(metadata, () -> now, Secrets.digest(ADMIN));
-  private final Keys elsewhere = new Keys(metadata, () -> now, Secrets.digest(ADMIN));
+  private final World world = new World(1);
+  private final Keys here = start("here", ADMIN);
+  private final Keys elsewhere = start("elsewhere", ADMIN);
 
   @Test
   void onlyTheDigestIsStored() {
@@ -39,7 +41,7 @@ class KeysTest {
     String secret = here.create(READER).join();
     assertThat(elsewhere.check(secret).join()).isPresent();
     here.revoke("site").join();
-    now += Keys.MAX_AGE.toNanos();
+    world.runFor(Keys.MAX_AGE);
     assertThat(elsewhere.check(secret).join()).isEmpty();
   }
 
@@ -55,7 +57,7 @@ class KeysTest {
   @Test
   void firstAdminKeyCanBeRevokedButNotAsTheLast() {
     assertThatThrownBy(() -> here.revoke("admin").join()).hasMessageContaining("last admin key");
-    here.create(new Grant("ops", Set.of(Permission.ADMIN), Set.of())).join();
+    here.create(OPERATOR).join();
     here.revoke("admin").join();
     assertThat(elsewhere.check(ADMIN).join()).isEmpty();
   }
@@ -65,7 +67,7 @@ class KeysTest {
     String secret = here.create(READER).join();
     here.check(secret).join();
     metadata.down = true;
-    now += Duration.ofMinutes(1).toNanos();
+    world.runFor(Duration.ofMinutes(1));
     assertThat(here.check(secret).join()).isPresent();
     assertThatThrownBy(() -> here.check("new").join())
         .hasCauseInstanceOf(UnavailableException.class);
@@ -76,12 +78,50 @@ class KeysTest {
     String secret = here.create(READER).join();
     elsewhere.check(secret).join();
     metadata.down = true;
-    now += Keys.MAX_AGE.toNanos();
+    world.runFor(Keys.MAX_AGE);
     elsewhere.check(secret).join();
     metadata.down = false;
     here.revoke("site").join();
-    now += Duration.ofHours(1).toNanos();
+    world.runFor(Duration.ofHours(1));
     assertThat(elsewhere.check(secret).join()).isEmpty();
+  }
+
+  @Test
+  void idleNodeDoesNotFallBackOnKeysRevokedLongBeforeAnOutage() {
+    String secret = here.create(READER).join();
+    elsewhere.check(secret).join();
+    here.revoke("site").join();
+    world.runFor(Duration.ofSeconds(45));
+    metadata.down = true;
+    assertThatThrownBy(() -> elsewhere.check(secret).join())
+        .hasCauseInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void nodeThatRestartsDuringAnOutageKeepsToTheKeysThatItLastRead() {
+    String secret = here.create(OPERATOR).join();
+    here.revoke("admin").join();
+    world.runFor(Duration.ofMinutes(1));
+    metadata.down = true;
+    Keys restarted = start("elsewhere", ADMIN);
+    assertThatThrownBy(() -> restarted.check(ADMIN).join())
+        .hasCauseInstanceOf(UnavailableException.class);
+    assertThat(restarted.check(secret).join()).contains(OPERATOR);
+  }
+
+  @Test
+  void newCredentialsShutOutTheFormerAdminKeyEvenDuringAnOutage() {
+    world.runFor(Duration.ofMinutes(1));
+    metadata.down = true;
+    String renewed = Secrets.newKey();
+    Keys restarted = start("elsewhere", renewed);
+    assertThatThrownBy(() -> restarted.check(ADMIN).join())
+        .hasCauseInstanceOf(UnavailableException.class);
+    assertThat(restarted.check(renewed).join()).isPresent();
+  }
+
+  private Keys start(String node, String firstAdminKey) {
+    return new Keys(world.node(node).restart(), metadata, Secrets.digest(firstAdminKey));
   }
 
   private static final class FakeMetadata implements Metadata {
