@@ -117,10 +117,6 @@ final class ShardLeader {
   void tick() {
     long now = env.loop().nanoTime();
     admission.expire(now);
-    if (shard.isBehindOnWriteBack()) {
-      // Its share of the heap may have shrunk. No entry would then come to start a write-back.
-      shard.writeBack();
-    }
     links.step();
     proposeNext();
     // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
