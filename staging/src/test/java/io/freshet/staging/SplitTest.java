@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
+import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +28,7 @@ class SplitTest {
       """
       owner: catalog
       groups:
-        catalog: {fields: {title: text}}
+        catalog: {fields: {title: text, owner: keyword}}
         a: {fields: {text: text}}
         b: {fields: {text: text}}
         c: {fields: {text: text}}
@@ -35,7 +38,12 @@ class SplitTest {
         g: {fields: {text: text}}
         h: {fields: {text: text}}
         i: {fields: {text: text}}
+        views: {versions: staging, fields: {count: long}}
+        creator: {link: catalog.owner, fields: {name: text}}
       """;
+
+  private static final int VIEWS = 10;
+  private static final int CREATOR = 11;
 
   private final StagingCluster cluster = new StagingCluster(1, YAML);
 
@@ -102,6 +110,54 @@ class SplitTest {
     assertThat(cluster.world.await(letters.size(source)).letters()).isEqualTo(kept.size());
     for (int parent = 0; parent < 3; parent++) {
       assertThat(MovingKeys.leftovers(cluster.machine(parent), 0)).isEmpty();
+    }
+  }
+
+  @Test
+  void addFromAnyMomentOfASplitIsKnownWhenItIsSentAgain() {
+    List<Change> sent = new ArrayList<>();
+    cluster.requestShards(6);
+    while (!cluster.isSplitInto(6)) {
+      int first = sent.size();
+      for (int seq = first; seq < first + 20; seq++) {
+        sent.add(
+            new Change.Add(
+                ItemId.of("item" + seq),
+                VIEWS,
+                Fields.of(1L),
+                new Change.WriterSeq("writer" + seq % 7, seq)));
+      }
+      cluster.write(sent.subList(first, sent.size()));
+    }
+
+    assertThat(
+            cluster.world.await(
+                cluster.staging().write(cluster.configuration(), Origin.live("test"), sent)))
+        .extracting(WriteResult::outcome)
+        .containsOnly(Outcome.DUPLICATE);
+  }
+
+  @Test
+  void parentsChangeReachesTheItemsThatMoveWhileItSpreads() {
+    List<ItemId> ids = IntStream.range(0, 4500).mapToObj(i -> ItemId.of("item" + i)).toList();
+    cluster.write(
+        ids.stream()
+            .map(id -> new Change.Put(id, 0, Version.of(1), Fields.of("title", "ada")))
+            .toList());
+    for (int shards = 4; shards <= 6; shards++) {
+      int child = shards - 1;
+      cluster.requestShards(shards);
+      cluster.world.runUntil(() -> cluster.machine(child - 3).splits.handovers() > 0);
+      Fields name = Fields.of("name " + shards);
+      // The parent's home is not sealed in two of the three rounds, so this spreads before the
+      // switch.
+      Fence token =
+          cluster.write(
+              List.of(new Change.Put(ItemId.of("ada"), CREATOR, Version.of(shards), name)));
+      cluster.world.await(cluster.staging().settle(token, Duration.ofSeconds(30)));
+
+      assertThat(cluster.world.await(cluster.staging().rows(ids)).values())
+          .allMatch(row -> name.equals(row.cell(CREATOR).fields()));
     }
   }
 

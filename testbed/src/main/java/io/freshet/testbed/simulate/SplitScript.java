@@ -80,7 +80,18 @@ final class SplitScript {
           default -> Optional.empty();
         };
     referee.tell("shard " + child + " is at " + stage);
-    simulation.nemesis.strikeOnce(leader.orElseGet(cluster::anyMachine));
+    SimulatedNode victim = leader.orElseGet(cluster::anyMachine);
+    if (world.random().nextInt(3) == 0) {
+      referee.tell(victim + " hears no news of the map, and goes on with the old one");
+      world
+          .network()
+          .drop(message ->
+              message.to().equals(victim.id())
+                  && message.header().name().startsWith("control.")
+                  && !message.from().equals(victim.id()));
+    } else {
+      simulation.nemesis.strikeOnce(victim);
+    }
     world.runFor(Duration.ofSeconds(3));
     simulation.heal();
     awaitShards();
