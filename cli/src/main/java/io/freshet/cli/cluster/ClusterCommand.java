@@ -68,7 +68,7 @@ public final class ClusterCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      LocalCluster.Builder builder =
+      LocalClusterBuilder builder =
           LocalCluster.builder(dir)
               .detached(DEFAULT_PORT)
               .nodeFlags(nodeFlags)

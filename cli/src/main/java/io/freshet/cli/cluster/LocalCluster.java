@@ -5,16 +5,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.cli.CommandException;
-import io.freshet.cli.Main;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.config.Configuration;
-import io.freshet.sources.Sources;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -31,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +40,7 @@ public final class LocalCluster implements AutoCloseable {
   static final String CONFIG = "config.yaml";
   private static final String OPTIONS = "node.options";
 
-  private final Builder settings;
+  private final LocalClusterBuilder settings;
   private final Path dir;
   private final Ports ports;
   private final int seeds;
@@ -55,107 +49,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
   private final Thread killAtExit = new Thread(this::killAll);
 
-  /** What to start. A folder that holds a cluster keeps its port, flags and configuration. */
-  public static final class Builder {
-    private final Path dir;
-    private @Nullable Integer nodes;
-    private @Nullable Integer port;
-    private int fallbackPort;
-    private String yaml = Quillmarket.yaml();
-    private final List<String> nodeFlags = new ArrayList<>();
-    private final ListMultimap<Integer, String> ownFlags = ArrayListMultimap.create();
-    private final List<String> jvmOptions = new ArrayList<>();
-    private List<String> cpus = List.of();
-    private String classPath = System.getProperty("java.class.path");
-    private List<String> entry = List.of(Main.class.getName(), "node");
-    private boolean detached;
-
-    private Builder(Path dir) {
-      this.dir = dir;
-    }
-
-    /** By default, as many as the folder holds, or 3. A higher number adds nodes. */
-    public Builder nodes(int count) {
-      if (count < 1 || count > Ports.MAX_NODES) {
-        throw new InvalidInputException("a local cluster has 1 to 500 nodes, not " + count);
-      }
-      nodes = count;
-      return this;
-    }
-
-    /** The first HTTP port. By default, free ports are picked. */
-    public Builder port(int first) {
-      port = first;
-      return this;
-    }
-
-    public Builder config(Path file) throws IOException {
-      return yaml(Files.readString(file));
-    }
-
-    /** The first configuration. By default it is {@link Quillmarket}'s. */
-    public Builder yaml(String text) {
-      Sources.validate(Configuration.parse(text));
-      yaml = text;
-      return this;
-    }
-
-    /** Adds flags of the {@code node} command. */
-    public Builder nodeFlags(String... more) {
-      nodeFlags.addAll(List.of(more));
-      return this;
-    }
-
-    /** Adds flags for one node alone, such as its roles. The folder does not remember them. */
-    public Builder flagsOf(int node, String... more) {
-      ownFlags.putAll(node, List.of(more));
-      return this;
-    }
-
-    /** Adds JVM options, in which {@code {node}} stands for the node's number. */
-    public Builder jvmOptions(String... more) {
-      jvmOptions.addAll(List.of(more));
-      return this;
-    }
-
-    /** Pins each node to its own list of CPUs, such as {@code 0-1}. It needs Linux's taskset. */
-    public Builder cpus(List<String> ofEachNode) {
-      cpus = List.copyOf(ofEachNode);
-      return this;
-    }
-
-    /** Runs the nodes from other jars than this program's. */
-    public Builder classPath(String path) {
-      classPath = path;
-      return this;
-    }
-
-    /** Runs another main class, which gets the flags of {@code node} after these arguments. */
-    public Builder mainClass(Class<?> main, String... arguments) {
-      entry = Stream.concat(Stream.of(main.getName()), Stream.of(arguments)).toList();
-      return this;
-    }
-
-    /** Lets the nodes outlive this program, on a port that people can remember. */
-    Builder detached(int defaultPort) {
-      detached = true;
-      fallbackPort = defaultPort;
-      return this;
-    }
-
-    /** Starts each node that is not running, and returns when all of them serve. */
-    public LocalCluster start() throws IOException {
-      Files.createDirectories(dir);
-      try (FileChannel _ = lock(dir)) {
-        LocalCluster cluster = new LocalCluster(this, ClusterFile.read(dir));
-        cluster.startMissing();
-        return cluster;
-      }
-    }
-  }
-
-  public static Builder builder(Path dir) {
-    return new Builder(dir);
+  public static LocalClusterBuilder builder(Path dir) {
+    return new LocalClusterBuilder(dir);
   }
 
   /** The heap of each of so many nodes: together two fifths of the memory, and 3 GiB at most. */
@@ -163,6 +58,15 @@ public final class LocalCluster implements AutoCloseable {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return Math.clamp((memory >> 20) * 2 / 5 / nodes, 256, MAX_DEFAULT_HEAP_MIB);
+  }
+
+  static LocalCluster start(LocalClusterBuilder settings) throws IOException {
+    Files.createDirectories(settings.dir);
+    try (FileChannel _ = lock(settings.dir)) {
+      LocalCluster cluster = new LocalCluster(settings, ClusterFile.read(settings.dir));
+      cluster.startMissing();
+      return cluster;
+    }
   }
 
   /** Stops the cluster that a folder holds, and keeps its data. */
@@ -175,7 +79,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private LocalCluster(Builder settings, @Nullable ClusterFile known) throws IOException {
+  private LocalCluster(LocalClusterBuilder settings, @Nullable ClusterFile known)
+      throws IOException {
     this.settings = settings;
     dir = settings.dir.toRealPath();
     if (known == null) {
@@ -336,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private synchronized void launch(int node) throws IOException {
     Files.createDirectories(data(node));
-    processes.put(node, NodeProcess.start(wrapper(node), data(node), javaArguments(node)));
+    processes.put(node, NodeProcess.start(settings.wrapper(node), data(node), javaArguments(node)));
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (int n = 0; n < size; n++) {
       long pid = processes.containsKey(n) ? process(n).pid() : -1;
@@ -345,24 +250,10 @@ public final class LocalCluster implements AutoCloseable {
     new ClusterFile(ClusterFile.FORMAT, ports.first(), seeds, flags, nodes).write(dir);
   }
 
-  private List<String> wrapper(int node) {
-    List<String> wrapper = new ArrayList<>();
-    // In a session of its own, a node survives the terminal that started it.
-    if (settings.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) {
-      wrapper.add("/usr/bin/setsid");
-    }
-    if (!settings.cpus.isEmpty()) {
-      wrapper.addAll(List.of("taskset", "-c", settings.cpus.get(node % settings.cpus.size())));
-    }
-    return wrapper;
-  }
-
   private List<String> javaArguments(int node) {
     List<String> arguments = new ArrayList<>();
     arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size) + "m"));
-    settings.jvmOptions.forEach(option -> arguments.add(option.replace("{node}", "" + node)));
-    arguments.addAll(List.of("-cp", settings.classPath));
-    arguments.addAll(settings.entry);
+    arguments.addAll(settings.jvmArguments(node));
     arguments.add("--data=" + data(node));
     arguments.add("--config=" + dir.resolve(CONFIG));
     arguments.add("--http=" + ports.http(node));
@@ -373,7 +264,7 @@ public final class LocalCluster implements AutoCloseable {
             .mapToObj(ports::peer)
             .collect(Collectors.joining(",", "--seeds=", "")));
     arguments.addAll(flags);
-    arguments.addAll(settings.ownFlags.get(node));
+    arguments.addAll(settings.ownFlags(node));
     return arguments;
   }
 

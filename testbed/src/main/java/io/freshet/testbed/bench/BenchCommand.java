@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.testbed.load.Driver;
@@ -189,7 +190,7 @@ public final class BenchCommand implements Subcommand {
     if (remote.isRemote()) {
       http = remote.connect(Duration.ofMillis(timeout));
     } else {
-      LocalCluster.Builder builder = local.builder(scratch, this::progress).yaml(yaml);
+      LocalClusterBuilder builder = local.builder(scratch, this::progress).yaml(yaml);
       if (scenario != null) {
         builder.nodeFlags(scenario.nodeFlags().toArray(String[]::new));
       }

@@ -1,6 +1,7 @@
 package io.freshet.testbed.bench;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,8 +60,8 @@ final class LocalOptions {
     return new Scratch(dir, "freshet-bench-", keep);
   }
 
-  LocalCluster.Builder builder(Scratch scratch, Consumer<String> progress) throws IOException {
-    LocalCluster.Builder builder =
+  LocalClusterBuilder builder(Scratch scratch, Consumer<String> progress) throws IOException {
+    LocalClusterBuilder builder =
         LocalCluster.builder(scratch.path().resolve("freshet"))
             .nodes(nodes)
             .cpus(cpus(progress))

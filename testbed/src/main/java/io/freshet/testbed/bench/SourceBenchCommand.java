@@ -2,6 +2,7 @@ package io.freshet.testbed.bench;
 
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
@@ -80,7 +81,7 @@ public final class SourceBenchCommand implements Subcommand {
     return 0;
   }
 
-  private void timeFreshness(LocalCluster.Builder builder, PrintWriter out) throws IOException {
+  private void timeFreshness(LocalClusterBuilder builder, PrintWriter out) throws IOException {
     try (RealSources sources = new RealSources(new Catalogue(seed));
         LocalCluster cluster = builder.yaml(sources.yaml()).start();
         Http http = new Http(cluster.urls(), Duration.ofSeconds(10))) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.testbed.api.Caller.Answer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +35,7 @@ class GrowthTest {
 
   @Test
   void threeNodesGrowToFiveAndEveryAnswerStaysRight() throws Exception {
-    LocalCluster.Builder builder =
+    LocalClusterBuilder builder =
         LocalCluster.builder(dir.resolve("cluster")).yaml(Caller.YAML).jvmOptions("-Xmx256m");
     try (LocalCluster first = builder.nodes(3).start()) {
       List<Caller> nodes = first.urls().stream().map(Caller::new).toList();

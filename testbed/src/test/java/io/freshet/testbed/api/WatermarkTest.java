@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.testbed.sources.JsonServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ class WatermarkTest {
         new JsonServer(_ ->
             new JsonServer.Reply(
                 200, Map.of("version", served, "fields", Map.of("state", "fine"))));
-    LocalCluster.Builder builder =
+    LocalClusterBuilder builder =
         LocalCluster.builder(folder)
             .nodes(ROLES.size())
             .jvmOptions("-Xmx256m")

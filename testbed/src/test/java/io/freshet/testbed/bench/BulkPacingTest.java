@@ -3,6 +3,7 @@ package io.freshet.testbed.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.Outcome;
 import io.freshet.runtime.Defence;
 import io.freshet.testbed.load.FreshetTarget;
@@ -30,7 +31,7 @@ class BulkPacingTest {
 
   @TempDir Path dir;
 
-  private long rowsAheadOfALiveEdit(LocalCluster.Builder builder) throws IOException {
+  private long rowsAheadOfALiveEdit(LocalClusterBuilder builder) throws IOException {
     String others = "--roles=control,staging,assembler,gateway,source";
     try (LocalCluster cluster =
             builder
