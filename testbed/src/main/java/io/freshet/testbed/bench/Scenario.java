@@ -3,6 +3,7 @@ package io.freshet.testbed.bench;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.Defence;
 import io.freshet.testbed.load.Driver;
+import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.Measurement;
 import io.freshet.testbed.load.ModerationSource;
 import io.freshet.testbed.load.Window;
@@ -71,6 +72,20 @@ public interface Scenario extends AutoCloseable {
 
   /** Judges the finished phase, when all its probes have been seen. */
   void judge(Driver driver, Measurement measurement);
+
+  /**
+   * Fails the run unless live changes stayed fresh.
+   *
+   * @param work what they would have fallen behind, such as "the flood"
+   */
+  static void requireFresh(Driver driver, Measurement measurement, String work) {
+    driver
+        .findings()
+        .require(
+            Check.SCENARIO,
+            RateSearch.isWithinLimits(measurement),
+            () -> "live changes fell behind " + work + ": " + measurement.freshness());
+  }
 
   @Override
   default void close() {}

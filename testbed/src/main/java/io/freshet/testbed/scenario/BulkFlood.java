@@ -1,7 +1,6 @@
 package io.freshet.testbed.scenario;
 
 import io.freshet.runtime.Defence;
-import io.freshet.testbed.bench.RateSearch;
 import io.freshet.testbed.bench.Scenario;
 import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Findings.Check;
@@ -77,12 +76,7 @@ public final class BulkFlood implements Scenario {
 
   @Override
   public void judge(Driver driver, Measurement measurement) {
-    driver
-        .findings()
-        .require(
-            Check.SCENARIO,
-            RateSearch.isWithinLimits(measurement),
-            () -> "live changes fell behind the flood: " + measurement.freshness());
+    Scenario.requireFresh(driver, measurement, "the flood");
     double allowed = FULL_TIME.toSeconds() * scale;
     driver
         .findings()

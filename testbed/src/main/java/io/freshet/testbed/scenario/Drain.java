@@ -1,6 +1,5 @@
 package io.freshet.testbed.scenario;
 
-import io.freshet.testbed.bench.RateSearch;
 import io.freshet.testbed.bench.Scenario;
 import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Findings.Check;
@@ -55,11 +54,6 @@ public final class Drain implements Scenario {
 
   @Override
   public void judge(Driver driver, Measurement measurement) {
-    driver
-        .findings()
-        .require(
-            Check.SCENARIO,
-            RateSearch.isWithinLimits(measurement),
-            () -> "live changes fell behind the moves: " + measurement.freshness());
+    Scenario.requireFresh(driver, measurement, "the moves");
   }
 }

@@ -3,7 +3,6 @@ package io.freshet.testbed.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.cli.CommandException;
-import io.freshet.testbed.bench.RateSearch;
 import io.freshet.testbed.bench.Scenario;
 import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Findings.Check;
@@ -111,11 +110,6 @@ public final class Grow implements Scenario {
 
   @Override
   public void judge(Driver driver, Measurement measurement) {
-    driver
-        .findings()
-        .require(
-            Check.SCENARIO,
-            RateSearch.isWithinLimits(measurement),
-            () -> "live changes fell behind the splits: " + measurement.freshness());
+    Scenario.requireFresh(driver, measurement, "the splits");
   }
 }

@@ -3,7 +3,6 @@ package io.freshet.testbed.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.testbed.bench.RateSearch;
 import io.freshet.testbed.bench.Scenario;
 import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Findings.Check;
@@ -104,10 +103,7 @@ public class Reindex implements Scenario {
         driver,
         measurement.figure(ITEMS_PER_SECOND) >= loaded,
         "the reindex was slower than the first load's %.0f items a second".formatted(loaded));
-    require(
-        driver,
-        RateSearch.isWithinLimits(measurement),
-        "live changes fell behind the reindex: " + measurement.freshness());
+    Scenario.requireFresh(driver, measurement, "the reindex");
     require(driver, measurement.count(Measurement.FAILED_QUERIES) == 0, "queries failed");
   }
 
