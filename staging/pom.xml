@@ -16,10 +16,6 @@
       <artifactId>freshet-control</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.freshet</groupId>
       <artifactId>freshet-simulation</artifactId>
       <scope>test</scope>
