@@ -88,6 +88,9 @@ final class FieldIndexes implements Closeable {
   private static final Set<FieldType> NOT_NUMBERS =
       EnumSet.of(FieldType.TEXT, FieldType.KEYWORD, FieldType.VECTOR);
 
+  /** Full overlays may rest in as much heap as those waiting for a drain would take. */
+  private static final int RESTING_BUDGETS = 2;
+
   /** A few milliseconds of work. */
   private static final int STRAGGLERS_AT_A_TIME = 256;
 
@@ -265,7 +268,7 @@ final class FieldIndexes implements Closeable {
   }
 
   /** Replaces the item's text document. */
-  void indexText(int ordinal, Values values) throws IOException {
+  void indexText(int ordinal, Values values) {
     text.startDocument(ordinal, isVisible(ordinal));
     for (int id : textGroups) {
       Group group = groups.get(id);
@@ -294,7 +297,7 @@ final class FieldIndexes implements Closeable {
   }
 
   /**
-   * Among other things, drains the largest overlay if together they take more than their share of
+   * Among other things, closes the largest overlay if together they take more than their share of
    * the heap.
    */
   void upkeep(long nowNanos, long overlayBudget, Values values) throws IOException {
@@ -304,11 +307,13 @@ final class FieldIndexes implements Closeable {
     vectors.upkeep(nowNanos);
     long bytes = 0;
     for (TermIndex index : termIndexes) {
-      index.upkeep(nowNanos);
+      // Only text is worth it, and only its stragglers are given again.
+      index.upkeep(nowNanos, index.equals(text) ? RESTING_BUDGETS * overlayBudget : 0);
       bytes += index.overlayBytes();
     }
     if (bytes > overlayBudget) {
-      Collections.max(termIndexes, Comparator.comparingLong(TermIndex::overlayBytes)).drain();
+      Collections.max(termIndexes, Comparator.comparingLong(TermIndex::overlayBytes))
+          .closeOverlay();
     }
   }
 

@@ -80,7 +80,7 @@ final class KeywordIndex {
         : value == null ? List.of() : (List<String>) value;
   }
 
-  void set(int ordinal, @Nullable Object value) throws IOException {
+  void set(int ordinal, @Nullable Object value) {
     List<String> rareValues = new ArrayList<>();
     long mask = 0;
     for (String keyword : listOf(value)) {

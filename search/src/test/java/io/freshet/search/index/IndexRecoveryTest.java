@@ -140,6 +140,31 @@ class IndexRecoveryTest {
   }
 
   @Test
+  void textThatIsSoonReplacedIsWrittenOnlyOnceItSettles() throws IOException {
+    Random random = new Random(20);
+    ModelShard shard = new ModelShard(random, 150);
+    SteppedNode node = new SteppedNode(random, 3 * TINY_HEAP);
+    try (ShardIndex index = node.open(root)) {
+      int leaves = 0;
+      for (int second = 0; second < 30 || leaves < 2; second++) {
+        ViewCheck check = advance(index, shard.change(400));
+        leaves = check.view().reader().leaves().size();
+        check.run(shard);
+        check.view().release();
+        node.step();
+        assertThat(second).isLessThan(200);
+      }
+      assertThat(files(root.resolve("text"))).isEmpty();
+      for (int second = 0; second < 20; second++) {
+        node.step();
+        index.tidy();
+      }
+      assertThat(files(root.resolve("text"))).isNotEmpty();
+      advance(index, shard.change(0)).run(shard);
+    }
+  }
+
+  @Test
   void aQuietIndexCleansItsLogsTightly() throws IOException {
     Random random = new Random(19);
     ModelShard shard = new ModelShard(random, 1000);

@@ -20,13 +20,13 @@ final class MergeChoice {
    * A segment that lost its docs this quickly will soon lose the rest, and whatever is rewritten of
    * it is written in vain. So it is left until it is nearly empty.
    */
-  private static final Duration YOUTH = Duration.ofSeconds(45);
+  private static final Duration YOUTH = Duration.ofSeconds(100);
 
   /**
    * A merge reads every term and posting of its sources, replaced or not. Past this share, it is
    * cheaper to index the few documents that are left again.
    */
-  private static final double REPLACED_SHARE_OF_A_SPENT_SEGMENT = 0.87;
+  private static final double REPLACED_SHARE_OF_A_SPENT_SEGMENT = 0.86;
 
   private static final int MOST_DOCS_LEFT_IN_A_SPENT_SEGMENT = 20_000;
 

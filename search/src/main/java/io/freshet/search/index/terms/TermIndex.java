@@ -47,6 +47,8 @@ public final class TermIndex implements Closeable {
   private final List<Rewrite> drains = new ArrayList<>();
   private final List<Rewrite> merges = new ArrayList<>();
 
+  private final RestingOverlays resting = new RestingOverlays();
+  private long upkeepNanos;
   private int nextId = 1;
   private long rewrites;
   private final DrainTiming timing = new DrainTiming();
@@ -105,9 +107,9 @@ public final class TermIndex implements Closeable {
   }
 
   /** Replaces the item's document by an empty one, to which text or keywords are then added. */
-  public void startDocument(int ordinal, boolean show) throws IOException {
+  public void startDocument(int ordinal, boolean show) {
     if (segments.getLast().maxDoc() >= PostingPool.MAX_DOCS) {
-      drain();
+      closeOverlay();
     }
     discard(ordinal);
     Segment overlay = segments.getLast();
@@ -180,25 +182,23 @@ public final class TermIndex implements Closeable {
     return overlay().bytes(segments.getLast().maxDoc());
   }
 
-  /** Starts a new overlay, and has the old one written to the disk. */
-  public void drain() throws IOException {
-    drain(overlay().successorWhenFull());
+  /** Starts a new overlay. The old one is written to the disk, unless it empties first. */
+  public void closeOverlay() {
+    resting.add(segments.getLast(), upkeepNanos);
+    startOverlay(overlay().successorWhenFull());
   }
 
-  private void drain(Overlay next) throws IOException {
-    installEnded(drains);
+  private void drain(Segment closed) throws IOException {
+    if (closed.currentCount() == 0) {
+      retire(closed);
+      return;
+    }
     if (drains.size() == MAX_DRAINS) {
       install(drains.removeLast());
     }
-    Segment full = segments.getLast();
-    startOverlay(next);
-    if (full.currentCount() == 0) {
-      retire(full);
-    } else {
-      drains.add(
-          rewrite(
-              drains.isEmpty() ? space.lanes().drains() : space.lanes().urgent(), List.of(full)));
-    }
+    drains.add(
+        rewrite(
+            drains.isEmpty() ? space.lanes().drains() : space.lanes().urgent(), List.of(closed)));
   }
 
   private void startOverlay(Overlay overlay) {
@@ -206,13 +206,26 @@ public final class TermIndex implements Closeable {
     segments.add(new Segment(nextId++, overlay, new int[0]));
   }
 
-  /** Takes in the drains and merges that have ended, and starts those that are due. */
-  public void upkeep(long nowNanos) throws IOException {
+  /**
+   * Takes in the drains and merges that have ended, and starts those that are due.
+   *
+   * @param restingBytes the most heap that full overlays may take before they are drained
+   */
+  public void upkeep(long nowNanos, long restingBytes) throws IOException {
+    upkeepNanos = nowNanos;
     segments.forEach(segment -> segment.seenAt(nowNanos));
-    if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
-      drain(timing.isIdle() ? new Overlay() : overlay().successor(!timing.isQuiet()));
-    }
     installEnded(drains);
+    if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
+      Segment closed = segments.getLast();
+      startOverlay(timing.isIdle() ? new Overlay() : overlay().successor(!timing.isQuiet()));
+      drain(closed);
+    }
+    if (drains.size() < MAX_DRAINS || resting.bytes() > restingBytes) {
+      Segment due = resting.takeDue(nowNanos, restingBytes);
+      if (due != null) {
+        drain(due);
+      }
+    }
     installEnded(merges);
     if (segments.size() > MAX_SEGMENTS && !merges.isEmpty()) {
       install(merges.removeLast());
@@ -236,7 +249,7 @@ public final class TermIndex implements Closeable {
    * less than a merge would cost.
    */
   public int[] stragglers(int most) {
-    return notBeingMerged().stream()
+    return Stream.concat(resting.all().stream(), notBeingMerged().stream())
         .filter(segment -> segment.currentCount() > 0 && MergeChoice.isSpent(segment))
         .findFirst()
         .map(segment -> segment.currentItems(most))
