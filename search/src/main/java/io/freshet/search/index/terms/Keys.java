@@ -77,8 +77,9 @@ final class Keys {
   static int hash(long[] keys, int at) {
     long hash = SEED + length(keys, at);
     for (int i = at + 1, end = at + size(length(keys, at)); i < end; i++) {
-      hash = (hash ^ keys[i]) * MULTIPLIER;
-      hash ^= hash >>> 32;
+      // Both halves of the product, or a difference in the top bit could be cancelled by the next.
+      long mixed = hash ^ keys[i];
+      hash = (mixed * MULTIPLIER) ^ Math.unsignedMultiplyHigh(mixed, MULTIPLIER);
     }
     return (int) ((hash * MULTIPLIER) >>> 32);
   }
