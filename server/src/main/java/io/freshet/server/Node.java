@@ -63,7 +63,7 @@ public final class Node {
     new Auditor(env, view, staging, search);
     QueryServer server = new QueryServer(env, search);
     queries = new QueryCoordinator(env, view, control.cuts(), staging::settle);
-    new Rehearsal(loop, view, server, queries, search::items).start();
+    new Rehearsal(loop, server, queries, search::items).start();
   }
 
   public Consensus consensus() {

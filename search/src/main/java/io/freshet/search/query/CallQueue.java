@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  * wait until its deadline, and none would be answered.
  */
 final class CallQueue {
-  private static final Duration LONG_WAIT = Duration.ofMillis(300);
+  private static final Duration LONG_WAIT = Duration.ofSeconds(1);
 
   private record Waiting(long sinceNanos, Deadline deadline, int lot, Runnable work) {}
 

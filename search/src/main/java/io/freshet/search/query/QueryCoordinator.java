@@ -15,6 +15,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.RequestParser;
@@ -24,11 +25,14 @@ import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +47,7 @@ public final class QueryCoordinator {
   private static final int MAX_OPEN_QUERIES = 8192;
 
   private final Loop loop;
+  private final NodeId self;
   private final ClusterView cluster;
   private final CutReader cuts;
   private final Tokens tokens;
@@ -58,6 +63,7 @@ public final class QueryCoordinator {
   public QueryCoordinator(Environment environment, ClusterView cluster, Cuts cuts, Tokens tokens) {
     this.tokens = tokens;
     this.loop = environment.loop();
+    this.self = environment.self();
     this.cluster = cluster;
     this.cuts = new CutReader(loop, cuts);
     this.replicas = new ReplicaChooser(environment);
@@ -67,6 +73,16 @@ public final class QueryCoordinator {
 
   /** Runs the search that {@code docs/search.md} describes. It parses on the calling thread. */
   public CompletableFuture<SearchResult> search(JsonNode body) {
+    return search(body, ShardsInPlay::of);
+  }
+
+  /** For a rehearsal, which should cost other nodes next to nothing. */
+  CompletableFuture<SearchResult> searchOwnShards(JsonNode body) {
+    return search(body, (_, map) -> ShardsInPlay.on(self, map));
+  }
+
+  private CompletableFuture<SearchResult> search(
+      JsonNode body, BiFunction<Search, ClusterMap, BitSet> shards) {
     ClusterMap map = cluster.map();
     Configuration configuration = map == null ? null : map.configuration();
     if (configuration == null) {
@@ -82,7 +98,13 @@ public final class QueryCoordinator {
         request.waitFor(),
         request.timeout(),
         attempt ->
-            new SearchRun(forIndexOf(attempt, request, body), replicas, leases, attempt).run());
+            new SearchRun(
+                    forIndexOf(attempt, request, body),
+                    replicas,
+                    leases,
+                    attempt,
+                    shards.apply(request.search(), attempt.map()))
+                .run());
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */

@@ -1,10 +1,5 @@
 package io.freshet.search.query;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Comparators;
-import io.freshet.control.ClusterMap;
-import io.freshet.control.ClusterView;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Futures;
@@ -17,22 +12,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs made-up searches until this node has answered a few thousand, whoever sent them. Until the
- * JVM has compiled the query code a search costs several times as much, and on a large index
- * viewers would overload a node that later serves them with ease. A small index needs none. On the
- * loop only.
+ * Runs made-up searches of its own shards, one at a time, until this node has answered a few
+ * thousand searches, whoever sent them. Until the JVM has compiled the query code a search costs
+ * several times as much, and on a large index viewers would overload a node that later serves them
+ * with ease. A small index needs none. On the loop only.
  */
 public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final int LEAST_ITEMS = 200_000;
-  private static final int SEARCHES = 3000;
+  private static final int SEARCHES = 5000;
   private static final int SEARCHES_A_SAMPLE = 500;
-  private static final int SAMPLE_RECORDS = 16;
+  private static final int SAMPLE_RECORDS = 48;
   private static final Duration LOOK_PERIOD = Duration.ofSeconds(3);
-  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+  private static final Duration PAUSE = Duration.ofMillis(2);
 
   private final Loop loop;
-  private final ClusterView cluster;
+
   private final QueryServer server;
   private final QueryCoordinator queries;
   private final LongSupplier items;
@@ -44,14 +39,10 @@ public final class Rehearsal {
   /**
    * @param items how many this node's search replicas hold
    */
-  public Rehearsal(
-      Loop loop,
-      ClusterView cluster,
-      QueryServer server,
-      QueryCoordinator queries,
-      LongSupplier items) {
+  public Rehearsal(Loop loop, QueryServer server, QueryCoordinator queries, LongSupplier items) {
+
     this.loop = loop;
-    this.cluster = cluster;
+
     this.server = server;
     this.queries = queries;
     this.items = items;
@@ -72,7 +63,7 @@ public final class Rehearsal {
 
   private CompletableFuture<Boolean> sampleAndRehearse() {
     return queries
-        .search(Json.MAPPER.createObjectNode().put("limit", SAMPLE_RECORDS))
+        .searchOwnShards(Json.MAPPER.createObjectNode().put("limit", SAMPLE_RECORDS))
         .handleAsync(
             (page, failure) -> {
               if (failure != null) {
@@ -93,20 +84,11 @@ public final class Rehearsal {
     } else if (++sent % SEARCHES_A_SAMPLE == 0) {
       takeSample();
     } else {
-      long began = loop.nanoTime();
-      queries
-          .search(searches.next())
-          .whenCompleteAsync(
-              (_, _) -> loop.schedule(pauseAfter(began), () -> rehearse(searches)), loop);
-    }
-  }
 
-  /** A search visits many nodes, so all nodes' searches together leave each one mostly free. */
-  private Duration pauseAfter(long beganNanos) {
-    ClusterMap map = requireNonNull(cluster.map());
-    int visited = Math.ceilDiv(map.nodes().size(), map.placement(0).search().size());
-    return Comparators.min(
-        Duration.ofNanos((loop.nanoTime() - beganNanos) * visited / 2), LONGEST_PAUSE);
+      queries
+          .searchOwnShards(searches.next())
+          .whenCompleteAsync((_, _) -> loop.schedule(PAUSE, () -> rehearse(searches)), loop);
+    }
   }
 
   private boolean isOver() {

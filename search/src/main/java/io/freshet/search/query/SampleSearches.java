@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
@@ -19,9 +21,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class SampleSearches {
   private static final int MOST_WORDS = 3;
 
-  private record Value(String field, FieldType type, Object value) {}
+  private record Value(String field, Object value) {}
 
-  private final List<Value> values = new ArrayList<>();
+  private final ListMultimap<FieldType, Value> values = ArrayListMultimap.create();
+  private final List<Value> sharedKeywords;
   private final RandomGenerator random;
 
   SampleSearches(Configuration configuration, List<ItemRecord> records, RandomGenerator random) {
@@ -32,11 +35,17 @@ final class SampleSearches {
         for (FieldSpec field : group.fields()) {
           Object value = fields == null || !field.indexed() ? null : fields.get(field.id());
           if (value != null) {
-            values.add(new Value(group.name() + "." + field.name(), field.type(), value));
+            values.put(field.type(), new Value(group.name() + "." + field.name(), value));
           }
         }
       }
     }
+    List<Value> keywords = values.get(FieldType.KEYWORD);
+    sharedKeywords =
+        keywords.stream()
+            .distinct()
+            .filter(keyword -> Collections.frequency(keywords, keyword) > 1)
+            .toList();
   }
 
   /**
@@ -45,7 +54,7 @@ final class SampleSearches {
   JsonNode next() {
     ObjectNode search = Json.MAPPER.createObjectNode();
     ObjectNode filter = search.putObject("filter");
-    any(FieldType.KEYWORD).ifPresent(keyword -> filter.set(keyword.field(), json(keyword)));
+    keyword().ifPresent(keyword -> filter.set(keyword.field(), json(keyword)));
     any(FieldType.LONG)
         .filter(_ -> oneIn(3))
         .ifPresent(number -> filter.putObject(number.field()).set("lte", json(number)));
@@ -77,11 +86,19 @@ final class SampleSearches {
         " ", words.subList(0, Math.min(words.size(), 1 + random.nextInt(MOST_WORDS))));
   }
 
+  /**
+   * Mostly one that several records share, such as a category. A rare one leaves little to rank.
+   */
+  private Optional<Value> keyword() {
+    return sharedKeywords.isEmpty() || oneIn(8) ? any(FieldType.KEYWORD) : anyOf(sharedKeywords);
+  }
+
   private Optional<Value> any(FieldType type) {
-    List<Value> typed = values.stream().filter(value -> value.type() == type).toList();
-    return typed.isEmpty()
-        ? Optional.empty()
-        : Optional.of(typed.get(random.nextInt(typed.size())));
+    return anyOf(values.get(type));
+  }
+
+  private Optional<Value> anyOf(List<Value> some) {
+    return some.isEmpty() ? Optional.empty() : Optional.of(some.get(random.nextInt(some.size())));
   }
 
   private boolean oneIn(int times) {

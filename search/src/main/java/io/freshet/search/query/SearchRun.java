@@ -43,11 +43,16 @@ final class SearchRun {
   private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
   private final ViewLeases.Lease lease;
 
-  SearchRun(SearchRequest request, ReplicaChooser replicas, ViewLeases leases, Attempt attempt) {
+  SearchRun(
+      SearchRequest request,
+      ReplicaChooser replicas,
+      ViewLeases leases,
+      Attempt attempt,
+      BitSet shards) {
     this.request = request;
     this.replicas = replicas;
     this.attempt = attempt;
-    this.shards = ShardsInPlay.of(request.search(), attempt.map());
+    this.shards = shards;
     this.lease = leases.new Lease(attempt, shards);
   }
 

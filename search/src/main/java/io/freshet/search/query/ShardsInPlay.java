@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.ItemId;
+import io.freshet.runtime.NodeId;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.Search;
 import java.util.BitSet;
@@ -21,6 +22,15 @@ final class ShardsInPlay {
     if (shards.isEmpty()) {
       shards.set(0, map.shards().size());
     }
+    return shards;
+  }
+
+  /** Those that a node holds. */
+  static BitSet on(NodeId node, ClusterMap map) {
+    BitSet shards = new BitSet();
+    map.shards().stream()
+        .filter(at -> at.search().contains(node))
+        .forEach(at -> shards.set(at.shard()));
     return shards;
   }
 

@@ -27,7 +27,7 @@ class CallQueueTest {
   void afterALongWaitSearchesGoByLot() {
     search(3, 5000);
     search(2, 5000);
-    clock.set(Duration.ofSeconds(1).toNanos());
+    clock.set(Duration.ofSeconds(2).toNanos());
     search(1, 5000);
     assertThat(runAll(3)).containsExactly("lot 1", "lot 2", "lot 3");
   }
@@ -37,7 +37,7 @@ class CallQueueTest {
     search(3, 500);
     search(2, 5000);
     search(1, 5000);
-    clock.set(Duration.ofSeconds(1).toNanos());
+    clock.set(Duration.ofSeconds(2).toNanos());
     assertThat(runAll(3)).containsExactly("lot 3", "lot 1", "lot 2");
   }
 

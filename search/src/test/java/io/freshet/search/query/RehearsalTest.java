@@ -68,8 +68,7 @@ class RehearsalTest {
   void itWaitsForALargeIndexAndThenEnds() {
     TestCluster.Node node = cluster.nodes.getFirst();
     AtomicLong items = new AtomicLong(199_999);
-    new Rehearsal(node.process.environment().loop(), cluster, node.server, node.queries, items::get)
-        .start();
+    new Rehearsal(node.process.environment().loop(), node.server, node.queries, items::get).start();
     cluster.world.runFor(Duration.ofMinutes(1));
     assertThat(node.server.searches()).isZero();
     IntStream.range(0, 100).forEach(_ -> cluster.search("{}"));
@@ -77,6 +76,6 @@ class RehearsalTest {
 
     items.incrementAndGet();
     cluster.world.runFor(Duration.ofMinutes(5));
-    assertThat(node.server.searches()).isBetween(3090L, 3101L);
+    assertThat(node.server.searches()).isBetween(5080L, 5101L);
   }
 }
