@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.Workers;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
@@ -40,6 +41,9 @@ public final class QueryServer {
 
   /** Each waiting call holds its views open, and past this many it would only wait too long. */
   private static final int MAX_OPEN_CALLS = 1024;
+
+  /** Past this many, more searches come than the node can run, and they must not delay writes. */
+  private static final int OVERLOAD_CALLS = 32;
 
   private final Environment environment;
   private final HeldViews views;
@@ -119,13 +123,16 @@ public final class QueryServer {
             open.decrementAndGet();
           }
         };
-    if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
+    boolean ranks = request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty();
+    if (ranks) {
       searches++;
       queue.addSearch(deadline, request.getLot(), work);
     } else {
       queue.addRead(work);
     }
-    environment.workers().queries().execute(() -> queue.take().run());
+    Workers workers = environment.workers();
+    (ranks && open.get() > OVERLOAD_CALLS ? workers.surplusQueries() : workers.queries())
+        .execute(() -> queue.take().run());
     return answer;
   }
 
