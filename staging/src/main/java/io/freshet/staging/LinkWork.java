@@ -34,6 +34,7 @@ final class LinkWork {
   void step() {
     Configuration configuration = shard.configuration();
     if (stopped
+        || shard.isClosed()
         || configuration == null
         || shard.linkedGroups().isEmpty()
         || shard.splits.isFilling()) {

@@ -65,7 +65,10 @@ final class ParentWork {
         pull.hasSeal() && !isSealedFor(pull) ? seal(pull) : completedFuture(true);
     return sealed
         .thenCompose(_ -> scan(pull))
-        .thenApply(fill -> ReadReply.newBuilder().setFill(finish(pull, fill)).build());
+        .thenApply(fill ->
+            shard.isClosed()
+                ? ReadReply.getDefaultInstance()
+                : ReadReply.newBuilder().setFill(finish(pull, fill)).build());
   }
 
   private CompletableFuture<Boolean> seal(Pull pull) {

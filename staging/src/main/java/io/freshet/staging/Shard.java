@@ -63,6 +63,7 @@ final class Shard implements StateMachine<List<ByteString>> {
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
+  private boolean closed;
   private long appliedIndex;
   private long items;
 
@@ -114,6 +115,11 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   long sequence() {
     return changes.head();
+  }
+
+  /** Its store may then be gone, though its leader has yet to notice that it no longer leads. */
+  boolean isClosed() {
+    return closed;
   }
 
   long items() {
@@ -219,6 +225,7 @@ final class Shard implements StateMachine<List<ByteString>> {
 
   @Override
   public CompletableFuture<Void> close() {
+    closed = true;
     return writeBack.close();
   }
 

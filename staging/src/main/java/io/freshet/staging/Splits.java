@@ -137,7 +137,7 @@ final class Splits {
   /** Call it at each tick, and when the shard's cut moves. */
   void step(int number) {
     Term term = terms.get(number);
-    if (term == null) {
+    if (term == null || term.leader.shard().isClosed()) {
       return;
     }
     report(term);
