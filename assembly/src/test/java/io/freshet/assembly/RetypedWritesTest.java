@@ -11,7 +11,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Transition;
-import io.freshet.staging.WriteRules;
+import io.freshet.staging.rules.WriteRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

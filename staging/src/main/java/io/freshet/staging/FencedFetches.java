@@ -10,6 +10,8 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.shard.RowFetcher;
+import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
 import java.time.Duration;

@@ -3,6 +3,8 @@ package io.freshet.staging;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.client.ReadReplies;
+import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.ExportCursor;
 import io.freshet.staging.wire.ReadReply;

@@ -10,6 +10,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
+import io.freshet.staging.rules.Parents;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -10,14 +10,21 @@ import io.freshet.staging.wire.Released;
 import io.freshet.staging.wire.Shortage;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
 
 /** The calls that staging replicas answer, and the signals that they exchange with assemblers. */
 public final class StagingMethods {
+  /** How long a leader lets a live write wait for the log before it is throttled. */
+  public static final Duration LIVE_WAIT = Duration.ofMillis(400);
+
+  /** The same for bulk rows. */
+  public static final Duration BULK_WAIT = Duration.ofSeconds(3);
+
   public static final Rpc.Signal<Noticed> NOTICED =
       new Rpc.Signal<>("staging.noticed", Noticed.parser());
   public static final Rpc.Signal<Released> RELEASED =
       new Rpc.Signal<>("staging.released", Released.parser());
-  static final Rpc.Signal<Shortage> SHORTAGE =
+  public static final Rpc.Signal<Shortage> SHORTAGE =
       new Rpc.Signal<>("staging.shortage", Shortage.parser());
 
   /** Any replica at or past the fence answers. */
@@ -28,25 +35,25 @@ public final class StagingMethods {
   public static final Rpc.Method<FetchRequest, FetchReply> CATCH_UP =
       new Rpc.Method<>("staging.catch-up", FetchRequest.parser(), FetchReply.parser(), true);
 
-  static final Rpc.Method<WriteRequest, WriteReply> WRITE =
+  public static final Rpc.Method<WriteRequest, WriteReply> WRITE =
       new Rpc.Method<>("staging.write", WriteRequest.parser(), WriteReply.parser());
-  static final Rpc.Method<WriteRequest, WriteReply> WRITE_BULK =
+  public static final Rpc.Method<WriteRequest, WriteReply> WRITE_BULK =
       new Rpc.Method<>("staging.write-bulk", WriteRequest.parser(), WriteReply.parser(), true);
-  static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
-  static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
-  static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
-  static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
-  static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
+  public static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
   static final Rpc.Method<ReadRequest, ReadReply> EXPORT = read("staging.export", true);
-  static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
-  static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
-  static final Rpc.Method<ReadRequest, ReadReply> AGE = read("staging.age", false);
-  static final Rpc.Method<ReadRequest, ReadReply> LETTERS = read("staging.letters", true);
-  static final Rpc.Method<ReadRequest, ReadReply> LETTER_COUNT =
+  public static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> AGE = read("staging.age", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> LETTERS = read("staging.letters", true);
+  public static final Rpc.Method<ReadRequest, ReadReply> LETTER_COUNT =
       read("staging.letter-count", false);
-  static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
 
-  static final Rpc.Method<ReadRequest, ReadReply> PULL = read("staging.pull", true);
+  public static final Rpc.Method<ReadRequest, ReadReply> PULL = read("staging.pull", true);
 
   private StagingMethods() {}
 

@@ -7,8 +7,8 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 
 /** A small configuration, and short ways to write changes to it. */
-final class Fixtures {
-  static final Configuration CONFIGURATION =
+public final class Fixtures {
+  public static final Configuration CONFIGURATION =
       Configuration.parse(
           """
           owner: catalog
@@ -25,19 +25,19 @@ final class Fixtures {
               derive: {from: [catalog.title], url: "http://127.0.0.1:9/tokens"}
               fields: {tokens: keyword}
           """);
-  static final int CATALOG = 0;
-  static final int MODERATION = 1;
-  static final int ENGAGEMENT = 2;
-  static final int TOKENS = 3;
-  static final ItemId A = ItemId.of("a");
+  public static final int CATALOG = 0;
+  public static final int MODERATION = 1;
+  public static final int ENGAGEMENT = 2;
+  public static final int TOKENS = 3;
+  public static final ItemId A = ItemId.of("a");
 
   private Fixtures() {}
 
-  static Change put(int group, long version, Object... values) {
+  public static Change put(int group, long version, Object... values) {
     return new Change.Put(A, group, Version.of(version), Fields.of(values));
   }
 
-  static Change.WriterSeq once(long seq) {
+  public static Change.WriterSeq once(long seq) {
     return new Change.WriterSeq("w", seq);
   }
 }

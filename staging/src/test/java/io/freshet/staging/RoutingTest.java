@@ -55,7 +55,7 @@ class RoutingTest {
       assertThat(writeToAllShards(Origin.bulk("job"), version))
           .noneMatch(result -> result.outcome().isFailure());
     }
-    assertThat(cluster.world.now().minus(cutAt)).isLessThan(Admission.BULK_WAIT);
+    assertThat(cluster.world.now().minus(cutAt)).isLessThan(StagingMethods.BULK_WAIT);
   }
 
   @Test
@@ -65,6 +65,7 @@ class RoutingTest {
 
     assertThat(writeToAllShards(Origin.bulk("job"), 1))
         .noneMatch(result -> result.outcome().isFailure());
-    assertThat(cluster.world.now().minus(frozenAt)).isLessThan(Admission.BULK_WAIT.dividedBy(2));
+    assertThat(cluster.world.now().minus(frozenAt))
+        .isLessThan(StagingMethods.BULK_WAIT.dividedBy(2));
   }
 }

@@ -12,6 +12,8 @@ import io.freshet.model.Outcome;
 import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.staging.shard.MovingKeys;
+import io.freshet.staging.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +66,7 @@ class SplitTest {
       Shard machine = cluster.machine(shard);
       cluster.world.await(machine.writeBack());
       List<byte[]> keys = new ArrayList<>();
-      machine.store.scan(new byte[] {1}, null, (key, _) -> keys.add(key));
+      machine.store().scan(new byte[] {1}, null, (key, _) -> keys.add(key));
       assertThat(keys.stream().filter(RowKeys::isRow).map(RowKeys::idOfRow)).isEqualTo(own);
       assertThat(keys)
           .as("a row and a large value for each item, and the state")
@@ -147,7 +149,7 @@ class SplitTest {
     for (int shards = 4; shards <= 6; shards++) {
       int child = shards - 1;
       cluster.requestShards(shards);
-      cluster.world.runUntil(() -> cluster.machine(child - 3).splits.handovers() > 0);
+      cluster.world.runUntil(() -> cluster.machine(child - 3).splits().handovers() > 0);
       Fields name = Fields.of("name " + shards);
       // The parent's home is not sealed in two of the three rounds, so this spreads before the
       // switch.

@@ -18,6 +18,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
+import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Released;
 import java.time.Duration;
 import java.util.Arrays;
@@ -123,7 +124,7 @@ final class StagingCluster {
   boolean isSplitInto(int shards) {
     return map().shards().size() == shards
         && IntStream.range(0, 3)
-            .noneMatch(shard -> machine(shard).splits.lineage().hasLeftoverItems());
+            .noneMatch(shard -> machine(shard).splits().lineage().hasLeftoverItems());
   }
 
   /** Node 0's replica. */

@@ -2,7 +2,7 @@ package io.freshet.server.resources;
 
 import com.google.common.collect.Comparators;
 import io.freshet.runtime.Environment;
-import io.freshet.staging.Room;
+import io.freshet.staging.leader.Room;
 import io.freshet.staging.wire.Shortage;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;

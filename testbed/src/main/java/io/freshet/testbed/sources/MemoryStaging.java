@@ -18,7 +18,7 @@ import io.freshet.sources.stream.MetadataLetters;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
-import io.freshet.staging.WriteRules;
+import io.freshet.staging.rules.WriteRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

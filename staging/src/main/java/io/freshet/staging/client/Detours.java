@@ -1,0 +1,62 @@
+package io.freshet.staging.client;
+
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.ReadRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Knows which nodes this one cannot reach, so that calls to a leader behind a cut link go round at
+ * once. Without that, each call would first wait out its timeout, and work that makes one call
+ * after another, as a fan-out does, would all but stop. It runs on the loop, and costs nothing
+ * while calls are answered promptly.
+ */
+final class Detours {
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(600);
+
+  /** No node leads this shard, so each answers at once. */
+  private static final ReadRequest PROBE = ReadRequest.newBuilder().setShard(-1).build();
+
+  private final Environment env;
+  private final Consumer<NodeId> onSilence;
+  private final Set<NodeId> silent = new TreeSet<>();
+  private final Set<NodeId> probing = new HashSet<>();
+
+  /**
+   * @param onSilence hears of each probe that got no answer
+   */
+  Detours(Environment env, Consumer<NodeId> onSilence) {
+    this.env = env;
+    this.onSilence = onSilence;
+  }
+
+  boolean isSilent(NodeId node) {
+    return silent.contains(node);
+  }
+
+  /** Tells a node that is slow to answer a call from one that cannot be heard. */
+  void probe(NodeId node) {
+    if (node.equals(env.self()) || !probing.add(node)) {
+      return;
+    }
+    Futures.guard(
+        env.loop(),
+        env.rpc()
+            .call(node, StagingMethods.HEAD, PROBE, PROBE_TIMEOUT)
+            .handle((_, failure) -> {
+              probing.remove(node);
+              if (failure == null) {
+                return silent.remove(node);
+              }
+              silent.add(node);
+              onSilence.accept(node);
+              return true;
+            }));
+  }
+}

@@ -1,0 +1,196 @@
+package io.freshet.staging.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.wire.Redirect;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a call to a shard's leader, whoever that is by now. This is the one place that retries. */
+final class LeaderRouter {
+  /** Long enough for a failover, and short enough that a caller hears of an outage promptly. */
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+  private static final int PAUSE_MILLIS = 20;
+
+  /**
+   * One call.
+   *
+   * @param relayed the request in the form that asks a follower to pass it on
+   * @param timeout for each attempt
+   * @param repeatable whether it may be sent again when an attempt's fate is unknown
+   * @param redirect the reply's redirect, if it is one
+   */
+  record Call<Q extends MessageLite, R extends MessageLite>(
+      int shard,
+      Rpc.Method<Q, R> method,
+      Q request,
+      Supplier<Q> relayed,
+      Duration timeout,
+      boolean repeatable,
+      Function<R, @Nullable Redirect> redirect) {}
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final IntFunction<@Nullable NodeId> knownLocally;
+  private final Map<Integer, NodeId> guesses = new HashMap<>();
+  private final Set<Delivery<?, ?>> underWay = new LinkedHashSet<>();
+  private final Detours detours;
+
+  LeaderRouter(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLocally) {
+    this.env = env;
+    this.cluster = cluster;
+    this.knownLocally = knownLocally;
+    this.detours =
+        new Detours(env, silent -> List.copyOf(underWay).forEach(call -> call.giveUpOn(silent)));
+    env.loop().repeat(WATCH_PERIOD, () -> List.copyOf(underWay).forEach(Delivery::watch));
+  }
+
+  /** Any thread may call. Fails with {@link UnavailableException}. */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(Call<Q, R> call) {
+    Delivery<Q, R> delivery = new Delivery<>(call);
+    env.loop().execute(delivery::attempt);
+    return delivery.result;
+  }
+
+  /** One call's attempts. */
+  private final class Delivery<Q extends MessageLite, R extends MessageLite> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final Call<Q, R> call;
+    private final long deadline = env.loop().nanoTime() + PATIENCE.toNanos();
+    private CompletableFuture<R> reply = new CompletableFuture<>();
+    private NodeId target = env.self();
+    private NodeId meant = env.self();
+    private boolean relayFailed;
+    private @Nullable NodeId unreachable;
+    private @Nullable NodeId leaderWhenSent;
+    private boolean aliveWhenSent;
+    private long sentAtNanos;
+    private int tries;
+
+    Delivery(Call<Q, R> call) {
+      this.call = call;
+    }
+
+    void attempt() {
+      ClusterMap map = cluster.map();
+      if (map == null || call.shard() < 0 || call.shard() >= map.placements().size()) {
+        result.completeExceptionally(
+            new UnavailableException("this node does not know shard " + call.shard() + " yet"));
+        return;
+      }
+      List<NodeId> replicas = map.placement(call.shard()).staging();
+      leaderWhenSent = knownLocally.apply(call.shard());
+      target =
+          leaderWhenSent != null
+              ? leaderWhenSent
+              : guesses.getOrDefault(call.shard(), replicas.getFirst());
+      // Only the link to the leader may be down, so every other try goes by way of another replica.
+      meant = target;
+      if (detours.isSilent(meant)) {
+        detours.probe(meant);
+      }
+      boolean relay = meant.equals(unreachable) || (detours.isSilent(meant) && !relayFailed);
+      if (relay) {
+        target = another(replicas);
+        unreachable = null;
+      }
+      aliveWhenSent = map.isAlive(meant);
+      sentAtNanos = env.loop().nanoTime();
+      reply = new CompletableFuture<>();
+      Futures.forward(
+          env.rpc()
+              .call(
+                  target,
+                  call.method(),
+                  relay ? call.relayed().get() : call.request(),
+                  call.timeout()),
+          reply);
+      underWay.add(this);
+      Futures.guard(
+          env.loop(),
+          reply.handle((answer, failure) -> {
+            underWay.remove(this);
+            Redirect redirect = failure == null ? call.redirect().apply(answer) : null;
+            if (failure == null && redirect == null) {
+              return result.complete(answer);
+            }
+            unreachable = failure != null && !relay ? target : unreachable;
+            relayFailed = relay;
+            guessAgain(redirect, replicas);
+            return retry(failure);
+          }));
+    }
+
+    void watch() {
+      if (env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos()) {
+        detours.probe(target);
+        giveUpOnLostLeader();
+      }
+    }
+
+    void giveUpOn(NodeId silent) {
+      if (call.repeatable() && target.equals(silent)) {
+        reply.completeExceptionally(new UnavailableException(target + " does not answer"));
+      }
+    }
+
+    /**
+     * A frozen leader never answers, and the news of its successor comes sooner than the timeout.
+     */
+    private void giveUpOnLostLeader() {
+      NodeId leader = knownLocally.apply(call.shard());
+      boolean deposed = leader != null && !leader.equals(leaderWhenSent) && !leader.equals(meant);
+      boolean died =
+          aliveWhenSent && leader == null && !requireNonNull(cluster.map()).isAlive(meant);
+      if (call.repeatable() && (deposed || died)) {
+        reply.completeExceptionally(new UnavailableException(meant + " no longer leads it"));
+      }
+    }
+
+    private void guessAgain(@Nullable Redirect redirect, List<NodeId> replicas) {
+      if (redirect != null && !redirect.getLeader().isEmpty()) {
+        guesses.put(call.shard(), new NodeId(redirect.getLeader()));
+      } else if (target.equals(guesses.getOrDefault(call.shard(), target))) {
+        guesses.put(call.shard(), another(replicas));
+      }
+    }
+
+    /** The next replica after the target. This node's own is of no use as a way round. */
+    private NodeId another(List<NodeId> replicas) {
+      int next = replicas.indexOf(target) + 1;
+      return replicas.get(
+          (replicas.get(next % replicas.size()).equals(env.self()) ? next + 1 : next)
+              % replicas.size());
+    }
+
+    private boolean retry(@Nullable Throwable failure) {
+      if ((failure != null && !call.repeatable()) || env.loop().nanoTime() - deadline > 0) {
+        String why = failure == null ? "it has no leader" : Futures.cause(failure).getMessage();
+        return result.completeExceptionally(
+            new UnavailableException("shard " + call.shard() + " is unavailable: " + why));
+      }
+      int pause = tries++ == 0 ? 0 : PAUSE_MILLIS + env.loop().random().nextInt(PAUSE_MILLIS);
+      env.loop().schedule(Duration.ofMillis(pause), this::attempt);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.freshet.staging.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ItemId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.LetterStore;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.LetterBatch;
+import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reaches the shard that holds a source's dead letters. */
+final class LetterClient implements LetterStore {
+  /** Letters take their turns as one more source of live writes, so a flood crowds none out. */
+  private static final String LANE = "dead letters";
+
+  private final StagingClient staging;
+  private final ClusterView cluster;
+
+  LetterClient(StagingClient staging, ClusterView cluster) {
+    this.staging = staging;
+    this.cluster = cluster;
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> keep(String source, List<Entry> letters) {
+    LetterBatch.Builder batch = LetterBatch.newBuilder().setSource(source);
+    letters.forEach(letter ->
+        batch.addKeepBuilder().setPosition(letter.position()).setContent(letter.content()));
+    return write(batch.build())
+        .thenApply(in -> {
+          List<Entry> stored = new ArrayList<>();
+          while (in.hasMore()) {
+            Entry sent = letters.get(stored.size());
+            byte[] held = in.sized();
+            stored.add(
+                held.length == 0 ? sent : new Entry(sent.position(), ByteString.copyFrom(held)));
+          }
+          return stored;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> remove(String source, List<String> positions) {
+    return write(LetterBatch.newBuilder().setSource(source).addAllRemove(positions).build())
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Optional<Entry>> get(String source, String position) {
+    return position.isEmpty()
+        ? completedFuture(Optional.empty())
+        : from(source, position, 1)
+            .thenApply(
+                next -> next.stream().filter(entry -> entry.position().equals(position)).findAny());
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> list(String source, String after, int limit) {
+    return from(source, after + '\0', limit);
+  }
+
+  @Override
+  public CompletableFuture<Size> size(String source) {
+    return read(source, "", 0).thenApply(LetterClient::readSize);
+  }
+
+  private CompletableFuture<List<Entry>> from(String source, String position, int limit) {
+    return read(source, position, limit)
+        .thenApply(in -> {
+          var _ = readSize(in);
+          List<Entry> entries = new ArrayList<>();
+          while (in.hasMore()) {
+            entries.add(new Entry(in.string(), ByteString.copyFrom(in.sized())));
+          }
+          return entries;
+        });
+  }
+
+  private static Size readSize(ByteReader in) {
+    return new Size(in.varint(), in.varint());
+  }
+
+  private CompletableFuture<ByteReader> read(String source, String from, int limit) {
+    int shard = shardOf(source);
+    return staging
+        .ask(
+            limit == 0 ? StagingMethods.LETTER_COUNT : StagingMethods.LETTERS,
+            ReadRequest.newBuilder()
+                .setShard(shard)
+                .setId(ByteString.copyFromUtf8(source))
+                .setPosition(from)
+                .setLimit(limit))
+        // A split may have moved the letters meanwhile.
+        .thenCompose(reply ->
+            shard == shardOf(source)
+                ? completedFuture(new ByteReader(reply.getPayload()))
+                : read(source, from, limit));
+  }
+
+  private CompletableFuture<ByteReader> write(LetterBatch letters) {
+    ClusterMap map = requireNonNull(cluster.map());
+    int shard = map.shardOf(ItemId.of(letters.getSource()));
+    WriteRequest request =
+        WriteRequest.newBuilder()
+            .setShard(shard)
+            .setSource(LANE)
+            .setBatch(
+                Batch.newBuilder()
+                    .setCount(1)
+                    .setSplits(map.sharding().splitsOf(shard))
+                    .setLetters(letters))
+            .build();
+    return staging
+        .send(request)
+        .thenApply(reply -> {
+          if (!reply.getThrottled().isEmpty()) {
+            throw new UnavailableException(
+                "the dead letters' shard is busy: " + reply.getThrottled());
+          }
+          return new ByteReader(reply.getDecisions());
+        });
+  }
+
+  private int shardOf(String source) {
+    return requireNonNull(cluster.map()).shardOf(ItemId.of(source));
+  }
+}

@@ -1,0 +1,86 @@
+package io.freshet.staging.client;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteReader;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.Staging;
+import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.Standing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes what a shard's leader answers to the reads of {@link Staging}. */
+public final class ReadReplies {
+  private ReadReplies() {}
+
+  public static Staging.Page toPage(ReadReply reply) {
+    List<Staging.Item> items = new ArrayList<>();
+    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+      items.add(new Staging.Item(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized())));
+    }
+    return new Staging.Page(items, reply.getSequence(), optionalId(reply.getNext()));
+  }
+
+  static List<Staging.Debt> toDebts(ReadReply reply) {
+    List<Staging.Debt> debts = new ArrayList<>();
+    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+      debts.add(
+          new Staging.Debt(
+              ItemId.fromUtf8(in.sized()),
+              Version.readFrom(in),
+              in.varint() == 1 ? Fields.wrap(in.sized()) : null));
+    }
+    return debts;
+  }
+
+  static Optional<List<Notice>> toNotices(ReadReply reply) {
+    List<Notice> notices = new ArrayList<>();
+    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+      notices.add(
+          new Notice(
+              in.varint(), ItemId.fromUtf8(in.sized()), in.varint32(), Version.readFrom(in)));
+    }
+    return reply.getTooOld() ? Optional.empty() : Optional.of(notices);
+  }
+
+  static Optional<Duration> toAge(ReadReply reply) {
+    ByteReader in = new ByteReader(reply.getPayload());
+    return in.hasMore() ? Optional.of(Duration.ofNanos(in.varint())) : Optional.empty();
+  }
+
+  static Staging.ShardStatus toStatus(int shard, ReadReply reply) {
+    Standing standing = reply.getStanding();
+    return new Staging.ShardStatus(
+        shard,
+        new NodeId(standing.getLeader()),
+        reply.getSequence(),
+        standing.getReleased(),
+        standing.getItems(),
+        standing.getConfiguration(),
+        durations(standing.getUnservedNanosMap()),
+        standing.getOwedMap(),
+        durations(standing.getOwedNanosMap()),
+        standing.getNoRoom(),
+        standing.hasLeftoverItems() ? standing.getLeftoverItems() : null);
+  }
+
+  private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {
+    return new TreeMap<>(Maps.transformValues(nanos, Duration::ofNanos));
+  }
+
+  /** An empty id on the wire means that there is none. */
+  public static @Nullable ItemId optionalId(ByteString id) {
+    return id.isEmpty() ? null : ItemId.fromUtf8(id.toByteArray());
+  }
+}

@@ -1,0 +1,299 @@
+package io.freshet.staging.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.control.ClusterMap;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Futures;
+import io.freshet.staging.Origin;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one {@code Staging.write} that go to one shard, on their way there. */
+final class ShardWrite {
+  private static final int MAX_REQUEST_BYTES = 512 << 10;
+  private static final int MAX_BULK_ROWS_PER_REQUEST = 256;
+
+  /** On top of the wait for admission. Past it the leader is taken for frozen. */
+  private static final Duration COMMIT_TIME = Duration.ofMillis(600);
+
+  /** What the shards of one write share. Each fills its own places in {@code results}. */
+  record Whole(
+      LeaderRouter router,
+      Switches switches,
+      Configuration configuration,
+      Origin origin,
+      List<? extends Change> changes,
+      WriteResult[] results) {}
+
+  /** The changes of one target must apply in their order. */
+  private record Target(ItemId id, int group) {}
+
+  /** One request's changes, with their places in the whole. */
+  private final class Part {
+    final ByteWriter encoded = new ByteWriter(1024);
+    final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
+    int count;
+    int urgent;
+    boolean repeatable = true;
+    boolean moved;
+
+    void add(int place, boolean isUrgent) {
+      Change change = whole.changes().get(place);
+      ChangeCodec.write(encoded, change);
+      places.add(place);
+      count++;
+      repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
+      urgent += isUrgent ? 1 : 0;
+    }
+
+    boolean isFull() {
+      return encoded.size() >= MAX_REQUEST_BYTES
+          || (whole.origin().bulk() && count == MAX_BULK_ROWS_PER_REQUEST);
+    }
+  }
+
+  private final Whole whole;
+  private final int shard;
+  private final int splits;
+  private final List<Part> parts = new ArrayList<>();
+
+  private ShardWrite(Whole whole, int shard, int splits) {
+    this.whole = whole;
+    this.shard = shard;
+    this.splits = splits;
+  }
+
+  /** Sorts some of a write's changes by shard, and encodes them. */
+  static List<ShardWrite> route(Whole whole, ClusterMap map, IntStream places) {
+    ShardWrite[] byShard = new ShardWrite[map.shards().size()];
+    List<ShardWrite> writes = new ArrayList<>();
+    places.forEach(place -> {
+      int shard = map.shardOf(whole.changes().get(place).id());
+      if (byShard[shard] == null) {
+        byShard[shard] = new ShardWrite(whole, shard, map.sharding().splitsOf(shard));
+        writes.add(byShard[shard]);
+      }
+      byShard[shard].add(place);
+    });
+    return writes;
+  }
+
+  /** Completes once each change has its result. Call it on the loop. */
+  static CompletableFuture<Void> sendAll(List<ShardWrite> writes) {
+    return CompletableFuture.allOf(
+        writes.stream().map(ShardWrite::send).toArray(CompletableFuture[]::new));
+  }
+
+  private void add(int place) {
+    add(place, !whole.origin().bulk() && isUrgent(whole.changes().get(place)));
+  }
+
+  private void add(int place, boolean urgent) {
+    if (parts.isEmpty() || parts.getLast().isFull()) {
+      parts.add(new Part());
+    }
+    parts.getLast().add(place, urgent);
+  }
+
+  private CompletableFuture<Boolean> send() {
+    if (parts.isEmpty()) {
+      return completedFuture(true);
+    }
+    CompletableFuture<?> sent =
+        whole.origin().bulk()
+            ? CompletableFuture.allOf(
+                parts.stream().map(this::send).toArray(CompletableFuture[]::new))
+            : sendInOrder(0);
+    return sent.thenCompose(
+        _ -> parts.stream().anyMatch(part -> part.moved) ? followSplit() : completedFuture(true));
+  }
+
+  /** Sends what a sealed shard refused again, by the next map. Without one, it stays throttled. */
+  private CompletableFuture<Boolean> followSplit() {
+    IntStream places = placesOf(parts.stream().filter(part -> part.moved).toList());
+    return whole
+        .switches()
+        .after(shard, splits)
+        .thenCompose(map -> sendAll(route(whole, map, places)))
+        .handle((_, _) -> true);
+  }
+
+  /** Once a part is refused, so are the later ones, or a change could overtake an earlier one. */
+  private CompletableFuture<Boolean> sendInOrder(int index) {
+    return send(parts.get(index))
+        .thenCompose(refusal -> {
+          if (refusal.isEmpty()) {
+            return index + 1 == parts.size() ? completedFuture(true) : sendAfter(index);
+          }
+          List<Part> refused = parts.subList(index, parts.size());
+          refused.stream().skip(1).forEach(part -> refuse(part, refusal.get()));
+          boolean moved = refused.getFirst().moved;
+          refused.forEach(part -> part.moved = moved);
+          return refusal.get().outcome() == Outcome.THROTTLED && !moved
+              ? sendUrgentOnly(refused)
+              : completedFuture(true);
+        });
+  }
+
+  /** A change that the leader had no {@code Room} for holds back the later ones of its target. */
+  private CompletableFuture<Boolean> sendAfter(int index) {
+    Map<Target, WriteResult> waiting = new HashMap<>();
+    placesOf(List.of(parts.get(index)))
+        .filter(place -> whole.results()[place].outcome() == Outcome.THROTTLED)
+        .forEach(place -> waiting.put(target(place), whole.results()[place]));
+    if (waiting.isEmpty()) {
+      return sendInOrder(index + 1);
+    }
+    ShardWrite rest = new ShardWrite(whole, shard, splits);
+    placesOf(parts.subList(index + 1, parts.size()))
+        .forEach(place -> {
+          WriteResult refusal = isDelete(place) ? null : waiting.get(target(place));
+          if (refusal == null) {
+            rest.add(place);
+          } else {
+            whole.results()[place] = refusal;
+          }
+        });
+    return rest.send();
+  }
+
+  /**
+   * Takedowns and deletes go through even when the changes beside them are throttled. A takedown
+   * takes along the earlier changes of its target, whose resend could otherwise undo it.
+   */
+  private CompletableFuture<Boolean> sendUrgentOnly(List<Part> refused) {
+    if (refused.stream().allMatch(part -> part.urgent == part.count)) {
+      return completedFuture(true);
+    }
+    Map<Target, Integer> lastTakedown = new HashMap<>();
+    placesOf(refused)
+        .filter(place -> !isDelete(place) && isUrgent(whole.changes().get(place)))
+        .forEach(place -> lastTakedown.put(target(place), place));
+    ShardWrite urgent = new ShardWrite(whole, shard, splits);
+    placesOf(refused)
+        .filter(place -> isDelete(place) || place <= lastTakedown.getOrDefault(target(place), -1))
+        .forEach(place -> urgent.add(place, true));
+    return urgent.send();
+  }
+
+  private static IntStream placesOf(List<Part> some) {
+    return some.stream().flatMapToInt(part -> part.places.build().stream());
+  }
+
+  private Target target(int place) {
+    Change change = whole.changes().get(place);
+    return new Target(change.id(), change.group());
+  }
+
+  private boolean isDelete(int place) {
+    return whole.changes().get(place) instanceof Change.Delete;
+  }
+
+  /** Gives the refusal, if the part as a whole was refused. */
+  private CompletableFuture<Optional<WriteResult>> send(Part part) {
+    WriteRequest request =
+        WriteRequest.newBuilder()
+            .setShard(shard)
+            .setConfiguration(whole.configuration().version())
+            .setSource(whole.origin().source())
+            .setUrgent(part.urgent)
+            .setBatch(
+                Batch.newBuilder()
+                    .setBulk(whole.origin().bulk())
+                    .setCount(part.count)
+                    .setSplits(splits)
+                    .setChanges(part.encoded.toByteString()))
+            .build();
+    return whole
+        .router()
+        .call(call(request, part.repeatable))
+        .handle((reply, failure) -> {
+          if (failure != null) {
+            return refuse(
+                part,
+                WriteResult.refused(
+                    Outcome.UNAVAILABLE, String.valueOf(Futures.cause(failure).getMessage())));
+          }
+          if (!reply.getThrottled().isEmpty()) {
+            part.moved = reply.getMoved();
+            return refuse(
+                part,
+                WriteResult.refused(
+                    Outcome.THROTTLED, "shard " + shard + " is busy: " + reply.getThrottled()));
+          }
+          ByteReader decisions = new ByteReader(reply.getDecisions());
+          part.places
+              .build()
+              .forEach(place ->
+                  whole.results()[place] =
+                      ChangeCodec.readResult(decisions, tokenShard(place), reply.getSequence()));
+          return Optional.empty();
+        });
+  }
+
+  private int tokenShard(int place) {
+    return Parents.isParent(whole.changes().get(place).id()) ? shard + Parents.SPREAD_TOKEN : shard;
+  }
+
+  static LeaderRouter.Call<WriteRequest, WriteReply> call(
+      WriteRequest request, boolean repeatable) {
+    boolean bulk = request.getBatch().getBulk();
+    Duration timeout =
+        (bulk ? StagingMethods.BULK_WAIT : StagingMethods.LIVE_WAIT).plus(COMMIT_TIME);
+    return new LeaderRouter.Call<>(
+        request.getShard(),
+        bulk ? StagingMethods.WRITE_BULK : StagingMethods.WRITE,
+        request,
+        () -> request.toBuilder().setRelay(true).build(),
+        timeout,
+        repeatable,
+        ShardWrite::redirectOf);
+  }
+
+  private static @Nullable Redirect redirectOf(WriteReply reply) {
+    return reply.hasRedirect() ? reply.getRedirect() : null;
+  }
+
+  private Optional<WriteResult> refuse(Part part, WriteResult refusal) {
+    part.places.build().forEach(place -> whole.results()[place] = refusal);
+    return Optional.of(refusal);
+  }
+
+  private boolean isUrgent(Change change) {
+    GroupSpec group = whole.configuration().group(change.group());
+    return change instanceof Change.Delete
+        || (group != null
+            && group.canHide()
+            && switch (change) {
+              case Change.Announce _ -> true;
+              case Change.Put put -> group.hides(put.fields());
+              case Change.Amend amend -> group.hides(amend.fields());
+              case Change.Expect expect -> group.hides(expect.fields());
+              case Change.Patch patch -> group.hides(patch.fields());
+              default -> false;
+            });
+  }
+}

@@ -1,0 +1,91 @@
+package io.freshet.staging.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.ReadReply;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * {@code Staging.settle}: turns a token into a fence that covers its writes' work on linked groups
+ * too.
+ */
+final class TokenSettler {
+  private static final Duration SPREAD_POLL = Duration.ofMillis(20);
+
+  private final Loop loop;
+  private final ClusterView cluster;
+  private final StagingClient client;
+
+  TokenSettler(Loop loop, ClusterView cluster, StagingClient client) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.client = client;
+  }
+
+  CompletableFuture<Fence> settle(Fence token, Duration timeout) {
+    CompletableFuture<Fence> spread = settleSpreads(token, timeout);
+    return token.sequences().isEmpty() || !hasLinksToAwait()
+        ? spread
+        : spread.thenCompose(fence ->
+            Futures.onLoop(loop, () -> LinkWait.extend(loop, this::linkedThrough, fence, timeout)));
+  }
+
+  private boolean hasLinksToAwait() {
+    ClusterMap map = cluster.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    return map != null
+        && configuration != null
+        && configuration.groups().stream().anyMatch(group -> group.link() != null)
+        && map.isUpgraded();
+  }
+
+  private CompletableFuture<Long> linkedThrough(int shard, long sequence) {
+    return client
+        .ask(StagingMethods.LINKED, StagingClient.about(shard, null).setAfter(sequence))
+        .thenApply(ReadReply::getSequence);
+  }
+
+  private CompletableFuture<Fence> settleSpreads(Fence token, Duration timeout) {
+    SortedMap<Integer, Long> spreads = token.sequences().tailMap(Parents.SPREAD_TOKEN);
+    if (spreads.isEmpty()) {
+      return completedFuture(token);
+    }
+    long deadline = loop.nanoTime() + timeout.toNanos();
+    Fence ordinary = new Fence(token.sequences().headMap(Parents.SPREAD_TOKEN));
+    return CompletableFuture.allOf(
+            spreads.entrySet().stream()
+                .map(spread ->
+                    awaitSpread(
+                        spread.getKey() - Parents.SPREAD_TOKEN, spread.getValue(), deadline))
+                .toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> client.fence())
+        .thenApply(ordinary::merge);
+  }
+
+  private CompletableFuture<Boolean> awaitSpread(int shard, long sequence, long deadlineNanos) {
+    return client
+        .call(StagingMethods.SPREAD, StagingClient.about(shard, null))
+        .thenCompose(reply -> {
+          if (reply.getSequence() >= sequence) {
+            return completedFuture(true);
+          }
+          return loop.nanoTime() - deadlineNanos > 0
+              ? failedFuture(
+                  new UnavailableException("the change has not reached all the parent's items yet"))
+              : Futures.delay(loop, SPREAD_POLL)
+                  .thenCompose(_ -> awaitSpread(shard, sequence, deadlineNanos));
+        });
+  }
+}

@@ -1,0 +1,162 @@
+package io.freshet.staging.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The writes that wait for a shard's log. Takedowns and deletes go first, then live writes, taking
+ * turns between sources, then parents' fan-outs, then bulk rows. A write that finds no room, or
+ * waits too long, is throttled: its sender keeps it, so nothing is lost.
+ */
+final class Admission {
+  /** A request and its reply. */
+  record Write(WriteRequest request, CompletableFuture<WriteReply> reply, long deadlineNanos) {
+    Batch batch() {
+      return request.getBatch();
+    }
+
+    int bytes() {
+      return batch().getSerializedSize();
+    }
+  }
+
+  /** Short, so that the sender soon sends the batch's urgent changes on their own. */
+  private static final Duration PARTLY_URGENT_WAIT = Duration.ofMillis(100);
+
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  /** One queue, bounded in bytes. An empty one takes any write. */
+  private static final class Lane {
+    final Deque<Write> writes = new ArrayDeque<>();
+    long bytes;
+
+    Write take() {
+      Write write = writes.remove();
+      bytes -= write.bytes();
+      return write;
+    }
+  }
+
+  private final long laneBytes;
+  private final Lane urgent = new Lane();
+  private final Lane fanOut = new Lane();
+  private final Lane bulk = new Lane();
+
+  /** By source, in the order of their turns. None is empty. */
+  private final LinkedHashMap<String, Lane> live = new LinkedHashMap<>();
+
+  Admission(long laneBytes) {
+    this.laneBytes = laneBytes;
+  }
+
+  CompletableFuture<WriteReply> offer(WriteRequest request, long nowNanos) {
+    Batch batch = request.getBatch();
+    boolean allUrgent = request.getUrgent() == batch.getCount();
+    Lane lane =
+        batch.getBulk()
+            ? (batch.hasLinks() ? fanOut : bulk)
+            : allUrgent ? urgent : live.computeIfAbsent(request.getSource(), _ -> new Lane());
+    long share = batch.getBulk() || allUrgent ? laneBytes : laneBytes / live.size();
+    if (!lane.writes.isEmpty() && lane.bytes + batch.getSerializedSize() > share) {
+      return completedFuture(throttled("its queue is full"));
+    }
+    Duration wait =
+        batch.getBulk()
+            ? StagingMethods.BULK_WAIT
+            : allUrgent || request.getUrgent() == 0 ? StagingMethods.LIVE_WAIT : PARTLY_URGENT_WAIT;
+    Write write = new Write(request, new CompletableFuture<>(), nowNanos + wait.toNanos());
+    lane.writes.add(write);
+    lane.bytes += write.bytes();
+    return write.reply();
+  }
+
+  /**
+   * The writes for the next entry.
+   *
+   * @param liveOpen whether ordinary live writes may go
+   * @param pacedRoom how many rows of fan-outs and bulk jobs may go; the last request may overshoot
+   *     it
+   * @param bulkOpen whether bulk jobs may use that room
+   */
+  List<Write> take(boolean liveOpen, long pacedRoom, boolean bulkOpen) {
+    List<Write> taken = new ArrayList<>();
+    long bytes = 0;
+    while (!urgent.writes.isEmpty() && bytes < MAX_ENTRY_BYTES) {
+      bytes += move(urgent, taken);
+    }
+    while (liveOpen && !live.isEmpty() && bytes < MAX_ENTRY_BYTES) {
+      Map.Entry<String, Lane> turn = live.pollFirstEntry();
+      bytes += move(turn.getValue(), taken);
+      if (!turn.getValue().writes.isEmpty()) {
+        live.put(turn.getKey(), turn.getValue());
+      }
+    }
+    // One paced request may go even into a full entry, so that bulk keeps a small share.
+    long room = pacedRoom;
+    for (Lane lane : bulkOpen ? List.of(fanOut, bulk) : List.of(fanOut)) {
+      while (room > 0 && !lane.writes.isEmpty()) {
+        bytes += move(lane, taken);
+        room = bytes < MAX_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
+      }
+    }
+    return taken;
+  }
+
+  long liveBytes() {
+    return urgent.bytes + live.values().stream().mapToLong(lane -> lane.bytes).sum();
+  }
+
+  boolean hasBulkWaiting() {
+    return !bulk.writes.isEmpty() || !fanOut.writes.isEmpty();
+  }
+
+  /** Throttles the writes that have waited too long. */
+  void expire(long nowNanos) {
+    answer(write -> nowNanos - write.deadlineNanos() > 0, throttled("the index is catching up"));
+  }
+
+  void answerAll(WriteReply reply) {
+    answer(_ -> true, reply);
+  }
+
+  private void answer(Predicate<Write> which, WriteReply reply) {
+    List<Write> answered = new ArrayList<>();
+    for (Lane lane :
+        Stream.concat(Stream.of(urgent, fanOut, bulk), live.values().stream()).toList()) {
+      for (Iterator<Write> writes = lane.writes.iterator(); writes.hasNext(); ) {
+        Write write = writes.next();
+        if (which.test(write)) {
+          writes.remove();
+          lane.bytes -= write.bytes();
+          answered.add(write);
+        }
+      }
+    }
+    live.values().removeIf(lane -> lane.writes.isEmpty());
+    answered.forEach(write -> write.reply().complete(reply));
+  }
+
+  private static int move(Lane from, List<Write> to) {
+    to.add(from.take());
+    return to.getLast().bytes();
+  }
+
+  private static WriteReply throttled(String why) {
+    return WriteReply.newBuilder().setThrottled(why).build();
+  }
+}

@@ -1,0 +1,194 @@
+package io.freshet.staging.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ByteWriter;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.client.ReadReplies;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.shard.ChangeLog;
+import io.freshet.staging.shard.RowFetcher;
+import io.freshet.staging.shard.Rows;
+import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.ReadRequest;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The reads of {@code Staging}, as a shard's leader answers them. {@link ReadReplies} decodes them.
+ */
+public final class LeaderReads {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  private LeaderReads() {}
+
+  /** The rows asked for, or as many of the first as fit in a reply. */
+  public static CompletableFuture<ReadReply> rows(ShardLeader leader, ReadRequest request) {
+    return leader
+        .readBarrier()
+        .thenApply(_ -> {
+          ByteWriter out = new ByteWriter(1024);
+          for (int i = 0; i < request.getIdsCount() && out.size() < MAX_REPLY_BYTES; i++) {
+            ItemId id = ItemId.fromUtf8(request.getIds(i).toByteArray());
+            out.sized(id.utf8()).sized(leader.shard().wholeRow(id).bytes());
+          }
+          return reply(leader.shard()).setPayload(out.toByteString()).build();
+        });
+  }
+
+  public static CompletableFuture<ReadReply> letters(ShardLeader leader, ReadRequest request) {
+    Shard shard = leader.shard();
+    String source = request.getId().toStringUtf8();
+    return leader
+        .readBarrier()
+        .thenApply(_ ->
+            reply(shard)
+                .setPayload(shard.letters().read(source, request.getPosition(), request.getLimit()))
+                .build());
+  }
+
+  public static CompletableFuture<ReadReply> head(ShardLeader leader) {
+    return leader.readBarrier().thenApply(_ -> reply(leader.shard()).build());
+  }
+
+  /** The sequence up to which every change of a parent in this shard has reached all its items. */
+  public static CompletableFuture<ReadReply> spreadThrough(ShardLeader leader) {
+    Shard shard = leader.shard();
+    return leader
+        .readBarrier()
+        .thenApply(_ ->
+            ReadReply.newBuilder()
+                .setSequence(
+                    shard.links().unspread(1).stream()
+                        .mapToLong(oldest -> oldest.sequence() - 1)
+                        .findAny()
+                        .orElse(shard.sequence()))
+                .build());
+  }
+
+  public static CompletableFuture<ReadReply> scan(
+      RowFetcher fetcher, Shard shard, ReadRequest request) {
+    return fetcher
+        .scan(
+            shard,
+            request.getAfter(),
+            request.getId(),
+            Math.max(1, request.getLimit()),
+            request.getWithParents()
+                ? RowFetcher.Extent.WHOLE_ROWS_AND_PARENTS
+                : RowFetcher.Extent.WHOLE_ROWS)
+        .thenApply(page ->
+            ReadReply.newBuilder()
+                .setSequence(page.getAsOf())
+                .setPayload(page.getRows())
+                .setNext(page.getNext())
+                .build());
+  }
+
+  /** The items of a linked group wait for their parents, so its source owes only those. */
+  public static ReadReply debts(ShardLeader leader, ReadRequest request) {
+    Shard shard = leader.shard();
+    if (shard.linkedGroups().stream().noneMatch(group -> group.id() == request.getGroup())) {
+      return debts(shard, request);
+    }
+    NavigableMap<ItemId, Version> due = leader.links().owedParents().due(request.getGroup());
+    ItemId after = ReadReplies.optionalId(request.getId());
+    ByteWriter out = new ByteWriter(256);
+    (after == null ? due : due.tailMap(after, false))
+        .entrySet().stream()
+            .limit(request.getLimit())
+            .forEach(debt -> {
+              debt.getValue().writeTo(out.sized(debt.getKey().utf8()));
+              out.varint(0);
+            });
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  static ReadReply debts(Shard shard, ReadRequest request) {
+    int input =
+        shard.groups().stream()
+            .filter(group -> group.id() == request.getGroup())
+            .map(GroupSpec::derive)
+            .filter(Objects::nonNull)
+            .mapToInt(GroupSpec.Derivation::inputGroup)
+            .findAny()
+            .orElse(-1);
+    ByteWriter out = new ByteWriter(256);
+    for (ItemId id :
+        shard
+            .debts()
+            .owing(
+                request.getGroup(),
+                request.getBulk(),
+                ReadReplies.optionalId(request.getId()),
+                request.getLimit())) {
+      if (!shard.splits().owns(id)) {
+        break;
+      }
+      Rows.Held held = shard.rows().get(id);
+      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(id.utf8()));
+      out.varint(input < 0 ? 0 : 1);
+      if (input >= 0) {
+        out.sized(held.row.cell(input).valueOrEmpty(held).bytes());
+      }
+      if (out.size() > MAX_REPLY_BYTES) {
+        break;
+      }
+    }
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  public static ReadReply notices(Shard shard, ReadRequest request) {
+    // What a child took from its parent has no notices.
+    if (request.getAfter()
+        < Math.max(shard.changes().tail(), shard.splits().lineage().getOpenedAt())) {
+      return reply(shard).setTooOld(true).build();
+    }
+    ByteWriter out = new ByteWriter(256);
+    int room = request.getLimit();
+    for (long sequence = request.getAfter() + 1;
+        sequence <= shard.sequence() && room > 0 && out.size() < MAX_REPLY_BYTES;
+        sequence++) {
+      ChangeLog.Entry change = shard.changes().entry(sequence);
+      ItemId id = change.id();
+      if (id != null && !Parents.isParent(id) && !shard.splits().isDrop(id, sequence)) {
+        change.version().writeTo(out.varint(sequence).sized(id.utf8()).varint(change.group()));
+        room--;
+      }
+    }
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  /** The age of the first change after a sequence. */
+  public static ReadReply age(Shard shard, long after, long nowNanos) {
+    ByteWriter out = new ByteWriter(16);
+    if (after >= shard.changes().tail() && after < shard.sequence()) {
+      out.varint(nowNanos - shard.changes().appliedAtNanos(after + 1));
+    }
+    return reply(shard).setPayload(out.toByteString()).build();
+  }
+
+  public static ReadReply status(ShardLeader leader, String noRoom) {
+    return reply(leader.shard())
+        .setStanding(leader.standing().toBuilder().setNoRoom(noRoom))
+        .build();
+  }
+
+  private static ReadReply.Builder reply(Shard shard) {
+    return ReadReply.newBuilder().setSequence(shard.sequence());
+  }
+
+  /**
+   * A sequence that covers the answers to the links set up to the one asked about; 0 if none does
+   * yet.
+   */
+  public static ReadReply linkedThrough(ShardLeader leader, ReadRequest request) {
+    return ReadReply.newBuilder()
+        .setSequence(leader.links().linkedThrough(request.getAfter()))
+        .build();
+  }
+}

@@ -1,0 +1,206 @@
+package io.freshet.staging.leader;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Placement;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.WriteRules;
+import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.Shortage;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a shard from growing while a node that holds it is short of heap or disk. Such a node tells
+ * the shard's staging nodes, and the leader throttles what would add to the shard before it reaches
+ * the log. Changes to what exists, deletes and takedowns go on. On the loop only.
+ */
+public final class Room {
+  /** A node repeats its report each second, so one that has stopped or died is soon forgotten. */
+  private static final Duration MEMORY = Duration.ofSeconds(5);
+
+  private record Heard(Shortage shortage, long atNanos) {}
+
+  /** Why a shard takes no new bulk rows, and perhaps no new live items either. */
+  private record Limit(String reason, boolean live) {}
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final Map<NodeId, Heard> heard = new TreeMap<>();
+
+  public Room(Environment env, ClusterView cluster) {
+    this.env = env;
+    this.cluster = cluster;
+    env.rpc()
+        .listen(
+            StagingMethods.SHORTAGE,
+            (from, shortage) -> heard.put(from, new Heard(shortage, env.loop().nanoTime())));
+  }
+
+  /** Says that this node is short of something. Any thread may call. */
+  public void report(Shortage shortage) {
+    ClusterMap map = cluster.map();
+    if (map != null) {
+      map.placements().stream()
+          .filter(shard -> holders(shard).anyMatch(env.self()::equals))
+          .flatMap(shard -> shard.staging().stream())
+          .distinct()
+          .forEach(node -> env.rpc().send(node, StagingMethods.SHORTAGE, shortage));
+    }
+  }
+
+  /** What the shard refuses and why; empty if nothing. */
+  public String describe(int shard) {
+    Limit limit = limit(shard);
+    return limit == null ? "" : limit.reason();
+  }
+
+  /** Hands the leader those changes that there is room for, and answers the others throttled. */
+  public CompletableFuture<WriteReply> write(ShardLeader leader, WriteRequest request) {
+    Limit limit = limit(request.getShard());
+    Batch batch = request.getBatch();
+    if (limit != null && limit.live() && batch.getLetters().getKeepCount() > 0) {
+      return completedFuture(WriteReply.newBuilder().setThrottled(limit.reason()).build());
+    }
+    Configuration configuration = leader.shard().configuration();
+    if (limit == null
+        || configuration == null
+        || batch.getChanges().isEmpty()
+        || !(batch.getBulk() || limit.live())) {
+      return leader.write(request);
+    }
+    ByteWriter kept = new ByteWriter(batch.getChanges().size());
+    BitSet refused = new BitSet();
+    Set<ItemId> waiting = new HashSet<>();
+    int place = 0;
+    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); place++) {
+      Change change = ChangeCodec.read(in);
+      // Once one of an item's changes waits, so do its later ones, which must not overtake it.
+      if (!mayHide(configuration, change)
+          && (waiting.contains(change.id())
+              || grows(leader.shard(), configuration, change, batch.getBulk()))) {
+        waiting.add(change.id());
+        refused.set(place);
+      } else {
+        ChangeCodec.write(kept, change);
+      }
+    }
+    int count = batch.getCount() - refused.cardinality();
+    CompletableFuture<WriteReply> reply =
+        count == 0
+            ? completedFuture(WriteReply.getDefaultInstance())
+            : leader.write(
+                request.toBuilder()
+                    .setUrgent(Math.min(request.getUrgent(), count))
+                    .setBatch(batch.toBuilder().setCount(count).setChanges(kept.toByteString()))
+                    .build());
+    return reply.thenApply(answer ->
+        answer.hasRedirect() || !answer.getThrottled().isEmpty()
+            ? answer
+            : withRefusals(answer, batch.getCount(), refused, limit.reason()));
+  }
+
+  private static boolean mayHide(Configuration configuration, Change change) {
+    GroupSpec group = configuration.group(change.group());
+    return change instanceof Change.Delete
+        || (group != null && group.canHide() && group.id() != configuration.owner());
+  }
+
+  /** A bulk job that fills a new group takes as much room as one that adds items. */
+  private static boolean grows(
+      Shard shard, Configuration configuration, Change change, boolean bulk) {
+    Row row = shard.rows().get(change.id()).row;
+    if (row.isDeleted()) {
+      return false;
+    }
+    return (bulk || change.group() == configuration.owner())
+        ? row.cell(change.group()).latest() == null
+        : row.sequence() == 0;
+  }
+
+  private static WriteReply withRefusals(
+      WriteReply answer, int count, BitSet refused, String reason) {
+    ByteReader decided = new ByteReader(answer.getDecisions());
+    ByteWriter out = new ByteWriter(8 * count);
+    for (int place = 0; place < count; place++) {
+      WriteResult result =
+          refused.get(place)
+              ? WriteResult.refused(Outcome.THROTTLED, reason)
+              : ChangeCodec.readResult(decided, 0, 0);
+      ChangeCodec.write(
+          out,
+          new WriteRules.Decision(
+              result.outcome(),
+              result.version(),
+              null,
+              List.of(),
+              result.current(),
+              result.reason()));
+    }
+    return answer.toBuilder().setDecisions(out.toByteString()).build();
+  }
+
+  /**
+   * A node dies of a full heap, so one such node stops live items. It outlasts a full disk, so
+   * those stop them only when the other replicas could not carry the shard.
+   */
+  private @Nullable Limit limit(int shard) {
+    if (heard.isEmpty()) {
+      return null;
+    }
+    heard.values().removeIf(last -> env.loop().nanoTime() - last.atNanos() > MEMORY.toNanos());
+    Placement placement = requireNonNull(cluster.map()).placement(shard);
+    List<NodeId> lacking = holders(placement).filter(heard::containsKey).toList();
+    if (lacking.isEmpty()) {
+      return null;
+    }
+    List<NodeId> outOfHeap =
+        lacking.stream().filter(node -> shortage(node).getOutOfHeap()).toList();
+    List<NodeId> outOfDisk =
+        lacking.stream().filter(node -> shortage(node).getOutOfDisk()).toList();
+    boolean noDisks =
+        2 * placement.staging().stream().filter(outOfDisk::contains).count()
+                >= placement.staging().size()
+            || (!placement.search().isEmpty() && outOfDisk.containsAll(placement.search()));
+    boolean live = !outOfHeap.isEmpty() || noDisks;
+    NodeId node = (!outOfHeap.isEmpty() ? outOfHeap : noDisks ? outOfDisk : lacking).getFirst();
+    return new Limit(
+        "there is no room for new %s, because node %s is short of %s"
+            .formatted(live ? "items" : "bulk rows", node, shortage(node).getResource()),
+        live);
+  }
+
+  private Shortage shortage(NodeId node) {
+    return requireNonNull(heard.get(node)).shortage();
+  }
+
+  private static Stream<NodeId> holders(Placement shard) {
+    return Stream.concat(shard.staging().stream(), shard.search().stream()).distinct();
+  }
+}

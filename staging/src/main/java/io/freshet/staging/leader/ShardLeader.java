@@ -1,0 +1,352 @@
+package io.freshet.staging.leader;
+
+import com.google.protobuf.ByteString;
+import io.freshet.consensus.NotLeaderException;
+import io.freshet.consensus.Replica;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.wire.Split;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.links.LinkWork;
+import io.freshet.staging.links.ParentSpreader;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.shard.LinkIndex;
+import io.freshet.staging.shard.Shard;
+import io.freshet.staging.shard.SplitState;
+import io.freshet.staging.wire.Lineage;
+import io.freshet.staging.wire.LogEntry;
+import io.freshet.staging.wire.Noticed;
+import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.Standing;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica does while it leads its shard: it admits writes to the log, and passes the notices
+ * to an assembler. One entry is in flight at a time, so batches grow with the load and a lone write
+ * never waits.
+ */
+public final class ShardLeader {
+  private static final Duration NOTICE_REPEAT = Duration.ofMillis(250);
+  private static final long HEAP_BYTES_PER_LANE_BYTE = 128;
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final int number;
+  private final Replica<Shard, List<ByteString>> replica;
+  private final Shard shard;
+  private final Admission admission;
+  private final Pacer pacer;
+  private final CommitGap gap;
+  private final LinkWork links;
+  private final long headWhenElected;
+  private final long electedAtNanos;
+  private long released;
+  private long noticedAtNanos;
+  private boolean proposing;
+  private boolean wakeSet;
+  private boolean resigned;
+
+  public ShardLeader(
+      Environment env,
+      ClusterView cluster,
+      int number,
+      Replica<Shard, List<ByteString>> replica,
+      Shard shard,
+      LinkWork links) {
+    this.links = links;
+    this.env = env;
+    this.cluster = cluster;
+    this.number = number;
+    this.replica = replica;
+    this.shard = shard;
+    this.admission = new Admission(Math.max(1 << 16, env.heapBytes() / HEAP_BYTES_PER_LANE_BYTE));
+    this.electedAtNanos = env.loop().nanoTime();
+    this.gap = new CommitGap(electedAtNanos);
+    this.pacer = new Pacer(electedAtNanos);
+    this.headWhenElected = shard.sequence();
+    notifyAssembler(true);
+  }
+
+  LinkWork links() {
+    return links;
+  }
+
+  public Shard shard() {
+    return shard;
+  }
+
+  public boolean leads(Replica<Shard, List<ByteString>> current) {
+    return replica.equals(current) && replica.isLeader() && shard.equals(replica.machine());
+  }
+
+  public CompletableFuture<WriteReply> write(WriteRequest request) {
+    CompletableFuture<WriteReply> reply = admission.offer(request, env.loop().nanoTime());
+    proposeNext();
+    return reply;
+  }
+
+  CompletableFuture<Void> readBarrier() {
+    return replica.readBarrier();
+  }
+
+  /** The newest configuration that the next entry will apply under. */
+  public long configurationVersion() {
+    Configuration newer = newerConfiguration();
+    return newer != null ? newer.version() : shard.configurationVersion();
+  }
+
+  /** The cut, as far as this leader has heard. */
+  public long released() {
+    return released;
+  }
+
+  public void released(long cut) {
+    if (cut > released) {
+      released = cut;
+      pacer.released(cut, admission.hasBulkWaiting(), env.loop().nanoTime());
+      proposeNext();
+    }
+  }
+
+  public void tick() {
+    long now = env.loop().nanoTime();
+    admission.expire(now);
+    links.step();
+    proposeNext();
+    // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
+    if (now - noticedAtNanos >= NOTICE_REPEAT.toNanos()) {
+      notifyAssembler(false);
+    }
+  }
+
+  public void resign() {
+    resigned = true;
+    links.stop();
+    admission.answerAll(redirect());
+  }
+
+  Standing standing() {
+    long now = env.loop().nanoTime();
+    Lineage lineage = shard.splits().lineage();
+    Standing.Builder standing =
+        Standing.newBuilder()
+            .setLeader(env.self().address())
+            .setReleased(released)
+            .setItems(Math.max(0, shard.items() - lineage.getLeftoverItems()))
+            .setConfiguration(shard.configurationVersion());
+    Map<Integer, Long> unserved = new HashMap<>();
+    for (long sequence = Math.max(released, shard.changes().tail()) + 1;
+        sequence <= shard.sequence();
+        sequence++) {
+      unserved.putIfAbsent(
+          shard.changes().entry(sequence).group(), now - shard.changes().appliedAtNanos(sequence));
+    }
+    for (LinkIndex.Unspread oldest :
+        shard.linkedGroups().isEmpty()
+            ? List.<LinkIndex.Unspread>of()
+            : shard.links().unspread(ParentSpreader.MAX_OPEN)) {
+      long since =
+          oldest.sequence() > shard.changes().tail()
+              ? shard.changes().appliedAtNanos(oldest.sequence())
+              : electedAtNanos;
+      unserved.merge(Parents.groupOf(oldest.parent()), now - since, Math::max);
+    }
+    // Unreleased changes that the log of changes does not hold could be of any group.
+    long unknown =
+        released < shard.changes().tail() ? Math.max(lagNanos(), now - electedAtNanos) : 0;
+    for (GroupSpec group : shard.groups()) {
+      standing
+          .putUnservedNanos(group.id(), Math.max(unknown, unserved.getOrDefault(group.id(), 0L)))
+          .putOwed(group.id(), shard.debts().owed(group.id()))
+          .putOwedNanos(
+              group.id(),
+              Math.max(
+                  shard.debts().oldestNanos(group.id(), now),
+                  links.owedParents().oldestNanos(group.id())));
+    }
+    if (lineage.hasLeftoverItems()) {
+      standing.setLeftoverItems(lineage.getLeftoverItems());
+    }
+    return standing.build();
+  }
+
+  /** The cut as far as pacing goes. A new leader has not heard of it yet, and assumes the best. */
+  private long paced() {
+    return Math.max(released, headWhenElected);
+  }
+
+  private long lagNanos() {
+    return paced() >= shard.sequence()
+        ? 0
+        : env.loop().nanoTime() - shard.changes().appliedAtNanos(paced() + 1);
+  }
+
+  private void proposeNext() {
+    if (proposing || resigned || !leads(replica) || waitsForGap()) {
+      return;
+    }
+    boolean open =
+        Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
+    long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? pacer.bulkRoom() : 0;
+    List<Admission.Write> writes =
+        admission.take(open || !env.has(Defence.BULK_PACING), bulkRoom, !links.isFull());
+    Configuration newer = newerConfiguration();
+    if (writes.isEmpty() && newer == null) {
+      return;
+    }
+    LogEntry.Builder entry = LogEntry.newBuilder().setFormat(Shard.FORMAT);
+    if (newer != null) {
+      entry.setConfiguration(newer.encode());
+    }
+    writes.forEach(write -> entry.addBatches(write.batch()));
+    proposing = true;
+    long proposedAt = env.loop().nanoTime();
+    gap.proposed(writes, proposedAt);
+    long before = shard.sequence();
+    Futures.guard(
+        env.loop(),
+        replica
+            .propose(entry.build().toByteString())
+            .handle((decisions, failure) -> {
+              proposing = false;
+              if (failure != null) {
+                refuse(writes, Futures.cause(failure));
+              } else {
+                acknowledge(writes, decisions, shard.sequence() - before, proposedAt);
+                // In a task of its own, so that the writes already queued on the loop join the next
+                // entry.
+                env.loop().execute(this::proposeNext);
+              }
+              return true;
+            }));
+  }
+
+  private boolean waitsForGap() {
+    long waiting = admission.liveBytes();
+    long remaining =
+        waiting == 0 && !admission.hasBulkWaiting()
+            ? 0
+            : gap.remainingNanos(waiting, env.loop().nanoTime());
+    if (remaining > 0 && !wakeSet) {
+      wakeSet = true;
+      env.loop()
+          .schedule(
+              Duration.ofNanos(remaining),
+              () -> {
+                wakeSet = false;
+                proposeNext();
+              });
+    }
+    return remaining > 0;
+  }
+
+  private void acknowledge(
+      List<Admission.Write> writes,
+      List<ByteString> decisions,
+      long applied,
+      long proposedAtNanos) {
+    long bulkRows = 0;
+    boolean urgent = false;
+    for (int i = 0; i < writes.size(); i++) {
+      Admission.Write write = writes.get(i);
+      if (SplitState.MOVED.equals(decisions.get(i))) {
+        write.reply().complete(moved());
+        continue;
+      }
+      if (write.batch().hasSplit()) {
+        // The live writes that it must leave room for are those of the node's other shards.
+        pacer.tookLive(env.loop().nanoTime());
+      }
+      write
+          .reply()
+          .complete(
+              WriteReply.newBuilder()
+                  .setSequence(shard.sequence())
+                  .setDecisions(decisions.get(i))
+                  .build());
+      if (write.batch().getBulk()) {
+        bulkRows += write.batch().getCount();
+      } else {
+        urgent |= write.request().getUrgent() > 0;
+        pacer.tookLive(env.loop().nanoTime());
+      }
+    }
+    // Rows that changed nothing give the index no work, and would never be released.
+    pacer.tookBulk(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
+    if (applied > 0) {
+      // Paced rows wait for the cut, so a slow generation would starve them.
+      notifyAssembler(urgent || bulkRows > 0);
+      links.step();
+    }
+  }
+
+  private void refuse(List<Admission.Write> writes, Throwable cause) {
+    for (Admission.Write write : writes) {
+      if (cause instanceof NotLeaderException) {
+        write.reply().complete(redirect());
+      } else {
+        write.reply().completeExceptionally(cause);
+      }
+    }
+  }
+
+  private WriteReply redirect() {
+    return WriteReply.newBuilder().setRedirect(redirectTo(replica.leader())).build();
+  }
+
+  public static Redirect redirectTo(@Nullable NodeId leader) {
+    return Redirect.newBuilder().setLeader(leader == null ? "" : leader.address()).build();
+  }
+
+  /** The refusal of a write whose sender's map lacks a child. Nothing of it was applied. */
+  private static WriteReply moved() {
+    return WriteReply.newBuilder().setMoved(true).setThrottled("it is being split").build();
+  }
+
+  private @Nullable Configuration newerConfiguration() {
+    ClusterMap map = cluster.map();
+    Configuration known = map == null ? null : map.configuration();
+    return known != null && known.version() > shard.configurationVersion() ? known : null;
+  }
+
+  /** This node assembles if it may, since then the fetch costs no round trip and no failover. */
+  private void notifyAssembler(boolean hurry) {
+    noticedAtNanos = env.loop().nanoTime();
+    ClusterMap map = cluster.map();
+    List<NodeId> assemblers = map == null ? List.of() : map.placement(number).assemblers();
+    Split split = map == null ? null : map.placement(number).split();
+    // Until a child is known to be founded, its group may yet be replaced by another.
+    if (map == null
+        || assemblers.isEmpty()
+        || (split != null && split.getStage() == Split.Stage.STAGE_FOUNDING)) {
+      return;
+    }
+    NodeId assembler =
+        assemblers.contains(env.self())
+            ? env.self()
+            : assemblers.stream().filter(map::isAlive).findFirst().orElse(assemblers.getFirst());
+    env.rpc()
+        .send(
+            assembler,
+            StagingMethods.NOTICED,
+            Noticed.newBuilder()
+                .setShard(number)
+                .setSequence(shard.sequence())
+                .setHurry(hurry)
+                .setUnlisted(!map.placement(number).serves())
+                .build());
+  }
+}

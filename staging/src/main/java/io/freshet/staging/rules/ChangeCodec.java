@@ -1,0 +1,129 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Changes as they travel and stand in the log, and the decisions that come back. */
+public final class ChangeCodec {
+  private static final int PUT = 0;
+  private static final int AMEND = 1;
+  private static final int ANNOUNCE = 2;
+  private static final int EXPECT = 3;
+  private static final int ADD = 4;
+  private static final int PATCH = 5;
+  private static final int DELETE = 6;
+  private static final int AS_OF = 7;
+  private static final int REDERIVE = 8;
+  private static final int RESTORE = 9;
+
+  private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
+  private ChangeCodec() {}
+
+  public static void write(ByteWriter out, Change change) {
+    out.sized(change.id().utf8()).varint(change.group());
+    switch (change) {
+      case Change.Put put -> put.version().writeTo(out.varint(PUT).sized(put.fields().bytes()));
+      case Change.Amend amend ->
+          amend.version().writeTo(out.varint(AMEND).sized(amend.fields().bytes()));
+      case Change.Announce announce -> announce.version().writeTo(out.varint(ANNOUNCE));
+      case Change.Delete delete -> delete.version().writeTo(out.varint(DELETE));
+      case Change.Expect expect -> {
+        writeOptional(out.varint(EXPECT), expect.expected());
+        out.sized(expect.fields().bytes()).varint(expect.once() == null ? 0 : 1);
+        if (expect.once() != null) {
+          write(out, expect.once());
+        }
+      }
+      case Change.Add add -> write(out.varint(ADD).sized(add.amounts().bytes()), add.once());
+      case Change.Patch patch ->
+          write(out.varint(PATCH).sized(patch.fields().bytes()), patch.once());
+      case Change.AsOf asOf -> out.varint(AS_OF).varint(asOf.fence()).sized(asOf.fields().bytes());
+      case Change.Restore restore ->
+          restore.version().writeTo(out.varint(RESTORE).sized(restore.fields().bytes()));
+      case Change.Rederive _ -> out.varint(REDERIVE);
+    }
+  }
+
+  public static Change read(ByteReader in) {
+    ItemId id = ItemId.fromUtf8(in.sized());
+    int group = in.varint32();
+    int kind = in.varint32();
+    return switch (kind) {
+      case PUT, AMEND -> {
+        Fields fields = fields(in);
+        Version version = Version.readFrom(in);
+        yield kind == PUT
+            ? new Change.Put(id, group, version, fields)
+            : new Change.Amend(id, group, version, fields);
+      }
+      case ANNOUNCE -> new Change.Announce(id, group, Version.readFrom(in));
+      case DELETE -> new Change.Delete(id, group, Version.readFrom(in));
+      case EXPECT ->
+          new Change.Expect(
+              id, group, optionalVersion(in), fields(in), in.varint() == 1 ? writerSeq(in) : null);
+      case ADD -> new Change.Add(id, group, fields(in), writerSeq(in));
+      case PATCH -> new Change.Patch(id, group, fields(in), writerSeq(in));
+      case AS_OF -> new Change.AsOf(id, group, in.varint(), fields(in));
+      case RESTORE -> {
+        Fields fields = fields(in);
+        yield new Change.Restore(id, group, Version.readFrom(in), fields);
+      }
+      case REDERIVE -> new Change.Rederive(id, group);
+      default -> throw new IllegalStateException("unknown kind of change " + kind);
+    };
+  }
+
+  public static void write(ByteWriter out, Decision decision) {
+    writeOptional(out.varint(OUTCOMES.indexOf(decision.outcome())), decision.version());
+    if (decision.outcome().isFailure()) {
+      out.string(requireNonNull(decision.reason())).varint(decision.current() == null ? 0 : 1);
+      if (decision.current() != null) {
+        out.sized(decision.current().bytes());
+      }
+    }
+  }
+
+  public static WriteResult readResult(ByteReader in, int shard, long sequence) {
+    Outcome outcome = OUTCOMES.get(in.varint32());
+    Version version = optionalVersion(in);
+    String reason = outcome.isFailure() ? in.string() : null;
+    Fields current = outcome.isFailure() && in.varint() == 1 ? fields(in) : null;
+    long reflecting = outcome == Outcome.THROTTLED ? 0 : sequence;
+    return new WriteResult(outcome, version, shard, reflecting, current, reason);
+  }
+
+  private static void write(ByteWriter out, Change.WriterSeq once) {
+    out.string(once.writer()).varint(once.seq());
+  }
+
+  private static Change.WriterSeq writerSeq(ByteReader in) {
+    return new Change.WriterSeq(in.string(), in.varint());
+  }
+
+  private static void writeOptional(ByteWriter out, @Nullable Version version) {
+    out.varint(version == null ? 0 : 1);
+    if (version != null) {
+      version.writeTo(out);
+    }
+  }
+
+  private static @Nullable Version optionalVersion(ByteReader in) {
+    return in.varint() == 1 ? Version.readFrom(in) : null;
+  }
+
+  private static Fields fields(ByteReader in) {
+    return Fields.wrap(in.sized());
+  }
+}

@@ -1,0 +1,69 @@
+package io.freshet.staging.rules;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.config.FieldRef;
+import io.freshet.model.config.GroupSpec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows behind linked groups. A parent is an ordinary row whose id starts with a byte that no
+ * UTF-8 has, so it cannot clash with an item, and is never served as one.
+ */
+public final class Parents {
+  private static final byte MARK = (byte) 0xFF;
+
+  /**
+   * A token names a parent's home shard plus this, to say that the change must also have spread.
+   */
+  public static final int SPREAD_TOKEN = 1_000_000;
+
+  private Parents() {}
+
+  public static ItemId id(int group, byte[] name) {
+    return ItemId.fromUtf8(
+        Bytes.concat(new byte[] {MARK, (byte) (group >>> 8), (byte) group}, name));
+  }
+
+  public static boolean isParent(ItemId id) {
+    return id.utf8()[0] == MARK;
+  }
+
+  public static ItemId nameOf(ItemId parent) {
+    return ItemId.fromUtf8(Arrays.copyOfRange(parent.utf8(), 3, parent.utf8().length));
+  }
+
+  public static int groupOf(ItemId parent) {
+    return (parent.utf8()[1] & 0xFF) << 8 | (parent.utf8()[2] & 0xFF);
+  }
+
+  /** The parent that a row names for a linked group, or null. Of a list, the first entry counts. */
+  public static @Nullable ItemId of(Row row, GroupSpec linked, IntFunction<Fields> largeValues) {
+    FieldRef link = requireNonNull(linked.link());
+    Object value = row.cell(link.group()).valueOrEmpty(largeValues).get(link.field());
+    Object name = value instanceof List<?> list ? list.stream().findFirst().orElse(null) : value;
+    return name == null ? null : id(linked.id(), name.toString().getBytes(UTF_8));
+  }
+
+  /** A user's change to a linked group, addressed to the parent that it names. */
+  public static Change address(Change change) {
+    ItemId parent = id(change.group(), change.id().utf8());
+    return switch (change) {
+      case Change.Put put -> new Change.Put(parent, put.group(), put.version(), put.fields());
+      case Change.Amend amend ->
+          new Change.Amend(parent, amend.group(), amend.version(), amend.fields());
+      case Change.Announce announce ->
+          new Change.Announce(parent, announce.group(), announce.version());
+      default -> change;
+    };
+  }
+}

@@ -1,0 +1,227 @@
+package io.freshet.staging.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's recent changes, one entry for each sequence: its notice, and the large values that it
+ * set. Older ones are not lost: a scan for rows past a sequence finds them.
+ *
+ * <p>Entries are bytes in large recycled arrays, so the garbage collector never sees a change, and
+ * reading a range of them is sequential. An entry never changes.
+ */
+public final class ChangeLog {
+  private static final int LEAST_CHUNK_BYTES = 256;
+  private static final int INDEX_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
+
+  /** One change, decoded as far as it is read. One that changes no item has no id. */
+  public static final class Entry {
+    private final Chunk chunk;
+    private final int index;
+    private final ByteReader in;
+
+    private Entry(Chunk chunk, long sequence) {
+      this.chunk = chunk;
+      this.index = (int) (sequence - chunk.first);
+      this.in = new ByteReader(chunk.bytes);
+    }
+
+    /** The sequence of its item's change before this one; 0 if there was none. */
+    public long previous() {
+      in.seek(chunk.offsets[index]);
+      return in.varint();
+    }
+
+    public @Nullable ItemId id() {
+      previous();
+      byte[] utf8 = in.sized();
+      return utf8.length == 0 ? null : ItemId.fromUtf8(utf8);
+    }
+
+    public int group() {
+      previous();
+      in.skip(in.varint32());
+      return in.varint32();
+    }
+
+    public Version version() {
+      group();
+      return Version.readFrom(in);
+    }
+
+    /** The large value of a cell that this change touched. */
+    Fields largeValue(int group) {
+      version();
+      while (in.varint32() != group) {
+        in.skip(in.varint32());
+      }
+      return Fields.wrap(in.sized());
+    }
+  }
+
+  /** Entries that a worker may read while the log moves on, as long as they are not dropped. */
+  static final class Range {
+    private final Chunk[] chunks;
+    private final long[] firsts;
+
+    private Range(Collection<Chunk> chunks) {
+      this.chunks = chunks.toArray(Chunk[]::new);
+      this.firsts = chunks.stream().mapToLong(chunk -> chunk.first).toArray();
+    }
+
+    Entry entry(long sequence) {
+      int found = Arrays.binarySearch(firsts, sequence);
+      return new Entry(chunks[found >= 0 ? found : -found - 2], sequence);
+    }
+  }
+
+  private static final class Chunk {
+    final byte[] bytes;
+
+    /** Replaced by a longer copy while a worker may be reading it. */
+    volatile int[] offsets = new int[0];
+
+    long[] appliedAt = new long[0];
+    long first;
+    int count;
+    int used;
+
+    Chunk(int size) {
+      bytes = new byte[size];
+    }
+
+    long heldBytes() {
+      return bytes.length + (long) INDEX_BYTES_PER_ENTRY * count;
+    }
+  }
+
+  private final int chunkBytes;
+  private final NavigableMap<Long, Chunk> bySequence = new TreeMap<>();
+  private final ByteWriter scratch = new ByteWriter(1024);
+  private @Nullable Chunk current;
+  private @Nullable Chunk lastRead;
+  private @Nullable Chunk spare;
+  private long head;
+  private long tail;
+  private long heldBytes;
+  private long appendedBytes;
+
+  ChangeLog(long head, long heapBytes) {
+    this.head = head;
+    this.tail = head;
+    this.chunkBytes = Math.clamp(heapBytes / 2048, LEAST_CHUNK_BYTES, 256 << 10);
+  }
+
+  /** The sequence of the shard's last change. */
+  long head() {
+    return head;
+  }
+
+  /** The log holds every change after this sequence. */
+  public long tail() {
+    return tail;
+  }
+
+  /** About the memory that all entries ever appended took. */
+  long appendedBytes() {
+    return appendedBytes;
+  }
+
+  /**
+   * Takes the next sequence.
+   *
+   * @param previous the sequence of the item's last change
+   * @param large the cells with large values that this change touched
+   */
+  void append(
+      byte[] id, long previous, int group, Version version, List<Cell> large, long nowNanos) {
+    version.writeTo(scratch.clear().varint(previous).sized(id).varint(group));
+    for (Cell cell : large) {
+      scratch.varint(cell.group()).sized(requireNonNull(cell.fields()).bytes());
+    }
+    Chunk chunk = chunkWithRoom(scratch.size());
+    int index = chunk.count++;
+    if (index == chunk.offsets.length) {
+      chunk.offsets = Arrays.copyOf(chunk.offsets, index * 3 / 2 + 16);
+      chunk.appliedAt = Arrays.copyOf(chunk.appliedAt, chunk.offsets.length);
+    }
+    chunk.offsets[index] = chunk.used;
+    chunk.appliedAt[index] = nowNanos;
+    scratch.copyTo(chunk.bytes, chunk.used);
+    chunk.used += scratch.size();
+    appendedBytes += scratch.size() + INDEX_BYTES_PER_ENTRY;
+    heldBytes += INDEX_BYTES_PER_ENTRY;
+    head++;
+  }
+
+  /**
+   * @param sequence above the tail
+   */
+  public Entry entry(long sequence) {
+    Chunk chunk = lastRead;
+    if (chunk == null || sequence < chunk.first || sequence >= chunk.first + chunk.count) {
+      chunk = requireNonNull(bySequence.floorEntry(sequence)).getValue();
+      lastRead = chunk;
+    }
+    return new Entry(chunk, sequence);
+  }
+
+  /** When this replica applied a sequence or, if that one is dropped, the oldest that is not. */
+  public long appliedAtNanos(long sequence) {
+    Entry entry = entry(Math.max(sequence, tail + 1));
+    return entry.chunk.appliedAt[entry.index];
+  }
+
+  Range after(long sequence) {
+    return new Range(
+        bySequence
+            .tailMap(Objects.requireNonNullElse(bySequence.floorKey(sequence + 1), 0L))
+            .values());
+  }
+
+  /** Drops the oldest entries until the rest fit, but none past a sequence, and never the last. */
+  void shrinkTo(long budgetBytes, long through) {
+    while (heldBytes > budgetBytes && bySequence.size() > 1) {
+      Chunk oldest = bySequence.firstEntry().getValue();
+      long last = oldest.first + oldest.count - 1;
+      if (last > through) {
+        return;
+      }
+      bySequence.pollFirstEntry();
+      tail = last;
+      heldBytes -= oldest.heldBytes();
+      lastRead = null;
+      spare = oldest.bytes.length == chunkBytes ? oldest : spare;
+    }
+  }
+
+  private Chunk chunkWithRoom(int size) {
+    Chunk last = current;
+    if (last != null && last.used + size <= last.bytes.length) {
+      return last;
+    }
+    Chunk chunk =
+        spare != null && size <= chunkBytes ? spare : new Chunk(Math.max(size, chunkBytes));
+    spare = null;
+    chunk.first = head + 1;
+    chunk.count = 0;
+    chunk.used = 0;
+    bySequence.put(chunk.first, chunk);
+    heldBytes += chunk.heldBytes();
+    current = chunk;
+    return chunk;
+  }
+}

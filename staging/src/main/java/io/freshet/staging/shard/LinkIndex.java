@@ -1,0 +1,91 @@
+package io.freshet.staging.shard;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.ItemId;
+import io.freshet.model.RowKeys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's durable state for linked groups: each parent's items, and the work that is not
+ * finished.
+ */
+public final class LinkIndex {
+  private static final byte[] SPREADS = {'f'};
+  private static final byte[] BACKFILLS = {'b'};
+
+  /** A change of a parent that lives here, and has not reached all its items in every shard. */
+  public record Unspread(byte[] key, long sequence, ItemId parent) {}
+
+  private final SideKeys keys;
+
+  LinkIndex(SideKeys keys) {
+    this.keys = keys;
+  }
+
+  void move(ItemId item, @Nullable ItemId from, @Nullable ItemId to) {
+    if (from != null) {
+      keys.remove(RowKeys.withId(prefix(from), item, 0));
+    }
+    if (to != null) {
+      keys.put(RowKeys.withId(prefix(to), item, 0), new byte[0]);
+    }
+  }
+
+  List<ItemId> items(ItemId parent, @Nullable ItemId after, int limit) {
+    byte[] prefix = prefix(parent);
+    byte[] from = after == null ? prefix : RowKeys.withId(prefix, after, 1);
+    return keys.keys(from, past(prefix), limit).stream()
+        .map(key -> RowKeys.idAfter(prefix.length, key))
+        .toList();
+  }
+
+  void parentChanged(ItemId parent, long sequence) {
+    keys.insert(Bytes.concat(SPREADS, Longs.toByteArray(sequence), parent.utf8()));
+  }
+
+  /** The oldest first. */
+  public List<Unspread> unspread(int limit) {
+    return keys.keys(SPREADS, past(SPREADS), limit).stream()
+        .map(key ->
+            new Unspread(
+                key,
+                ByteBuffer.wrap(key).getLong(1),
+                ItemId.fromUtf8(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length))))
+        .toList();
+  }
+
+  /**
+   * A linked group was added, so the items that are already here have links that are not indexed.
+   */
+  void needsBackfill(int group) {
+    keys.put(backfillKey(group), new byte[0]);
+  }
+
+  public boolean awaitsBackfill(int group) {
+    return keys.get(backfillKey(group)) != null;
+  }
+
+  public static byte[] backfillKey(int group) {
+    return Bytes.concat(BACKFILLS, Longs.toByteArray(group));
+  }
+
+  void finish(byte[] key) {
+    keys.remove(key);
+  }
+
+  private static byte[] prefix(ItemId parent) {
+    return new ByteWriter(32).varint('l').sized(parent.utf8()).toByteArray();
+  }
+
+  /**
+   * Above every key under the prefix: no hash is followed by 0xFF, and no sequence starts with it.
+   */
+  private static byte[] past(byte[] prefix) {
+    return Bytes.concat(prefix, new byte[] {-1, -1, -1, -1, -1});
+  }
+}

@@ -1,0 +1,114 @@
+package io.freshet.staging.shard;
+
+import com.google.common.primitives.UnsignedInts;
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.RowKeys;
+import io.freshet.runtime.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that changed in (after, through], as they were at its end, on their way to the store.
+ * The loop copies them a page at a time, in the order of their keys, while changes go on: a row
+ * that changes before its turn is copied at once.
+ */
+final class OutgoingRows {
+  /** Copying so much holds the loop for under a millisecond. */
+  private static final int PAGE_BYTES = 512 << 10;
+
+  private static final long PAST_ALL_HASHES = 1L << Integer.SIZE;
+
+  private final long through;
+  private final long after;
+  private final RowCache cache;
+  private final ChangeLog.Range changes;
+  private final int[] hashes;
+  private boolean sorted;
+  private int next;
+
+  /** Rows with a lower hash than this, unsigned, have been copied. */
+  private long copiedBelow;
+
+  private ByteWriter page = new ByteWriter(0);
+
+  /**
+   * @param hashes of the changed rows' ids, in any order
+   */
+  OutgoingRows(RowCache cache, ChangeLog log, long after, int[] hashes) {
+    this.cache = cache;
+    this.changes = log.after(after);
+    this.after = after;
+    this.through = log.head();
+    this.hashes = hashes;
+  }
+
+  /** Call it before a row's first change after {@link #through}. */
+  void beforeChange(ItemId id, Row row) {
+    if (row.sequence() > after && Integer.toUnsignedLong(id.hash()) >= copiedBelow) {
+      page.sized(id.utf8()).sized(row.bytes());
+    }
+  }
+
+  /** See {@link WriteBack.Changes#nextPiece}. */
+  @Nullable Supplier<List<KeyValueStore.Write>> nextPiece() {
+    if (!sorted) {
+      sorted = true;
+      return () -> {
+        UnsignedInts.sort(hashes);
+        return List.of();
+      };
+    }
+    if (copiedBelow == PAST_ALL_HASHES) {
+      return null;
+    }
+    page.reserve(
+        Math.clamp((long) (hashes.length - next) * RowCache.USUAL_SLOT_BYTES, 0, PAGE_BYTES));
+    do {
+      copyNextRows();
+    } while (next < hashes.length && page.size() < PAGE_BYTES * 15 / 16);
+    copiedBelow = next == hashes.length ? PAST_ALL_HASHES : Integer.toUnsignedLong(hashes[next]);
+    ByteString copied = page.toByteString();
+    page = new ByteWriter(0);
+    return () -> writesOf(new ByteReader(copied));
+  }
+
+  /** Rows that share a hash are copied together, and only once. */
+  private void copyNextRows() {
+    int end = Math.min(hashes.length, next + Rows.WARMED_AT_ONCE);
+    cache.warm(Arrays.copyOfRange(hashes, next, end));
+    while (next < end) {
+      int hash = hashes[next];
+      cache.copyChanged(hash, after, through, page);
+      while (next < hashes.length && hashes[next] == hash) {
+        next++;
+      }
+    }
+  }
+
+  /** The rows, then their new large values. */
+  private List<KeyValueStore.Write> writesOf(ByteReader in) {
+    List<KeyValueStore.Write> rows = new ArrayList<>();
+    List<KeyValueStore.Write> values = new ArrayList<>();
+    while (in.hasMore()) {
+      ItemId id = ItemId.fromUtf8(in.sized());
+      Row row = Row.wrap(in.sized());
+      rows.add(new KeyValueStore.Write(RowKeys.row(id), row.bytes()));
+      for (Cell cell : row.cellsLeftOutAfter(after)) {
+        values.add(
+            new KeyValueStore.Write(
+                RowKeys.largeValue(id, cell.group()),
+                changes.entry(cell.changedAt()).largeValue(cell.group()).bytes()));
+      }
+    }
+    rows.addAll(values);
+    return rows;
+  }
+}

@@ -1,0 +1,210 @@
+package io.freshet.staging.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.RowKeys;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.ShardState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+
+/** Reads the rows that changed after a sequence, as one fenced snapshot. */
+public final class RowFetcher {
+
+  private static final int MAX_ROWS_SEEN_BY_A_PAGE = 100_000;
+
+  /** Each holds the loop for some microseconds. */
+  private static final int MAX_STORE_READS = 2000;
+
+  private static final long HEAP_BYTES_PER_REPLY_BYTE = 128;
+
+  /** What a scan sends. */
+  public enum Extent {
+    /** Of the large values, only those that changed. */
+    CHANGED_VALUES,
+    WHOLE_ROWS,
+    WHOLE_ROWS_AND_PARENTS,
+    FOR_A_CHILD
+  }
+
+  private final Environment env;
+  private final Executor scanner;
+  private final int maxReplyBytes;
+
+  public RowFetcher(Environment env) {
+    this.env = env;
+    this.scanner = env.workers().serial("staging-scan");
+    this.maxReplyBytes = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_REPLY_BYTE, 1024, 16 << 20);
+  }
+
+  /** Follows the notices. It runs in one task of the loop, so every row is as of one sequence. */
+  public FetchReply noticedAfter(Shard shard, long after) {
+    return noticedAfter(shard, after, Integer.MAX_VALUE);
+  }
+
+  /** The same, through at most this many sequences. */
+  public FetchReply noticedAfter(Shard shard, long after, int limit) {
+    FetchReply.Builder reply =
+        FetchReply.newBuilder()
+            .setAsOf(shard.sequence())
+            .setConfiguration(shard.configurationVersion());
+    if (after < shard.changes.tail()) {
+      return reply.setTooOld(true).build();
+    }
+    long last = Math.min(after + limit, shard.sequence());
+    int[] sentWhole = groupsSentWhole(shard);
+    ByteWriter out = new ByteWriter(Math.clamp(300 * (last - after), 64, maxReplyBytes));
+    long through = after;
+    int storeReads = 0;
+    while (through < last && out.size() < maxReplyBytes && storeReads < MAX_STORE_READS) {
+      ChangeLog.Entry change = shard.changes.entry(++through);
+      // An item goes once, with the first of its changes.
+      ItemId id = change.previous() <= after ? change.id() : null;
+      if (id != null && !Parents.isParent(id)) {
+        Rows.Held held = shard.rows.get(id);
+        storeReads += held.isCached() ? 0 : 1;
+        write(out, id, held.row, after, sentWhole, held);
+      }
+    }
+    return reply.setThrough(through).setRows(out.toByteString()).build();
+  }
+
+  /**
+   * One page of a scan, from a snapshot of the store that is at least as new as the shard is now.
+   */
+  public CompletableFuture<FetchReply> scan(
+      Shard shard, long after, ByteString from, int limit, Extent extent) {
+    return scan(shard, after, keyOf(from, 0), limit, extent);
+  }
+
+  /** The same, of the rows from a hash upwards, whether or not they have been handed over. */
+  public CompletableFuture<FetchReply> scanUpwards(
+      Shard shard, long after, int firstHash, ByteString from, int limit) {
+    return scan(shard, after, keyOf(from, firstHash), limit, Extent.FOR_A_CHILD);
+  }
+
+  private static byte[] keyOf(ByteString id, int firstHash) {
+    return id.isEmpty()
+        ? RowKeys.firstWithHash(RowKeys.firstRow(), firstHash)
+        : RowKeys.row(ItemId.fromUtf8(id.toByteArray()));
+  }
+
+  private CompletableFuture<FetchReply> scan(
+      Shard shard, long after, byte[] from, int limit, Extent extent) {
+    return shard
+        .writeBack()
+        .thenCompose(_ -> read(shard, shard.store.snapshot(), after, from, limit, extent));
+  }
+
+  /** One page of a scan of the given snapshot, which it closes. */
+  CompletableFuture<FetchReply> scan(
+      Shard shard,
+      KeyValueStore.Snapshot snapshot,
+      long after,
+      ByteString from,
+      int limit,
+      Extent extent) {
+    return read(shard, snapshot, after, keyOf(from, 0), limit, extent);
+  }
+
+  private CompletableFuture<FetchReply> read(
+      Shard shard,
+      KeyValueStore.Snapshot snapshot,
+      long after,
+      byte[] from,
+      int limit,
+      Extent extent) {
+    Page page = new Page(after, extent, groupsSentWhole(shard), limit);
+    return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from))
+        .thenApply(read -> read.setConfiguration(shard.configurationVersion()).build());
+  }
+
+  private static int[] groupsSentWhole(Shard shard) {
+    Configuration configuration = shard.configuration();
+    return configuration == null ? new int[0] : configuration.groupsSentWhole();
+  }
+
+  private static void write(
+      ByteWriter out,
+      ItemId id,
+      Row held,
+      long after,
+      int[] sentWhole,
+      IntFunction<Fields> largeValues) {
+    Row row = held.withValuesAfter(after, largeValues);
+    for (int group : sentWhole) {
+      Cell cell = row.cell(group);
+      if (cell.isLeftOut()) {
+        row = row.with(cell.withFields(largeValues.apply(group)));
+      }
+    }
+    out.sized(id.utf8()).sized(row.bytes());
+  }
+
+  /** Fills one page, on the scanning worker. */
+  private final class Page {
+    private final FetchReply.Builder reply = FetchReply.newBuilder();
+    private final ByteWriter out = new ByteWriter(1 << 12);
+    private final long after;
+    private final Extent extent;
+    private final long valuesAfter;
+    private final int[] sentWhole;
+    private int room;
+    private int seen;
+
+    Page(long after, Extent extent, int[] sentWhole, int limit) {
+      this.after = after;
+      this.extent = extent;
+      this.valuesAfter = extent == Extent.CHANGED_VALUES ? after : -1;
+      this.sentWhole = sentWhole;
+      this.room = limit;
+    }
+
+    FetchReply.Builder read(KeyValueStore.Snapshot opened, byte[] first) {
+      try (KeyValueStore.Snapshot snapshot = opened) {
+        ShardState state = Shard.stateOf(snapshot.get(Shard.STATE_KEY));
+        // Until the switch, the search replicas still serve what was handed over.
+        byte[] end =
+            extent == Extent.CHANGED_VALUES || extent == Extent.FOR_A_CHILD
+                ? RowKeys.pastLastRow()
+                : new SplitState(state.getLineage()).pastOwnRows();
+        snapshot.scan(first, end, (key, value) -> visit(snapshot, key, Row.wrap(value)));
+        return reply.setAsOf(state.getSequence()).setRows(out.toByteString());
+      }
+    }
+
+    private boolean visit(KeyValueStore.Snapshot snapshot, byte[] key, Row row) {
+      if (room == 0 || seen++ == MAX_ROWS_SEEN_BY_A_PAGE || out.size() > maxReplyBytes / 8) {
+        reply.setNext(ByteString.copyFrom(RowKeys.idOfRow(key).utf8()));
+        return false;
+      }
+      ItemId id = row.sequence() > after ? RowKeys.idOfRow(key) : null;
+      if (id != null
+          && (extent == Extent.WHOLE_ROWS_AND_PARENTS
+              || extent == Extent.FOR_A_CHILD
+              || !Parents.isParent(id))) {
+        write(
+            out,
+            id,
+            row,
+            valuesAfter,
+            sentWhole,
+            group -> Fields.wrap(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
+        room--;
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,436 @@
+package io.freshet.staging.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.consensus.StateMachine;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.RowKeys;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.rules.WriteRules;
+import io.freshet.staging.rules.WriteRules.Decision;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.LogEntry;
+import io.freshet.staging.wire.ShardState;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: the state machine that applies {@link WriteRules} to its rows. The step
+ * that applies a write also makes its notice and indexes its debts, so no crash falls between them.
+ */
+public final class Shard implements StateMachine<List<ByteString>> {
+  /** The version of the log's entries and of the store's keys. */
+  public static final int FORMAT = 1;
+
+  /** That of the store of a shard that took part in a split. */
+  private static final int FORMAT_WITH_LINEAGE = 2;
+
+  static final byte[] STATE_KEY = {'s'};
+
+  final Rows rows;
+  final ChangeLog changes;
+  final DebtIndex debts;
+  final LinkIndex links;
+  final ShardLetters letters;
+  final KeyValueStore store;
+
+  final SideKeys sideKeys;
+  final WriterWindows writers;
+  final SplitState splits;
+
+  private final Environment env;
+  private final WriteBack writeBack;
+  private final LongSupplier cacheBytes;
+  private @Nullable Configuration configuration;
+  private List<GroupSpec> linkedGroups = List.of();
+  private boolean closed;
+  private long appliedIndex;
+  private long items;
+
+  /**
+   * @param first the state to begin with if the store is empty
+   * @param cacheBytes this shard's share of the heap for rows
+   */
+  public Shard(
+      Environment env,
+      KeyValueStore store,
+      ShardState first,
+      Executor worker,
+      LongSupplier cacheBytes) {
+    byte[] stored = store.get(STATE_KEY);
+    ShardState state = stored == null ? first : stateOf(stored);
+    this.splits = new SplitState(state.getLineage());
+    byte[] index = store.get(StateMachine.appliedIndexKey());
+    this.env = env;
+    this.store = store;
+    RowCache cache = new RowCache(env.heapBytes(), env.loop().random());
+    this.cacheBytes = () -> Math.min(cacheBytes.getAsLong(), cache.largestBudget());
+    this.appliedIndex = index == null ? 0 : Longs.fromByteArray(index);
+    this.items = state.getItems();
+    if (!state.getConfiguration().isEmpty()) {
+      adopt(Configuration.decode(state.getConfiguration()));
+    }
+    this.changes = new ChangeLog(state.getSequence(), env.heapBytes());
+    this.rows = new Rows(store, changes, cache);
+    this.sideKeys = new SideKeys(store);
+    this.writers = new WriterWindows(sideKeys);
+    this.links = new LinkIndex(sideKeys);
+    this.letters = new ShardLetters(sideKeys);
+    this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
+    this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
+  }
+
+  public static ShardState stateOf(byte @Nullable [] stored) {
+    try {
+      ShardState state =
+          stored == null
+              ? ShardState.newBuilder().setFormat(FORMAT).build()
+              : ShardState.parseFrom(stored);
+      requireKnown(state.getFormat());
+      return state;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Rows rows() {
+    return rows;
+  }
+
+  public ChangeLog changes() {
+    return changes;
+  }
+
+  public DebtIndex debts() {
+    return debts;
+  }
+
+  public LinkIndex links() {
+    return links;
+  }
+
+  public ShardLetters letters() {
+    return letters;
+  }
+
+  public KeyValueStore store() {
+    return store;
+  }
+
+  public SplitState splits() {
+    return splits;
+  }
+
+  public long sequence() {
+    return changes.head();
+  }
+
+  /** Its store may then be gone, though its leader has yet to notice that it no longer leads. */
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public long items() {
+    return items;
+  }
+
+  public long configurationVersion() {
+    return configuration == null ? 0 : configuration.version();
+  }
+
+  public @Nullable Configuration configuration() {
+    return configuration;
+  }
+
+  public List<GroupSpec> linkedGroups() {
+    return linkedGroups;
+  }
+
+  public List<GroupSpec> groups() {
+    return configuration == null ? List.of() : configuration.groups();
+  }
+
+  /** The row with every value; {@link Row#EMPTY} if there is none. */
+  public Row wholeRow(ItemId id) {
+    return rows.get(id).whole();
+  }
+
+  /**
+   * Whether rows change faster than the store takes them, so that writers must wait. If so, a
+   * write-back is on its way, also where the budget has shrunk since the last entry.
+   */
+  public boolean isBehindOnWriteBack() {
+    boolean behind = changedBytes() > cacheBytes.getAsLong();
+    if (behind) {
+      writeBack.request();
+    }
+    return behind;
+  }
+
+  /** A leader throttles first, so this stops only a replica whose store is the slower, or fails. */
+  @Override
+  public boolean isFull() {
+    return isBehindOnWriteBack()
+        && (writeBack.isFailing() || changedBytes() > cacheBytes.getAsLong() * 3 / 2);
+  }
+
+  private long changedBytes() {
+    return rows.changedBytes() + letters.changedBytes();
+  }
+
+  /** Gives each batch's decisions, encoded. */
+  @Override
+  public List<ByteString> apply(long index, ByteString encoded) {
+    LogEntry entry = parse(encoded);
+    long now = env.loop().nanoTime();
+    long budget = cacheBytes.getAsLong();
+    if (!entry.getConfiguration().isEmpty()) {
+      configure(Configuration.decode(entry.getConfiguration()), now);
+    }
+    List<ByteString> decisions = new ArrayList<>(entry.getBatchesCount());
+    for (Batch batch : entry.getBatchesList()) {
+      if (batch.hasSplit()) {
+        new SplitApplier(this, now).apply(batch.getSplit());
+        rows.shrinkTo(budget);
+      } else if (batch.getSplits() < splits.handovers()) {
+        decisions.add(SplitState.MOVED);
+        continue;
+      }
+      ByteWriter out = new ByteWriter(8 * batch.getCount());
+      for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
+        List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
+        while (in.hasMore() && next.size() < Rows.WARMED_AT_ONCE) {
+          next.add(ChangeCodec.read(in));
+        }
+        rows.warm(next);
+        for (Change change : next) {
+          ChangeCodec.write(out, apply(change, batch.getBulk(), now));
+        }
+        rows.shrinkTo(budget);
+      }
+      batch.getWritersList().forEach(writers::merge);
+      if (batch.hasLinks()) {
+        new LinkApplier(this, now).apply(batch.getLinks(), out);
+        rows.shrinkTo(budget);
+      }
+      if (batch.hasLetters()) {
+        letters.apply(batch.getLetters(), out);
+      }
+      decisions.add(out.toByteString());
+    }
+    appliedIndex = index;
+    if (rows.isDueForWriteBack(budget) || letters.changedBytes() > budget / 8) {
+      writeBack.request();
+    }
+
+    return decisions;
+  }
+
+  @Override
+  public CompletableFuture<Void> writeBack() {
+    return writeBack.request();
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    closed = true;
+    return writeBack.close();
+  }
+
+  private void configure(Configuration next, long now) {
+    if (next.version() > configurationVersion()) {
+      Set<Integer> known = linkedGroups.stream().map(GroupSpec::id).collect(Collectors.toSet());
+      adopt(next);
+      linkedGroups.stream()
+          .filter(group -> sequence() > 0 && !known.contains(group.id()))
+          .forEach(group -> links.needsBackfill(group.id()));
+      skipSequence(now);
+    }
+  }
+
+  /** Takes a sequence that changes no item. */
+  void skipSequence(long now) {
+    Configuration current = requireNonNull(configuration);
+    changes.append(new byte[0], 0, current.owner(), Version.of(current.version()), List.of(), now);
+  }
+
+  private void adopt(Configuration next) {
+    configuration = next;
+    linkedGroups = next.groups().stream().filter(group -> group.link() != null).toList();
+  }
+
+  private Decision apply(Change change, boolean bulk, long now) {
+    Configuration current =
+        requireNonNull(configuration, "a leader logs the configuration before any change");
+    Rows.Held held = rows.get(change.id());
+    Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
+    Change.WriterSeq once = writerSeqOf(change);
+    WriterWindows.Standing standing =
+        once == null ? WriterWindows.Standing.NEW : writers.standing(once);
+    if (standing == WriterWindows.Standing.APPLIED) {
+      return Decision.unchanged(Outcome.DUPLICATE, row.cell(change.group()).version());
+    }
+    if (standing == WriterWindows.Standing.FORGOTTEN) {
+      return Decision.invalid(
+          "this seq is older than the writer's last "
+              + WriterWindows.REMEMBERED
+              + ", so it is not known whether it was applied");
+    }
+    // Without that defence a bulk row sees an empty group, and so replaces whatever is there.
+    Row seen =
+        bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
+            ? row.with(Cell.absent(change.group()))
+            : row;
+    Decision decision = new WriteRules(current, seen, held, bulk, sequence() + 1).decide(change);
+    Row changed = decision.row();
+    if (changed != null) {
+      indexLinks(held, changed);
+      commit(
+          held,
+          changed,
+          decision.touched(),
+          change.group(),
+          requireNonNull(decision.version()),
+          now);
+      if (once != null) {
+        writers.markApplied(once);
+      }
+    }
+    return decision;
+  }
+
+  /** Gives a row's change the next sequence and its notice. */
+  void commit(Rows.Held before, Row after, int group, Version version, long now) {
+    commit(before, after, after.cellsChangedAfter(sequence()), group, version, now);
+  }
+
+  private void commit(
+      Rows.Held before, Row after, List<Cell> touched, int group, Version version, long now) {
+    if (after.isDeleted()) {
+      before.row.cells().forEach(cell -> index(before.id, cell, Cell.absent(cell.group()), now));
+    }
+    for (Cell cell : touched) {
+      index(before.id, before.row.cell(cell.group()), cell, now);
+    }
+    rows.set(before, after, touched, group, version, now);
+  }
+
+  private void indexLinks(Rows.Held before, Row after) {
+    if (Parents.isParent(before.id)) {
+      links.parentChanged(before.id, after.sequence());
+      return;
+    }
+    for (GroupSpec linked : linkedGroups) {
+      if (after.isDeleted() || after.cell(linked.id()).changedAt() == after.sequence()) {
+        links.move(
+            before.id, Parents.of(before.row, linked, before), Parents.of(after, linked, before));
+      }
+    }
+  }
+
+  /** Keeps the debts, the large values and the count of items in step with one cell's change. */
+  private void index(ItemId id, Cell was, Cell is, long now) {
+    Configuration current = requireNonNull(configuration);
+    int group = is.group();
+    if ((was.owed() != null || is.owed() != null) && !Parents.isParent(id)) {
+      GroupSpec spec = current.group(group);
+      debts.update(
+          id, was, is, spec != null && (spec.derive() != null || spec.link() != null), now);
+    }
+    if (isLarge(was) && !isLarge(is)) {
+      sideKeys.remove(RowKeys.largeValue(id, group));
+    }
+    if (group == current.owner()) {
+      items += (is.version() == null ? 0 : 1) - (was.version() == null ? 0 : 1);
+    }
+  }
+
+  private static boolean isLarge(Cell cell) {
+    return cell.isLeftOut() || cell.carriesLargeValue();
+  }
+
+  private static Change.@Nullable WriterSeq writerSeqOf(Change change) {
+    return switch (change) {
+      case Change.Expect expect -> expect.once();
+      case Change.Add add -> add.once();
+      case Change.Patch patch -> patch.once();
+      default -> null;
+    };
+  }
+
+  private WriteBack.Changes takeChanges() {
+    writers.save();
+    ShardState.Builder state =
+        ShardState.newBuilder()
+            .setFormat(FORMAT)
+            .setSequence(sequence())
+            .setItems(items)
+            .putAllDebts(debts.counts());
+    if (configuration != null) {
+      state.setConfiguration(configuration.encode());
+    }
+    if (splits.lineage().getSerializedSize() > 0) {
+      state.setFormat(FORMAT_WITH_LINEAGE).setLineage(splits.lineage());
+    }
+    // Side keys come first: a large value that was removed and then written again must end up
+    // stored.
+    List<KeyValueStore.Write> first = sideKeys.takeChanged();
+    first.add(
+        new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
+    first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
+    long bytes = changedBytes();
+    letters.markTaken();
+    OutgoingRows outgoing = rows.takeChanged();
+    return new WriteBack.Changes(
+        first,
+        () -> splits.withoutDropped(outgoing.nextPiece()),
+        bytes,
+        () -> {
+          rows.markStored();
+          sideKeys.markStored();
+        });
+  }
+
+  private static LogEntry parse(ByteString encoded) {
+    try {
+      LogEntry entry = LogEntry.parseFrom(encoded);
+      requireKnown(entry.getFormat());
+      return entry;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void requireKnown(int format) {
+    if (format != FORMAT && format != FORMAT_WITH_LINEAGE) {
+      throw new IllegalStateException(
+          "this shard is in format "
+              + format
+              + ", and this Freshet reads at most format "
+              + FORMAT_WITH_LINEAGE);
+    }
+  }
+}

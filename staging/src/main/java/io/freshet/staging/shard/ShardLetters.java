@@ -1,0 +1,115 @@
+package io.freshet.staging.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.ItemId;
+import io.freshet.model.RowKeys;
+import io.freshet.staging.LetterStore;
+import io.freshet.staging.wire.LetterBatch;
+import java.util.Arrays;
+
+/**
+ * The dead letters in one replica of a shard. A source's letters live in the shard that an item of
+ * its name would, and their keys start with that hash. They take no sequence, so they make no
+ * notice and cost the index nothing.
+ */
+public final class ShardLetters {
+  static final byte PREFIX = 'd';
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  /** About what a changed key takes in memory, beyond its bytes. */
+  private static final int KEY_OVERHEAD = 128;
+
+  private final SideKeys keys;
+  private long changedBytes;
+
+  ShardLetters(SideKeys keys) {
+    this.keys = keys;
+  }
+
+  void apply(LetterBatch batch, ByteWriter out) {
+    byte[] home = home(batch.getSource());
+    LetterStore.Size size = size(home);
+    long letters = size.letters();
+    long bytes = size.bytes();
+    for (String position : batch.getRemoveList()) {
+      byte[] key = key(home, position);
+      byte[] held = keys.get(key);
+      if (held != null) {
+        keys.remove(key);
+        changedBytes += KEY_OVERHEAD + key.length;
+        letters--;
+        bytes -= held.length;
+      }
+    }
+    for (int i = 0; i < batch.getKeepCount() && out.size() < MAX_REPLY_BYTES; i++) {
+      byte[] key = key(home, batch.getKeep(i).getPosition());
+      byte[] held = keys.get(key);
+      out.sized(held == null ? new byte[0] : held);
+      if (held == null) {
+        byte[] content = batch.getKeep(i).getContent().toByteArray();
+        keys.put(key, content);
+        changedBytes += KEY_OVERHEAD + key.length + content.length;
+        letters++;
+        bytes += content.length;
+      }
+    }
+    keys.put(home, new ByteWriter(16).varint(letters).varint(bytes).toByteArray());
+  }
+
+  /** The source's size, then its letters from a position on. */
+  public ByteString read(String source, String from, int limit) {
+    byte[] home = home(source);
+    LetterStore.Size size = size(home);
+    ByteWriter out = new ByteWriter(64).varint(size.letters()).varint(size.bytes());
+    // A scan of nothing would still step over every letter that was lately removed.
+    int wanted = (int) Math.min(limit, size.letters());
+    if (wanted > 0) {
+      for (byte[] key : keys.keys(key(home, from), Bytes.concat(home, new byte[] {-1}), wanted)) {
+        out.sized(Arrays.copyOfRange(key, home.length, key.length))
+            .sized(requireNonNull(keys.get(key)));
+        if (out.size() > MAX_REPLY_BYTES) {
+          break;
+        }
+      }
+    }
+    return out.toByteString();
+  }
+
+  /** Counts a key that a split has written or removed. */
+  void noteChanged(int bytes) {
+    changedBytes += KEY_OVERHEAD + bytes;
+  }
+
+  /** The size of what the next write-back would take. */
+  long changedBytes() {
+    return changedBytes;
+  }
+
+  void markTaken() {
+    changedBytes = 0;
+  }
+
+  private LetterStore.Size size(byte[] home) {
+    byte[] stored = keys.get(home);
+    if (stored == null) {
+      return new LetterStore.Size(0, 0);
+    }
+    ByteReader in = new ByteReader(stored);
+    return new LetterStore.Size(in.varint(), in.varint());
+  }
+
+  /** The key of the source's size, which is also the start of its letters' keys. */
+  private static byte[] home(String source) {
+    return RowKeys.withId(new byte[] {PREFIX}, ItemId.of(source), 1);
+  }
+
+  private static byte[] key(byte[] home, String position) {
+    return Bytes.concat(home, position.getBytes(UTF_8));
+  }
+}

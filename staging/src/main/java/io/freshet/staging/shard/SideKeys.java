@@ -1,0 +1,107 @@
+package io.freshet.staging.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.runtime.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's keys other than its rows, written back together with them. Reads see every write. */
+final class SideKeys {
+  /**
+   * @param value null for a removal
+   * @param unseen whether the store has never been told of the key
+   */
+  private record Pending(byte @Nullable [] value, boolean unseen) {}
+
+  private final KeyValueStore store;
+  private NavigableMap<byte[], Pending> changed = sortedMap();
+  private NavigableMap<byte[], Pending> outgoing = sortedMap();
+
+  private @Nullable Consumer<byte[]> watcher;
+
+  SideKeys(KeyValueStore store) {
+    this.store = store;
+  }
+
+  /** Tells one watcher, or none, of each key that is written or removed. */
+  void watch(@Nullable Consumer<byte[]> next) {
+    watcher = next;
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    Pending pending = pending(key);
+    return pending != null ? pending.value() : store.get(key);
+  }
+
+  void put(byte[] key, byte[] value) {
+    tell(key);
+    changed.put(key, new Pending(value, false));
+  }
+
+  /** Adds a key that is known to be absent. If it is removed soon, the store never hears of it. */
+  void insert(byte[] key) {
+    tell(key);
+    changed.put(key, new Pending(new byte[0], !changed.containsKey(key)));
+  }
+
+  void remove(byte[] key) {
+    tell(key);
+    changed.compute(
+        key, (_, pending) -> pending != null && pending.unseen() ? null : new Pending(null, false));
+  }
+
+  /** The first keys in [from, to). */
+  List<byte[]> keys(byte[] from, byte[] to, int limit) {
+    TreeSet<byte[]> found = new TreeSet<>(Arrays::compareUnsigned);
+    store.scan(
+        from,
+        to,
+        (key, _) -> {
+          if (pending(key) == null) {
+            found.add(key);
+          }
+          return found.size() < limit;
+        });
+    for (NavigableMap<byte[], Pending> layer : List.of(outgoing, changed)) {
+      layer.subMap(from, to).keySet().stream()
+          .filter(key -> requireNonNull(pending(key)).value() != null)
+          .limit(limit)
+          .forEach(found::add);
+    }
+    return found.stream().limit(limit).toList();
+  }
+
+  List<KeyValueStore.Write> takeChanged() {
+    outgoing = changed;
+    changed = sortedMap();
+    List<KeyValueStore.Write> writes = new ArrayList<>();
+    outgoing.forEach((key, pending) -> writes.add(new KeyValueStore.Write(key, pending.value())));
+    return writes;
+  }
+
+  void markStored() {
+    outgoing = sortedMap();
+  }
+
+  private void tell(byte[] key) {
+    if (watcher != null) {
+      watcher.accept(key);
+    }
+  }
+
+  private @Nullable Pending pending(byte[] key) {
+    Pending pending = changed.get(key);
+    return pending != null ? pending : outgoing.get(key);
+  }
+
+  private static NavigableMap<byte[], Pending> sortedMap() {
+    return new TreeMap<>(Arrays::compareUnsigned);
+  }
+}

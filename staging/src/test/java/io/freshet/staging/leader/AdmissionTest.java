@@ -1,0 +1,90 @@
+package io.freshet.staging.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.WriteReply;
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private final Admission admission = new Admission(1000);
+
+  private CompletableFuture<WriteReply> offer(String source, boolean bulk, int count, int urgent) {
+    Batch batch =
+        Batch.newBuilder()
+            .setBulk(bulk)
+            .setCount(count)
+            .setChanges(ByteString.copyFrom(new byte[count]))
+            .build();
+    return admission.offer(
+        WriteRequest.newBuilder().setSource(source).setUrgent(urgent).setBatch(batch).build(), 0);
+  }
+
+  private List<String> take(boolean liveOpen, long bulkRoom) {
+    return admission.take(liveOpen, bulkRoom, true).stream()
+        .map(write -> write.request().getSource())
+        .toList();
+  }
+
+  @Test
+  void takedownsGoFirstThenSourcesInTurnThenBulk() {
+    offer("file", true, 10, 0);
+    offer("views", false, 10, 0);
+    offer("views", false, 10, 0);
+    offer("catalog", false, 10, 0);
+    offer("moderation", false, 1, 1);
+    assertThat(take(true, 100)).containsExactly("moderation", "views", "catalog", "views", "file");
+  }
+
+  @Test
+  void onlyTakedownsPassABackloggedShard() {
+    CompletableFuture<WriteReply> views = offer("views", false, 10, 0);
+    offer("moderation", false, 1, 1);
+    assertThat(take(false, 0)).containsExactly("moderation");
+    admission.expire(StagingMethods.LIVE_WAIT.toNanos() + 1);
+    assertThat(views.join().getThrottled()).isNotEmpty();
+    assertThat(take(true, 0)).isEmpty();
+  }
+
+  @Test
+  void bulkRowsWaitOutsideTheirWindow() {
+    for (int i = 0; i < 5; i++) {
+      offer("file", true, 100, 0);
+    }
+    assertThat(take(true, 0)).isEmpty();
+    assertThat(take(true, 200)).hasSize(2);
+    assertThat(admission.hasBulkWaiting()).isTrue();
+  }
+
+  @Test
+  void aFloodFromOneSourceLeavesRoomForAnother() {
+    offer("views", false, 900, 0);
+    assertThat(offer("views", false, 900, 0).join().getThrottled()).isNotEmpty();
+    assertThat(offer("catalog", false, 400, 0)).isNotDone();
+  }
+
+  @Test
+  void theBulkWindowFollowsWhatTheIndexCanTake() {
+    Pacer pacer = new Pacer(0);
+    long sequence = 0;
+    for (long nanosPerRow : List.of(5_000L, 50_000L)) {
+      long lag = 0;
+      for (int cycle = 0; cycle < 100; cycle++) {
+        long start = sequence;
+        for (long rows = pacer.bulkRoom(); rows > 0; rows = pacer.bulkRoom()) {
+          sequence += rows;
+          pacer.tookBulk(sequence, rows, 0);
+        }
+        lag = (sequence - start) * nanosPerRow;
+        pacer.released(sequence, true, lag);
+      }
+      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(30), Duration.ofMillis(45));
+    }
+  }
+}
