@@ -65,7 +65,7 @@ public final class Consensus {
     for (String group : services.stores().groups()) {
       // A store that outlived its log still proves that the group has been founded.
       if (!log.group(group).state().getHeld()) {
-        log.write(Admission.newcomer(env.loop(), group, true));
+        log.write(Enrolment.newcomer(env.loop(), group, true));
       }
     }
     serve();
@@ -86,7 +86,7 @@ public final class Consensus {
   private void serve() {
     env.rpc()
         .serve(
-            Admission.STANDING,
+            Enrolment.STANDING,
             (_, request) -> {
               GroupReplica<?, ?> replica = replicas.get(request.getGroup());
               return replica == null
@@ -141,7 +141,7 @@ public final class Consensus {
       if (replica != null) {
         replica.startOver(group.state().getHeld());
       } else if (group.state().getIncarnation() != 0) {
-        log.write(Admission.newcomer(env.loop(), group.name(), group.state().getHeld()));
+        log.write(Enrolment.newcomer(env.loop(), group.name(), group.state().getHeld()));
       } else {
         log.write(removed(group.name()));
       }
@@ -168,7 +168,7 @@ public final class Consensus {
     }
     StoredGroup stored = log.group(group);
     if (stored.state().getIncarnation() == 0) {
-      log.write(Admission.newcomer(env.loop(), group, stored.state().getHeld()));
+      log.write(Enrolment.newcomer(env.loop(), group, stored.state().getHeld()));
     }
     GroupReplica<M, R> replica = new GroupReplica<>(services, stored, founders, machines);
     replicas.put(group, replica);

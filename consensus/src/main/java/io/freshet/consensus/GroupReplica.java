@@ -42,7 +42,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
 
   private final Services services;
   private final StoredGroup stored;
-  private final Admission admission;
+  private final Enrolment enrolment;
   private final Function<KeyValueStore, M> machines;
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -64,7 +64,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       Function<KeyValueStore, M> machines) {
     this.services = services;
     this.stored = stored;
-    this.admission = new Admission(services, stored, founders);
+    this.enrolment = new Enrolment(services, stored, founders);
     this.machines = machines;
   }
 
@@ -179,7 +179,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       StandingRequest nothing = StandingRequest.getDefaultInstance();
       Outcomes.handle(
           services.loop(),
-          services.env().rpc().call(leader, Admission.STANDING, nothing, Duration.ofSeconds(1)),
+          services.env().rpc().call(leader, Enrolment.STANDING, nothing, Duration.ofSeconds(1)),
           _ -> {},
           _ -> {
             if (raft.silentTicks() >= PROBE_TICKS) {
@@ -201,7 +201,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       return;
     }
     if (!stored.hasJoined()) {
-      admission.tryToFound(this::advance);
+      enrolment.tryToFound(this::advance);
       return;
     }
     long store = stored.state().getStore();
@@ -254,7 +254,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       }
     } else if (message.hasAppend() || message.hasPing()) {
       copyFrom(from, message.getHistory());
-    } else if (admission.joinFounders(message.getHistory(), message.getPreVote().getFounders())) {
+    } else if (enrolment.joinFounders(message.getHistory(), message.getPreVote().getFounders())) {
       advance();
     }
   }
@@ -292,7 +292,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       return;
     }
     halt();
-    admission.join(history, copy.store().id(), at);
+    enrolment.join(history, copy.store().id(), at);
     then(() -> services.log().sync().thenCompose(_ -> run(copy.store())), _ -> {});
   }
 
@@ -303,10 +303,10 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   CompletableFuture<Standing> standing(StandingRequest request) {
-    if (request.hasDismissal() && admission.accepts(request.getDismissal())) {
+    if (request.hasDismissal() && enrolment.accepts(request.getDismissal())) {
       startOver();
     }
-    return admission.standing();
+    return enrolment.standing();
   }
 
   /** Gives up this incarnation. Its store stays on the disk until a leader offers another. */
@@ -321,7 +321,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   void startOver(boolean held) {
     halt();
     failedOpens = 0;
-    services.log().write(Admission.newcomer(services.loop(), stored.name(), held));
+    services.log().write(Enrolment.newcomer(services.loop(), stored.name(), held));
   }
 
   void checkpoint() {

@@ -54,7 +54,7 @@ final class Reconciler {
     Map<NodeId, CompletableFuture<Standing>> asked = new LinkedHashMap<>();
     for (NodeId node : target) {
       if (members.stream().noneMatch(m -> m.node().equals(node) && raft.isResponsive(m))) {
-        asked.put(node, Admission.ask(services.env(), node, request().build()));
+        asked.put(node, Enrolment.ask(services.env(), node, request().build()));
       }
     }
     long membersIndex = raft.membersIndex();
@@ -149,7 +149,7 @@ final class Reconciler {
         .setIncarnation(found.incarnation())
         .setHistory(stored.state().getHistory())
         .setMembersIndex(membersIndex);
-    return Admission.ask(services.env(), found.node(), request.build())
+    return Enrolment.ask(services.env(), found.node(), request.build())
         .thenCompose(answer -> {
           Member fresh = new Member(found.node(), answer.getIncarnation());
           boolean renewed =

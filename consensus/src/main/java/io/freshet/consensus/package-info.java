@@ -12,7 +12,7 @@
  *   <li>Disk: {@code SegmentFiles}, {@code SharedLog}, {@code StoredGroup} and {@code Stores}.
  *   <li>Between nodes: {@code Links}, {@code DiskCheck}, {@code CopySource} and {@code CopyTarget}.
  *   <li>The library: the {@code Raft*} classes and {@code HeapLog}. Only they know its internals.
- *   <li>A replica's life: {@code GroupReplica}, {@code Admission}, {@code RunningReplica} and
+ *   <li>A replica's life: {@code GroupReplica}, {@code Enrolment}, {@code RunningReplica} and
  *       {@code Reconciler}.
  * </ul>
  *

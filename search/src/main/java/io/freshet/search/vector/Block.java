@@ -44,10 +44,6 @@ record Block(
     return new Block(first, clusters, origin, sketches, components, scales, size + 1);
   }
 
-  boolean isFull() {
-    return size == scales.length;
-  }
-
   @Override
   public int start(int cluster) {
     return cluster == 0 ? 0 : size;

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * node thus cannot found it again while any other founder remembers it. An incarnation joins one
  * history only, so even of two foundings that race, at most one gains a majority.
  */
-final class Admission {
+final class Enrolment {
   static final Rpc.Method<StandingRequest, Standing> STANDING =
       new Rpc.Method<>("raft.v1.standing", StandingRequest.parser(), Standing.parser());
 
@@ -31,7 +31,7 @@ final class Admission {
   private final List<String> founders;
   private boolean polling;
 
-  Admission(Services services, StoredGroup stored, List<NodeId> founders) {
+  Enrolment(Services services, StoredGroup stored, List<NodeId> founders) {
     this.services = services;
     this.stored = stored;
     this.founders = founders.stream().sorted().distinct().map(NodeId::address).toList();
