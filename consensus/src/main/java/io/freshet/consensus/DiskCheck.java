@@ -234,7 +234,7 @@ final class DiskCheck {
     Predicate<NodeId> silent =
         suspect.and(node -> !node.equals(env.self()) && !answered.contains(node));
     return log.groups().stream()
-        .filter(group -> group.isMajority(silent.or(env.self()::equals)))
+        .filter(group -> group.isQuorum(silent.or(env.self()::equals)))
         .flatMap(StoredGroup::nodes)
         .filter(silent)
         .distinct()

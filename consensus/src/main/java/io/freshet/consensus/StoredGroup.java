@@ -170,11 +170,15 @@ final class StoredGroup {
         || (term == witnessedEnd.getTerm() && index >= witnessedEnd.getIndex());
   }
 
-  /** Whether these nodes could have acknowledged an entry among themselves. */
-  boolean isMajority(Predicate<NodeId> among) {
+  /**
+   * Whether these nodes could have acknowledged an entry among themselves. The library commits with
+   * half of an even number of voters, unless there are two.
+   */
+  boolean isQuorum(Predicate<NodeId> among) {
     List<Endpoint> voters = latestMembership().getVotersList();
-    return 2 * voters.stream().filter(voter -> among.test(new NodeId(voter.getAddress()))).count()
-        > voters.size();
+    long count =
+        voters.stream().filter(voter -> among.test(new NodeId(voter.getAddress()))).count();
+    return 2 * count > voters.size() || (2 * count == voters.size() && count > 1);
   }
 
   private Membership latestMembership() {

@@ -71,6 +71,26 @@ class DiskCheckTest {
   }
 
   @Test
+  void norDoesItAmongFourVotersOfWhichTwoTookTheWrites() {
+    cluster = new TestCluster(new World(1), 4, GROUP);
+    cluster.write(1);
+    cluster.world.runFor(ofSeconds(2));
+    NodeId leader = cluster.leader();
+    List<NodeId> others = cluster.followers();
+    NodeId old = others.getFirst();
+    others.subList(1, 3).forEach(absent -> cluster.node(absent).crash());
+    cluster.world.runFor(ofSeconds(2));
+    DiskImage copy = cluster.node(old).disk().copy();
+    cluster.write(5);
+    cluster.node(leader).crash();
+    cluster.node(old).disk().restore(copy);
+    others.forEach(cluster::start);
+    assertThat(electsALeader()).isFalse();
+    cluster.start(leader);
+    cluster.assertConverges();
+  }
+
+  @Test
   void copyThatIsOnlyAFewWritesOldIsNoticed() {
     cluster.node(b).crash();
     cluster.write(1);
