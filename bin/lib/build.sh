@@ -39,6 +39,7 @@ build() {
     esac
   done
   cp "$work/cli/src/main/resources/io/freshet/cli/cluster/node.options" "$result/lib/"
+  cp "$work/cli/target/classpath" "$result/product-classpath"
   ln -sfn "$result" "$builds/current"
 }
 

@@ -45,7 +45,11 @@ public final class Main {
     freshet
         .getCommandSpec()
         .usageMessage()
-        .header("Example: freshet demo", "")
+        .header(
+            freshet.getSubcommands().containsKey("demo")
+                ? "Example: freshet demo"
+                : "Example: freshet cluster start --dir data --config freshet.yaml",
+            "")
         .description("Keeps one search index current with many sources.", "");
     freshet.getSubcommands().values().forEach(Main::exampleFirst);
     return freshet

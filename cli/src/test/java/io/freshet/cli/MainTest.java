@@ -24,7 +24,7 @@ class MainTest {
   @Test
   void helpStartsWithAnExample() {
     assertThat(run("--help")).isZero();
-    assertThat(out.toString()).startsWith("Example: freshet demo").contains("cluster");
+    assertThat(out.toString()).startsWith("Example: freshet cluster start").contains("cluster");
   }
 
   @Test
