@@ -32,6 +32,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | **The index** | |
 | [Its layout](index-layout.md) | One Lucene document an item, or columns and a log? Both were built, and the columns won. |
 | [Fresh text](fresh-text.md) | A refresh for each generation, or an overlay in memory? The overlay, at a tenth of the CPU. |
+| [Text by term ids](text-by-term-ids.md) | How does a change of text cost half? One lookup a word, and no rewriting of what is about to be replaced. |
+| [The record log](record-log.md) | What must a change read, and how tight are the files kept? Nothing for a number; tighter the quieter it is. |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
 | [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |

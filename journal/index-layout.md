@@ -90,7 +90,6 @@ took 816 ms. That was mended before it was tagged, so that the comparison is fai
 At 1.5 million items the index took 931 MB of a 1.6 GB heap, because overlays cost about 2.5 times what they hold.
 They now give way as the columns grow.
 
-## Left on the table
+## Later
 
-Lucene's packed doc map is a fifth of a merge, and a plain array would be cheaper.
-Background threads run at normal priority, since Java cannot lower it on Linux.
+[Text by term ids](text-by-term-ids.md) and [the record log](record-log.md) go on from here.

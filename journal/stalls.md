@@ -23,7 +23,7 @@ All runs below: an 8-core virtual machine, 3 nodes of 2 cores, 500,000 items, on
 
 | What the instruments showed | Cause | Change |
 |---|---|---|
-| The checkpoint thread at 49% of a core, in one method | A slow index checkpoint read each value through an ever longer undo log, which made it slower still | The checkpoint is linear ([the index](index-layout.md)) |
+| The checkpoint thread at 49% of a core, in one method | A slow index checkpoint read each value through an ever longer undo log, which made it slower still | The checkpoint is linear ([the record log](record-log.md#upkeep-that-held-up-applying)) |
 | The loop held for 45 to 100 ms, every 2.5 s | A write-back copied all its rows in one task. The estimate had been 20 ms | A page at a time, with a row that changes first copied early (`fb675a2`) |
 | 120 to 160 ms on the log's thread, at each checkpoint | Old segments were deleted between two fsyncs | A thread of their own (`fb675a2`) |
 | The longest commit in every 20 s was about 100 ms, even on a quiet cluster | MicroRaft sends nothing after a reply that only confirms a read, so an entry proposed during a read waited for the next heartbeat | The transport sends it (`e3ed88d`) |
