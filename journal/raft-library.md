@@ -14,8 +14,8 @@ in three two-core processes. The machine was busy, and repeats varied by 30% or 
 |---|---|---|---|
 | Threads | 240 | 440 | 28 |
 | % of a core at 3,000 entries/s | 177–189 | 123–137 | 73–101 |
-| Writes resume after a fault | 2.5–4.7 s | 2.2–4.8 s | 0.52–0.65 s, on a faster clock |
-| Stale reads after a pause | 4 of 22 trials | 0 of 6 | 0 of 6 |
+| Seconds until writes resume after a fault | 2.5 to 4.7 | 2.2 to 4.8 | 0.52 to 0.65, with its clock sped up |
+| Pauses that gave a stale read | 4 in 22 | None in 6 | None in 6 |
 | Takes our clock, executor and network | no | no | yes |
 
 MicroRaft is the only one that the simulator can drive, and it was also the cheapest.
