@@ -40,7 +40,7 @@ public final class QuorumCuts implements Cuts {
       return notPlaced();
     }
     List<CompletableFuture<List<Long>>> ranges =
-        registers.stream().map(range -> range.join(round -> round.read(0, range.size()))).toList();
+        registers.stream().map(range -> range.join(Round::read)).toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
           SortedMap<Integer, Long> cut = new TreeMap<>();

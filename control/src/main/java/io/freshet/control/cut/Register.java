@@ -25,10 +25,6 @@ final class Register {
     this.epoch = epoch;
   }
 
-  int size() {
-    return epoch.getFloorCount();
-  }
-
   void follow(Epoch latest) {
     if (latest.getNumber() > epoch.getNumber()) {
       epoch = latest;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.freshet.control.group.Callbacks;
+import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.KeeperCall;
@@ -46,9 +47,12 @@ final class Round {
     this.env = env;
   }
 
-  /** Makes the result valid for these places of the range. Call it before the start. */
-  void read(int from, int to) {
-    shards.set(from, to);
+  /**
+   * Makes the result valid for the whole range, with any shard that a later epoch adds. Call it
+   * before the start.
+   */
+  void read() {
+    shards.set(0, KeeperPlanner.SHARDS_A_RANGE);
   }
 
   void raise(int place, long sequence) {

@@ -1,0 +1,45 @@
+package io.freshet.control.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.control.wire.Epoch;
+import io.freshet.model.Fence;
+import io.freshet.runtime.NodeId;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class QuorumCutsTest {
+  private final World world = new World(1);
+
+  @Test
+  void readThatBeginsUnderAnOldMapDoesNotGoBackInANewShard() {
+    Epoch.Builder first = Epoch.newBuilder().setNumber(1).addFloor(5);
+    for (String keeper : List.of("k1", "k2", "k3")) {
+      first
+          .addKeepersBuilder()
+          .setAddress(keeper)
+          .setIncarnation(new KeeperService(world.node(keeper).environment()).incarnation());
+    }
+    Epoch beforeSplit = first.build();
+    Epoch afterSplit = first.setNumber(2).addFloor(10).build();
+    QuorumCuts informed = new QuorumCuts(world.node("informed").environment());
+    QuorumCuts late = new QuorumCuts(world.node("late").environment());
+    late.follow(List.of(beforeSplit));
+    world.await(
+        Sealing.seal(world.node("informed").environment(), beforeSplit, CompletableFuture::new));
+    world.runFor(Duration.ofMillis(10));
+    informed.follow(List.of(afterSplit));
+    world.network().block(new NodeId("informed"), new NodeId("k3"));
+    world.network().block(new NodeId("late"), new NodeId("k1"));
+    assertThat(world.await(informed.release(1, 20))).isEqualTo(20);
+
+    CompletableFuture<Fence> read = late.read();
+    world.runFor(Duration.ofMillis(10));
+    late.follow(List.of(afterSplit));
+
+    assertThat(world.await(read).sequence(1)).isEqualTo(20);
+  }
+}
