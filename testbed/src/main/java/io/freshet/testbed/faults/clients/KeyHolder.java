@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Makes keys that may only search, revokes every other one, and tries them on each node. */
 final class KeyHolder implements Client {
+  private static final Duration PROMISED = Duration.ofSeconds(2);
   private static final byte[] SEARCH = "{\"limit\":0}".getBytes(UTF_8);
   private static final List<String> BEYOND_SEARCH =
       List.of("/v1/feed/records", "/v1/fence", "/v1/backup", "/v1/keys", "/v1/status");
@@ -23,6 +25,7 @@ final class KeyHolder implements Client {
   private record Key(String name, String secret, boolean doomed) {}
 
   private final List<Key> keys = new CopyOnWriteArrayList<>();
+  private final List<Key> valid = new CopyOnWriteArrayList<>();
   private final Recorder recorder;
   private final Http http;
   private final Operator operator;
@@ -38,7 +41,7 @@ final class KeyHolder implements Client {
 
   @Override
   public void start(Pacer pacer) {
-    pacer.writeSingly(Duration.ofSeconds(1), _ -> () -> makeKey(pacer));
+    pacer.writeSingly(Duration.ofMillis(100), _ -> () -> makeAndRevoke(pacer));
     pacer.read(Duration.ofMillis(30), this::tryKey);
   }
 
@@ -53,23 +56,46 @@ final class KeyHolder implements Client {
     }
   }
 
+  /**
+   * Nobody shows the nodes an unknown or a revoked key during the wait, since that would make them
+   * read the keys anew and hide a cache that lasts too long.
+   */
+  private void makeAndRevoke(Pacer pacer) {
+    Key kept = make(false);
+    Key doomed = make(true);
+    if (kept != null) {
+      useEverywhere(kept);
+      valid.add(kept);
+    }
+    if (doomed != null) {
+      useEverywhere(doomed);
+      revoke(doomed.name(), pacer);
+      Tasks.sleep(PROMISED);
+      useEverywhere(doomed);
+    }
+  }
+
   /** A key whose answer was lost is of no use, so each attempt has a new name. */
-  private void makeKey(Pacer pacer) {
+  private @Nullable Key make(boolean doomed) {
     String name = run + "-" + made++;
     long start = recorder.now();
     JsonNode grant =
         JsonMapper.shared().valueToTree(Map.of("name", name, "roles", List.of("search")));
     Http.Reply reply = http.post(http.pick(), "/v1/keys", grant);
-    if (reply.isOk()) {
-      recorder.add(new Event.KeyChange(start, recorder.now(), name, false));
-      Key key = new Key(name, reply.json().path("key").asString(), keys.size() % 2 == 0);
-      keys.add(key);
-      if (key.doomed()) {
-        Tasks.sleep(Duration.ofMillis(1500));
-        revoke(name, pacer);
+    if (!reply.isOk()) {
+      if (!Event.asksForRetry(reply.status())) {
+        recorder.failed("making a key got " + reply);
       }
-    } else if (!Event.asksForRetry(reply.status())) {
-      recorder.failed("making a key got " + reply);
+      return null;
+    }
+    recorder.add(new Event.KeyChange(start, recorder.now(), name, false));
+    keys.add(new Key(name, reply.json().path("key").asString(), doomed));
+    return keys.getLast();
+  }
+
+  private void useEverywhere(Key key) {
+    try (Tasks uses = new Tasks()) {
+      IntStream.range(0, http.nodes()).forEach(node -> uses.start(() -> use(node, key, null)));
     }
   }
 
@@ -85,14 +111,11 @@ final class KeyHolder implements Client {
     }
   }
 
-  /** Mostly one of the newest keys, since their fate is what a node may not know yet. */
   private Runnable tryKey(Random random) {
-    int count = keys.size();
-    if (count == 0) {
+    if (valid.isEmpty()) {
       return () -> {};
     }
-    Key key =
-        keys.get(count - 1 - random.nextInt(random.nextInt(4) == 0 ? count : Math.min(4, count)));
+    Key key = valid.get(random.nextInt(valid.size()));
     String beyond =
         random.nextInt(4) == 0 ? BEYOND_SEARCH.get(random.nextInt(BEYOND_SEARCH.size())) : null;
     return () -> use(recorder.nextNode(), key, beyond);
