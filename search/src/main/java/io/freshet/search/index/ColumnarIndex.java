@@ -59,7 +59,7 @@ final class ColumnarIndex implements ShardIndex {
   private final RecordStore records;
   private final VectorIndex vectors;
   private final FieldIndexes fields;
-  private final RecordWriter writer;
+  private final RecordIndexer writer;
 
   /** Set from any thread. The next call of the writer throws it, and nothing more is saved. */
   private volatile @Nullable RuntimeException failure;
@@ -85,7 +85,7 @@ final class ColumnarIndex implements ShardIndex {
     records = new RecordStore(space);
     vectors = new VectorIndex(space);
     fields = new FieldIndexes(space, vectors);
-    writer = new RecordWriter(records, fields);
+    writer = new RecordIndexer(records, fields);
     node.openIndexes.incrementAndGet();
     try {
       vectors.open(description == null ? null : description.sized());
@@ -121,7 +121,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private void write(List<ItemRecord> changed) throws IOException {
     int bytes = 0;
-    for (List<ItemRecord> batch : Lists.partition(changed, RecordWriter.BATCH)) {
+    for (List<ItemRecord> batch : Lists.partition(changed, RecordIndexer.BATCH)) {
       bytes += writer.write(batch);
       if (bytes > BYTES_BETWEEN_UPKEEP) {
         upkeep();

@@ -14,14 +14,13 @@ import org.apache.lucene.index.ReaderSlice;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One term's postings in the sources of a merge, without the docs that are left out, and numbered
  * as in the result. Lucene's own way passes each posting through several layers and a packed map.
  */
-final class KeptPostings extends PostingsEnum {
+final class KeptPostings extends PlainPostings {
   private static final int BATCH = 256;
 
   /** By doc of all the sources in a row, its doc in the result, or -1. */
@@ -168,20 +167,5 @@ final class KeptPostings extends PostingsEnum {
   @Override
   public int nextPosition() {
     return positions[places[index]++];
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 }

@@ -1,14 +1,11 @@
 package io.freshet.search.index.terms;
 
-import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
-import org.jspecify.annotations.Nullable;
 
 /** Walks one term's postings in an overlay. */
-final class OverlayPostings extends PostingsEnum {
+final class OverlayPostings extends PlainPostings {
   private final PostingList postings;
   private final boolean hasFrequencies;
   private final boolean hasPositions;
@@ -100,20 +97,5 @@ final class OverlayPostings extends PostingsEnum {
   private void push(int position) {
     positions = ArrayUtil.grow(positions, positionCount + 1);
     positions[positionCount++] = position;
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 }

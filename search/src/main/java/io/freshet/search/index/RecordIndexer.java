@@ -20,7 +20,7 @@ import org.apache.lucene.util.IntsRefBuilder;
  * <p>Most of the cost is waiting for memory. So records come in small batches, and what a batch
  * will need is read first, in loops whose cache misses overlap.
  */
-final class RecordWriter {
+final class RecordIndexer {
   static final int BATCH = 32;
 
   /** A record that is newer than the one held, and the cells in which they differ. */
@@ -36,7 +36,7 @@ final class RecordWriter {
   @SuppressWarnings("unused")
   private long touched;
 
-  RecordWriter(RecordStore records, FieldIndexes fields) {
+  RecordIndexer(RecordStore records, FieldIndexes fields) {
     this.records = records;
     this.fields = fields;
   }
