@@ -1,6 +1,7 @@
 package io.freshet.testbed;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -46,6 +47,11 @@ class ModuleDirectionTest {
           .resideInAnyPackage(packages(MODULES.subList(i, MODULES.size())))
           .check(PRODUCT);
     }
+  }
+
+  @Test
+  void stagingsPackagesDependOneWay() {
+    slices().matching("io.freshet.staging.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

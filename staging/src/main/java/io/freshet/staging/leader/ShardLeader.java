@@ -18,6 +18,7 @@ import io.freshet.staging.links.ParentSpreader;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.LinkIndex;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.shard.ShardFormat;
 import io.freshet.staging.shard.SplitState;
 import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LogEntry;
@@ -207,7 +208,7 @@ public final class ShardLeader {
     if (writes.isEmpty() && newer == null) {
       return;
     }
-    LogEntry.Builder entry = LogEntry.newBuilder().setFormat(Shard.FORMAT);
+    LogEntry.Builder entry = LogEntry.newBuilder().setFormat(ShardFormat.VERSION);
     if (newer != null) {
       entry.setConfiguration(newer.encode());
     }

@@ -174,7 +174,7 @@ public final class RowFetcher {
 
     FetchReply.Builder read(KeyValueStore.Snapshot opened, byte[] first) {
       try (KeyValueStore.Snapshot snapshot = opened) {
-        ShardState state = Shard.stateOf(snapshot.get(Shard.STATE_KEY));
+        ShardState state = ShardFormat.stateOf(snapshot.get(ShardFormat.STATE_KEY));
         // Until the switch, the search replicas still serve what was handed over.
         byte[] end =
             extent == Extent.CHANGED_VALUES || extent == Extent.FOR_A_CHILD

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.StateMachine;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -27,7 +26,6 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -42,13 +40,6 @@ import org.jspecify.annotations.Nullable;
  * that applies a write also makes its notice and indexes its debts, so no crash falls between them.
  */
 public final class Shard implements StateMachine<List<ByteString>> {
-  /** The version of the log's entries and of the store's keys. */
-  public static final int FORMAT = 1;
-
-  /** That of the store of a shard that took part in a split. */
-  private static final int FORMAT_WITH_LINEAGE = 2;
-
-  static final byte[] STATE_KEY = {'s'};
 
   final Rows rows;
   final ChangeLog changes;
@@ -80,8 +71,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
       ShardState first,
       Executor worker,
       LongSupplier cacheBytes) {
-    byte[] stored = store.get(STATE_KEY);
-    ShardState state = stored == null ? first : stateOf(stored);
+    byte[] stored = store.get(ShardFormat.STATE_KEY);
+    ShardState state = stored == null ? first : ShardFormat.stateOf(stored);
     this.splits = new SplitState(state.getLineage());
     byte[] index = store.get(StateMachine.appliedIndexKey());
     this.env = env;
@@ -101,19 +92,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.letters = new ShardLetters(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
-  }
-
-  public static ShardState stateOf(byte @Nullable [] stored) {
-    try {
-      ShardState state =
-          stored == null
-              ? ShardState.newBuilder().setFormat(FORMAT).build()
-              : ShardState.parseFrom(stored);
-      requireKnown(state.getFormat());
-      return state;
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   public Rows rows() {
@@ -204,7 +182,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   /** Gives each batch's decisions, encoded. */
   @Override
   public List<ByteString> apply(long index, ByteString encoded) {
-    LogEntry entry = parse(encoded);
+    LogEntry entry = ShardFormat.entryOf(encoded);
     long now = env.loop().nanoTime();
     long budget = cacheBytes.getAsLong();
     if (!entry.getConfiguration().isEmpty()) {
@@ -245,7 +223,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (rows.isDueForWriteBack(budget) || letters.changedBytes() > budget / 8) {
       writeBack.request();
     }
-
     return decisions;
   }
 
@@ -385,7 +362,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     writers.save();
     ShardState.Builder state =
         ShardState.newBuilder()
-            .setFormat(FORMAT)
+            .setFormat(ShardFormat.VERSION)
             .setSequence(sequence())
             .setItems(items)
             .putAllDebts(debts.counts());
@@ -393,14 +370,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
       state.setConfiguration(configuration.encode());
     }
     if (splits.lineage().getSerializedSize() > 0) {
-      state.setFormat(FORMAT_WITH_LINEAGE).setLineage(splits.lineage());
+      state.setFormat(ShardFormat.VERSION_WITH_LINEAGE).setLineage(splits.lineage());
     }
     // Side keys come first: a large value that was removed and then written again must end up
     // stored.
     List<KeyValueStore.Write> first = sideKeys.takeChanged();
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
-    first.add(new KeyValueStore.Write(STATE_KEY, state.build().toByteArray()));
+    first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
     long bytes = changedBytes();
     letters.markTaken();
     OutgoingRows outgoing = rows.takeChanged();
@@ -412,25 +389,5 @@ public final class Shard implements StateMachine<List<ByteString>> {
           rows.markStored();
           sideKeys.markStored();
         });
-  }
-
-  private static LogEntry parse(ByteString encoded) {
-    try {
-      LogEntry entry = LogEntry.parseFrom(encoded);
-      requireKnown(entry.getFormat());
-      return entry;
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static void requireKnown(int format) {
-    if (format != FORMAT && format != FORMAT_WITH_LINEAGE) {
-      throw new IllegalStateException(
-          "this shard is in format "
-              + format
-              + ", and this Freshet reads at most format "
-              + FORMAT_WITH_LINEAGE);
-    }
   }
 }

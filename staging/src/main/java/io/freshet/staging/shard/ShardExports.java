@@ -75,7 +75,7 @@ public final class ShardExports {
 
   private ExportCursor pin(Shard shard, int number) {
     Pinned pinned = new Pinned(shard);
-    long sequence = Shard.stateOf(pinned.get(Shard.STATE_KEY)).getSequence();
+    long sequence = ShardFormat.stateOf(pinned.get(ShardFormat.STATE_KEY)).getSequence();
     release(snapshots.put(new Key(number, sequence), pinned));
     if (snapshots.size() > MAX_SNAPSHOTS) {
       release(snapshots.pollFirstEntry().getValue());

@@ -15,6 +15,7 @@ import io.freshet.staging.leader.Room;
 import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.shard.ShardFormat;
 import io.freshet.staging.shard.SplitState;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Filling;
@@ -84,7 +85,7 @@ public final class Splits {
 
   /** The state of a shard that has applied nothing. */
   public static ShardState firstState(Placement placement) {
-    ShardState state = Shard.stateOf(null);
+    ShardState state = ShardFormat.stateOf(null);
     Split split = placement.split();
     return split == null
         ? state

@@ -62,14 +62,14 @@ class ShardTest {
     shard.apply(
         ++index,
         LogEntry.newBuilder()
-            .setFormat(Shard.FORMAT)
+            .setFormat(ShardFormat.VERSION)
             .setConfiguration(CONFIGURATION.encode())
             .build()
             .toByteString());
   }
 
   private Shard open() {
-    return new Shard(env, store, Shard.stateOf(null), worker, () -> budget);
+    return new Shard(env, store, ShardFormat.stateOf(null), worker, () -> budget);
   }
 
   private void reopen() {
@@ -83,7 +83,7 @@ class ShardTest {
     ChangeCodec.write(changes, change);
     LogEntry entry =
         LogEntry.newBuilder()
-            .setFormat(Shard.FORMAT)
+            .setFormat(ShardFormat.VERSION)
             .addBatches(
                 Batch.newBuilder().setBulk(bulk).setCount(1).setChanges(changes.toByteString()))
             .build();
@@ -148,7 +148,7 @@ class ShardTest {
 
   @Test
   void aWriteBackStoresOneMomentThoughRowsChangeWhileItRuns() {
-    shard = new Shard(env, store, Shard.stateOf(null), worker, () -> Long.MAX_VALUE);
+    shard = new Shard(env, store, ShardFormat.stateOf(null), worker, () -> Long.MAX_VALUE);
     configure();
     Random random = new Random(1);
     List<ItemId> ids = IntStream.range(0, 20_000).mapToObj(i -> ItemId.of("item-" + i)).toList();

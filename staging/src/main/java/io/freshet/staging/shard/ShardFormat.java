@@ -1,0 +1,54 @@
+package io.freshet.staging.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.staging.wire.LogEntry;
+import io.freshet.staging.wire.ShardState;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
+public final class ShardFormat {
+  /** The version of the log's entries and of the store's keys. */
+  public static final int VERSION = 1;
+
+  /** That of the store of a shard that took part in a split. */
+  static final int VERSION_WITH_LINEAGE = 2;
+
+  static final byte[] STATE_KEY = {'s'};
+
+  private ShardFormat() {}
+
+  public static ShardState stateOf(byte @Nullable [] stored) {
+    try {
+      ShardState state =
+          stored == null
+              ? ShardState.newBuilder().setFormat(VERSION).build()
+              : ShardState.parseFrom(stored);
+      requireKnown(state.getFormat());
+      return state;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static LogEntry entryOf(ByteString encoded) {
+    try {
+      LogEntry entry = LogEntry.parseFrom(encoded);
+      requireKnown(entry.getFormat());
+      return entry;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void requireKnown(int format) {
+    if (format != VERSION && format != VERSION_WITH_LINEAGE) {
+      throw new IllegalStateException(
+          "this shard is in format "
+              + format
+              + ", and this Freshet reads at most format "
+              + VERSION_WITH_LINEAGE);
+    }
+  }
+}
