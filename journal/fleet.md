@@ -43,7 +43,7 @@ The plan was 12, 24, 48 and 96 machines, and 50 million items. Only 37 could be 
 so the curve is 12, 24 and 36, with short runs and 10.8 million items. The figures are in
 [docs/sizing.md](../docs/sizing.md). Nothing was tuned in response to them.
 
-- **A fixed cost dominates at the brief's rate.** On 12 machines, 10,000 and 30,000 changes a second
+- **A fixed cost dominates at Quillmarket's rate.** On 12 machines, 10,000 and 30,000 changes a second
   both kept about 8 cores busy. I expected CPU to follow the load. My reading is that it follows the
   number of rounds: commits, generations and releases happen at their own pace, whatever they carry.
 - **CPU a change rises with the shards**: 71, 85 and 102 µs flat out. A client's batch is split by shard,

@@ -42,7 +42,7 @@ The log is on the heap: 174 bytes a slot at 128 dimensions, and up to three slot
 ## Details that mattered
 
 - Signs say nothing about data whose components are all positive, or mostly zero. So the bits describe the distance from each block's
-  mean, after a fixed random rotation. `QuantizedVectorsTest` holds five such shapes to a recall of 0.95.
+  mean, after a fixed random rotation. `VectorIndexTest` holds seven shapes of data to a recall of 0.95.
 - The first version (`9611856`) evaluated the filter on every item before it scanned: 19,495 µs with a filter against 4,025 without,
   at 500,000 items. Now the filter sees only the slots with the highest bounds, band by band (`c2b67a8`).
 - That made a new worst case. When a filter leaves fewer true neighbours than are asked for, the threshold stays low and the bands widen
