@@ -12,6 +12,9 @@ import org.apache.lucene.store.ReadAdvice;
 
 /** Maps the files that are read at random. */
 public final class MappedFiles {
+  /** Each file is read as one segment, and Lucene would cut it at 16 GiB. */
+  private static final long MAX_PIECE_BYTES = 1L << 40;
+
   private MappedFiles() {}
 
   /**
@@ -19,7 +22,7 @@ public final class MappedFiles {
    * pushes as much out of the page cache.
    */
   public static MMapDirectory in(Path folder) throws IOException {
-    MMapDirectory directory = new MMapDirectory(folder, NoLockFactory.INSTANCE);
+    MMapDirectory directory = new MMapDirectory(folder, NoLockFactory.INSTANCE, MAX_PIECE_BYTES);
     directory.setReadAdvice((_, _) -> Optional.of(ReadAdvice.RANDOM));
     return directory;
   }
