@@ -73,7 +73,7 @@ final class SharedLog {
     this.env = env;
     this.limits = limits;
     this.files = new SegmentFiles(env.disk());
-    this.worker = new DiskWorker(env, "raft-log");
+    this.worker = new DiskWorker(env.loop(), env.workers().prompt("raft-log"));
     this.sweeper = new SegmentSweeper(env, files);
     this.fsyncs = env.meters().counter("freshet.raft.fsyncs");
     this.freeBytes = env.disk().freeBytes();
@@ -316,7 +316,8 @@ final class SharedLog {
     if ((newest - segmentOfLastTurn) * busy.size() < Limits.SEGMENTS - 2) {
       return List.of();
     }
-    segmentOfLastTurn = newest;
+    // Nodes see the same entries, so without chance they would all take their turns together.
+    segmentOfLastTurn = newest - env.loop().random().nextInt(2);
     return List.of(Collections.min(busy, Comparator.comparingLong(StoredGroup::oldestSegment)));
   }
 
