@@ -74,3 +74,50 @@ A group is founded only by all its founders. For the first shards an operator is
 must not hang on a machine that died in that second. So a child that is not yet founded is placed again
 under a new group name, and does nothing until the layout says that it is founded.
 
+## How it was checked
+
+The simulator's `split` scenario ran 5,900 times on 3 to 9 nodes, over five builds, and the last 1,200 runs
+on the final one. `grow` took 3 nodes to 100, with 96 shards, in four runs of four; the first took 16
+simulated seconds. `GrowthTest` takes three real processes to five, and counts every item in every search.
+
+| Found by | Bug |
+|---|---|
+| One seed in 700 | A node that gains a replica gives each shard a smaller share of its heap. A shard with more unwritten changes than its new share refused live writes until a write-back came, and only a write could start one. |
+| One seed in 500 | An answer to link work arrived between a replica's closing and its leader's next tick, read the closed store, and stopped the node. |
+| Six seeds in 300 | None in the product. The checker judged a view by the newest map of a running node, and after a power cut every node can hold an older map than its index. It now remembers the newest map that there ever was. |
+| The log of a benchmark | The planner moved a whole shard to a new node, then put a child there, and moved the shard again. A shard that is moving cannot be split, either. Rebalancing now waits while splits run. |
+
+Neither of the first two is in the code that splits; splits only made them likely. No seed found a fault in
+the protocol, which made me doubt the scenario. So I planted six bugs, and ran 40 seeds against each:
+
+| Planted | Seeds that noticed | Then |
+|---|---|---|
+| A sealed shard takes writes | 27 | |
+| Changes during the scan are not followed | 14 | |
+| Windows that changed during the copy are not sent again | **0** | `SplitTest` catches it. |
+| A fan-out does not learn of the child | **0** | `SplitTest` catches it. |
+| A sealed shard answers reads | **0** | A new fault keeps the map's news from one node, and 4 seeds notice. |
+| A query uses a cut that lacks the child | **0** | It seems harmless: the child has no view at 0, so the query starts over. |
+
+## Measured
+
+`bench --scenario grow --nodes 6 --rate 4444 --queries 50 --warm-up 30 --seconds 10` takes three shards on
+three nodes to six on six. Each row is one run on a shared machine, so read them as rough. Times are over the
+whole growth.
+
+| Items | Cores | Growth | Freshness p50, p99, max | Queries p50, p99 | Seal to switch |
+|---|---|---|---|---|---|
+| 200,000 | not pinned | 9 s | 66, 223, 256 ms | 9, 75 ms | 33 to 53 ms |
+| 500,000 | 2 a node | 38 s | 112, 422, 600 ms | 20, 144 ms | 53 to 77 ms |
+| 500,000, final build | 2 a node | 33 s | 88, 338, 512 ms | 15, 106 ms | 22 to 82 ms |
+
+That is inside the scenario's limit of 1 s, and on two cores it misses the goal of 250 ms. A child copied
+about 8,500 items a second, so halving a shard of 10 million should take about ten minutes; I ran nothing
+that large. The very first run, with 300,000 items at a load average above 50, failed with a p99 of 8.5 s,
+and every answer right. It was throttling writes before the growth began, and it made the needless moves above.
+
+## Not built
+
+- Merging. A cluster that shrinks keeps its shards.
+- Giving up a split. One that has begun ends when its nodes are back or replaced.
+- Balancing by size or traffic. A shard counts as one, however wide it is.
