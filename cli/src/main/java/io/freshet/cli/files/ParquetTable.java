@@ -66,8 +66,11 @@ final class ParquetTable implements Table {
               .map(ParquetTable::sign)
               .toArray(Sign[]::new);
       String[] names = IntStream.of(decoded).mapToObj(header::get).toArray(String[]::new);
+      // In a projection, a dot always steps into a struct.
       ColumnProjection projection =
-          names.length == 0 ? ColumnProjection.all() : ColumnProjection.columns(names);
+          names.length == 0 || Stream.of(names).anyMatch(name -> name.contains("."))
+              ? ColumnProjection.all()
+              : ColumnProjection.columns(names);
       parts = parts(file).map(part -> part.projection(projection)).iterator();
     } catch (IOException | RuntimeException e) {
       throw unreadable(e);
@@ -77,6 +80,13 @@ final class ParquetTable implements Table {
   @Override
   public List<String> header() {
     return header;
+  }
+
+  @Override
+  public boolean holdsJsonText(int column) {
+    return file.getFileSchema().getRootNode().children().get(column)
+            instanceof SchemaNode.PrimitiveNode leaf
+        && leaf.logicalType() instanceof LogicalType.JsonType;
   }
 
   @Override
@@ -180,13 +190,17 @@ final class ParquetTable implements Table {
         ObjectNode object = NODES.objectNode();
         map.getEntries()
             .forEach(entry ->
-                object.set(String.valueOf(entry.getKey()), toJson(entry.getValue(), sign)));
+                object.set(key(toJson(entry.getKey(), sign)), toJson(entry.getValue(), sign)));
         yield object;
       }
       default ->
           throw new InvalidInputException(
               "a value is binary, an interval or a variant, which no field can hold");
     };
+  }
+
+  private static String key(JsonNode key) {
+    return key.isString() ? key.stringValue() : key.toString();
   }
 
   private static Sign sign(SchemaNode node) {

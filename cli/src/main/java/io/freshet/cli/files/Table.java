@@ -62,4 +62,9 @@ interface Table extends Closeable {
       case CSV -> new CsvTable(new TextFile(file, options.encoding), id);
     };
   }
+
+  /** Whether the file marks a column's strings as JSON documents. */
+  default boolean holdsJsonText(int column) {
+    return false;
+  }
 }

@@ -1,6 +1,7 @@
 package io.freshet.cli.files;
 
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import java.io.Closeable;
 import java.io.IOException;
@@ -154,7 +155,13 @@ public final class TypedRows implements Closeable {
 
   private @Nullable JsonNode convert(Row raw, int column) {
     JsonNode cell = raw.cell(places[column]);
-    return cell == null ? null : cells.convert(cell, columns.get(column).type());
+    if (cell == null) {
+      return null;
+    }
+    FieldType type = columns.get(column).type();
+    return type == FieldType.JSON && cell.isString() && table.holdsJsonText(places[column])
+        ? JsonLinesTable.parseJson(cell.stringValue())
+        : cells.convert(cell, type);
   }
 
   private void findColumns() {

@@ -181,6 +181,26 @@ class TypedRowsTest {
   }
 
   @Test
+  void readsParquetColumnWithADotInItsName() throws Exception {
+    options.columns.put("views", "stats.views");
+    assertThat(read(resource("annotations.parquet"), "views:long")).containsExactly("[\"1\", 5]");
+  }
+
+  @Test
+  void parquetColumnMarkedAsJsonIsParsedForAJsonField() throws Exception {
+    assertThat(read(resource("annotations.parquet"), "document:json"))
+        .containsExactly("[\"1\", {\"a\":1}]");
+    assertThat(read(resource("annotations.parquet"), "document:text"))
+        .containsExactly("[\"1\", \"{\\\"a\\\":1}\"]");
+  }
+
+  @Test
+  void binaryKeysOfAParquetMapAreReadAsText() throws Exception {
+    assertThat(read(resource("annotations.parquet"), "counts:json"))
+        .containsExactly("[\"1\", {\"k\":1}]");
+  }
+
+  @Test
   void readsParquetWhoseRowGroupsMayBeEmpty() throws Exception {
     assertThat(read(resource("no-rows.parquet"), "tags:keyword")).isEmpty();
     assertThat(read(resource("empty-groups.parquet"), "tags:keyword"))
