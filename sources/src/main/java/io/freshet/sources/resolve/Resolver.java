@@ -16,10 +16,12 @@ import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Pays one group's debts in one shard. It sweeps through them in id order and starts a try for each
  * that is due, without waiting for the answer. So a stuck debt costs the others only its place in
  * the sweep.
+ *
+ * <p>It remembers the pauses of a bounded number of debts. The rest are tried in rounds that share
+ * one pause. A sweep is long by then, so a second resolver pays the {@link RecentDebts}.
  */
 public final class Resolver implements Running {
   private static final int PAGE = 1000;
@@ -34,6 +39,7 @@ public final class Resolver implements Running {
   private static final long BUSY_GAP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long FIRST_RETRY_NANOS = Duration.ofMillis(50).toNanos();
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long ROUND_GAP_NANOS = Duration.ofSeconds(30).toNanos();
   private static final Duration WRITE_PATIENCE = Duration.ofMinutes(1);
 
   /** Which debts a resolver pays, and how eagerly. */
@@ -41,6 +47,8 @@ public final class Resolver implements Running {
     LIVE(4096, Duration.ofMillis(500)),
     /** Live debts that only this node makes, so that it hardly needs to look for them. */
     RARE(1024, Duration.ofSeconds(10)),
+    /** The newest live debts of a shard that has very many. */
+    RECENT(4096, Duration.ofMillis(50)),
     BULK(1024, Duration.ofSeconds(1));
 
     private final int maxInFlight;
@@ -54,6 +62,11 @@ public final class Resolver implements Running {
 
   /** The debts of a resolver. */
   public record Scope(int group, int shard, Lane lane) {}
+
+  /** Lists debts in the order of their ids. */
+  interface Debts {
+    List<Staging.Debt> page(@Nullable ItemId after, int limit) throws InterruptedException;
+  }
 
   private static final class Attempt {
     final Version version;
@@ -75,18 +88,41 @@ public final class Resolver implements Running {
   private final Endpoint<Change, WriteResult> writes;
   private final Semaphore room;
   private final Semaphore wakeUps;
-  private final LinkedHashMap<ItemId, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<ItemId, Attempt> attempts = new HashMap<>();
+  private final Debts debts;
+
+  /** Of the round's tries, how many more succeeded than failed. */
+  private final AtomicLong roundGain = new AtomicLong();
+
   private final Task task;
   private long sweeps;
+  private long nextRoundAt = System.nanoTime();
+  private boolean inRound;
+  private long crowdedSweep = Long.MIN_VALUE;
+  private @Nullable Resolver ofRecentDebts;
 
   public Resolver(Context context, Scope scope, Payer payer, Activity activity) {
+    this(
+        context,
+        scope,
+        payer,
+        activity,
+        (after, limit) ->
+            Task.await(
+                context
+                    .staging()
+                    .debts(scope.shard(), scope.group(), scope.lane() == Lane.BULK, after, limit)));
+  }
+
+  private Resolver(Context context, Scope scope, Payer payer, Activity activity, Debts debts) {
+    this.debts = debts;
     this.context = context;
     this.scope = scope;
     this.payer = payer;
     this.activity = activity;
     room = new Semaphore(scope.lane().maxInFlight);
     wakeUps =
-        scope.lane() != Lane.BULK
+        scope.lane() == Lane.LIVE || scope.lane() == Lane.RARE
             ? context.wakeUps().bell(scope.group(), scope.shard())
             : new Semaphore(0);
     writes = new Endpoint<>("staging", this::write, new Endpoint.Limits(PAGE, 2), Budget.UNLIMITED);
@@ -94,6 +130,14 @@ public final class Resolver implements Running {
   }
 
   private void run() throws InterruptedException {
+    try {
+      sweepUntilClosed();
+    } finally {
+      stopPayingRecentDebts();
+    }
+  }
+
+  private void sweepUntilClosed() throws InterruptedException {
     long gap = BUSY_GAP_NANOS;
     while (true) {
       long started = System.nanoTime();
@@ -109,14 +153,14 @@ public final class Resolver implements Running {
   /** Says whether it started any try. */
   private boolean sweep() throws InterruptedException {
     sweeps++;
+    inRound = roundGain.get() > 0 || System.nanoTime() - nextRoundAt >= 0;
+    if (inRound) {
+      roundGain.set(0);
+    }
     boolean startedAny = false;
     ItemId after = null;
     while (true) {
-      List<Staging.Debt> page =
-          Task.await(
-              context
-                  .staging()
-                  .debts(scope.shard(), scope.group(), scope.lane() == Lane.BULK, after, PAGE));
+      List<Staging.Debt> page = debts.page(after, PAGE);
       boolean started = false;
       for (Staging.Debt debt : page) {
         started |= tryIfDue(debt);
@@ -124,6 +168,11 @@ public final class Resolver implements Running {
       startedAny |= started;
       if (isLast(page)) {
         attempts.values().removeIf(attempt -> attempt.lastSweep < sweeps);
+        if (crowdedSweep < sweeps) {
+          stopPayingRecentDebts();
+        } else if (inRound) {
+          nextRoundAt = System.nanoTime() + ROUND_GAP_NANOS;
+        }
         return startedAny;
       }
       if (!started) {
@@ -144,6 +193,13 @@ public final class Resolver implements Running {
 
   private boolean tryIfDue(Staging.Debt debt) throws InterruptedException {
     Attempt attempt = attemptAt(debt);
+    boolean remembered = attempts.containsKey(debt.id());
+    if (!remembered) {
+      noteCrowding();
+      if (!inRound) {
+        return false;
+      }
+    }
     attempt.lastSweep = sweeps;
     if (attempt.inFlight || attempt.dueAt - System.nanoTime() > 0) {
       return false;
@@ -154,20 +210,45 @@ public final class Resolver implements Running {
     completedFuture(new Payer.Claim(debt, attempt.tries++, age))
         .thenCompose(payer::pay)
         .thenCompose(change -> writes.ask(change, Endpoint.Priority.FIRST_TRY, WRITE_PATIENCE))
-        .whenComplete((_, failure) -> finish(debt, attempt, failure));
+        .whenComplete((_, failure) -> {
+          if (!remembered) {
+            roundGain.addAndGet(failure == null ? 1 : -1);
+          }
+          finish(debt, attempt, failure);
+        });
     return true;
   }
 
   private Attempt attemptAt(Staging.Debt debt) {
-    Attempt attempt = attempts.get(debt.id());
-    if (attempt == null || debt.version().isAfter(attempt.version)) {
-      attempt = new Attempt(debt.version());
-      attempts.put(debt.id(), attempt);
-      if (attempts.size() > MAX_REMEMBERED) {
-        attempts.pollFirstEntry();
-      }
+    Attempt known = attempts.get(debt.id());
+    if (known != null && !debt.version().isAfter(known.version)) {
+      return known;
     }
+    Attempt attempt = new Attempt(debt.version());
+    boolean fits = known != null || attempts.size() < MAX_REMEMBERED;
+    if (fits) {
+      attempts.put(debt.id(), attempt);
+    }
+    // In a crowd, a debt that is not known may be old, so it must not go ahead of the new ones.
+    attempt.tries = !fits || (known == null && crowdedSweep >= sweeps - 1) ? 1 : 0;
     return attempt;
+  }
+
+  private void noteCrowding() throws InterruptedException {
+    crowdedSweep = sweeps;
+    // A linked group's debts are its parents', which have no notices.
+    if (ofRecentDebts == null && scope.lane() != Lane.BULK && !context.isLinked(scope.group())) {
+      Scope recent = new Scope(scope.group(), scope.shard(), Lane.RECENT);
+      ofRecentDebts =
+          new Resolver(context, recent, payer, activity, new RecentDebts(context, recent));
+    }
+  }
+
+  private void stopPayingRecentDebts() {
+    if (ofRecentDebts != null) {
+      ofRecentDebts.close();
+      ofRecentDebts = null;
+    }
   }
 
   private void finish(Staging.Debt debt, Attempt attempt, @Nullable Throwable failure) {

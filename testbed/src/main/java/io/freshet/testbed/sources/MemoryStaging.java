@@ -3,6 +3,7 @@ package io.freshet.testbed.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.EvictingQueue;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
@@ -24,8 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 public class MemoryStaging implements Staging {
   private final Supplier<Configuration> configuration;
   private final NavigableMap<ItemId, Row> rows = new TreeMap<>();
-  private final Set<ItemId> owing = new TreeSet<>();
+  private final NavigableSet<ItemId> owing = new TreeSet<>();
+  private final Queue<Notice> ring = EvictingQueue.create(10_000);
   private final LetterStore letters = new MetadataLetters(new MemoryMetadata());
   private long sequence;
 
@@ -68,6 +71,10 @@ public class MemoryStaging implements Staging {
     if (row != null) {
       sequence++;
       rows.put(change.id(), row);
+      for (Cell cell : decision.touched()) {
+        ring.add(
+            new Notice(sequence, change.id(), cell.group(), requireNonNull(decision.version())));
+      }
       if (row.owedCells().isEmpty()) {
         owing.remove(change.id());
       } else {
@@ -140,13 +147,13 @@ public class MemoryStaging implements Staging {
       int shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
     GroupSpec.Derivation derivation = requireNonNull(configuration.get().group(group)).derive();
     List<Debt> debts = new ArrayList<>();
-    for (ItemId id : owing) {
+    for (ItemId id : after == null ? owing : owing.tailSet(after, false)) {
+      if (debts.size() == limit) {
+        break;
+      }
       Cell cell = row(id).cell(group);
       boolean inLane = (derivation != null && cell.bulk()) == bulk;
-      if (cell.owed() != null
-          && inLane
-          && (after == null || id.compareTo(after) > 0)
-          && debts.size() < limit) {
+      if (cell.owed() != null && inLane) {
         Fields inputs = derivation == null ? null : row(id).cell(derivation.inputGroup()).fields();
         debts.add(new Debt(id, cell.owed(), inputs));
       }
@@ -155,8 +162,13 @@ public class MemoryStaging implements Staging {
   }
 
   @Override
-  public CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit) {
-    return completedFuture(Optional.empty());
+  public synchronized CompletableFuture<Optional<List<Notice>>> notices(
+      int shard, long after, int limit) {
+    return completedFuture(
+        !ring.isEmpty() && ring.element().sequence() > after + 1
+            ? Optional.empty()
+            : Optional.of(
+                ring.stream().filter(notice -> notice.sequence() > after).limit(limit).toList()));
   }
 
   @Override

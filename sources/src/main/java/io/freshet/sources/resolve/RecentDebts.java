@@ -1,0 +1,88 @@
+package io.freshet.sources.resolve;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
+import io.freshet.model.Row;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Staging;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's newest live debts in a shard, found by its notices. Whatever this misses or forgets is
+ * left to the sweep through all debts. One thread uses it at a time.
+ */
+final class RecentDebts implements Resolver.Debts {
+  private static final int MAX_KEPT = 4000;
+  private static final int MAX_NOTICES = 10_000;
+  private static final int ROWS_AT_ONCE = 1000;
+
+  private final Context context;
+  private final int shard;
+  private final int group;
+  private final LinkedHashMap<ItemId, Staging.Debt> byAge = new LinkedHashMap<>();
+  private long seen;
+
+  RecentDebts(Context context, Resolver.Scope scope) throws InterruptedException {
+    this.context = context;
+    shard = scope.shard();
+    group = scope.group();
+    seen = head();
+  }
+
+  @Override
+  public List<Staging.Debt> page(@Nullable ItemId after, int limit) throws InterruptedException {
+    if (after == null) {
+      follow();
+    }
+    return byAge.values().stream()
+        .filter(debt -> after == null || debt.id().compareTo(after) > 0)
+        .sorted(Comparator.comparing(Staging.Debt::id))
+        .limit(limit)
+        .toList();
+  }
+
+  private void follow() throws InterruptedException {
+    List<Notice> notices =
+        Task.await(context.staging().notices(shard, seen, MAX_NOTICES)).orElse(null);
+    if (notices == null) {
+      seen = head();
+      return;
+    }
+    Set<ItemId> changed = new LinkedHashSet<>();
+    for (int i = 0; i < notices.size() && changed.size() < ROWS_AT_ONCE; i++) {
+      if (notices.get(i).group() == group) {
+        changed.add(notices.get(i).id());
+      }
+      seen = notices.get(i).sequence();
+    }
+    Task.await(context.staging().rows(List.copyOf(changed))).forEach(this::note);
+  }
+
+  private void note(ItemId id, Row row) {
+    GroupSpec.Derivation derivation = requireNonNull(context.configuration().group(group)).derive();
+    Cell cell = row.cell(group);
+    byAge.remove(id);
+    if (cell.owed() != null && (derivation == null || !cell.bulk())) {
+      Fields inputs = derivation == null ? null : row.cell(derivation.inputGroup()).fields();
+      byAge.put(id, new Staging.Debt(id, cell.owed(), inputs));
+      if (byAge.size() > MAX_KEPT) {
+        byAge.pollFirstEntry();
+      }
+    }
+  }
+
+  private long head() throws InterruptedException {
+    return Task.await(context.staging().status(shard)).head();
+  }
+}
