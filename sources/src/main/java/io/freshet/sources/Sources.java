@@ -25,8 +25,10 @@ import io.freshet.staging.Staging;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -72,10 +74,11 @@ public final class Sources implements AutoCloseable {
   /** Contacts each source's server from here, and says what would keep it from working. */
   public static List<Finding> check(Configuration configuration) {
     List<Finding> findings = new ArrayList<>();
+    Set<String> planned = new HashSet<>();
     Secrets secrets = new Secrets();
     new Blocks(configuration)
         .sources.forEach((name, source) -> {
-          for (Source.Problem problem : source.check(secrets)) {
+          for (Source.Problem problem : source.check(secrets, planned)) {
             findings.add(new Finding(name, secrets.redact(problem.what()), problem.fix()));
           }
         });

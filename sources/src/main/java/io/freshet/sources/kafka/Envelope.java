@@ -16,6 +16,7 @@ import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -47,6 +49,16 @@ final class Envelope {
               List.of(UUID.nameUUIDFromBytes(UNAVAILABLE.getBytes(UTF_8)).toString()))
           .<JsonNode>map(Json.MAPPER::valueToTree)
           .collect(Collectors.toUnmodifiableSet());
+
+  private static final Set<String> ITEMS_WITH_A_PLACEHOLDER =
+      Set.of(
+          "string",
+          "bytes",
+          "int32",
+          "int64",
+          "io.debezium.data.Json",
+          "io.debezium.data.Uuid",
+          "io.debezium.time.Date");
 
   private static final Map<String, ChronoUnit> TIME_UNITS =
       Map.of(
@@ -107,10 +119,43 @@ final class Envelope {
                 : read(value, field, typeAt(mapping.container(), place)));
   }
 
+  /** The group's nulls that may stand for an array that the event's update left as it was. */
+  UnsureNulls unsureNulls(JsonMapping mapping, boolean keyChanged) {
+    if (!keyChanged && !text(payload.path("op")).equals("u")) {
+      return UnsureNulls.NONE;
+    }
+    List<FieldSpec> fields = new ArrayList<>();
+    mapping
+        .places()
+        .forEach((field, place) -> {
+          String column = column(mapping.container(), place);
+          if (payload.at("/after/" + column).isNull()
+              && !payload.path("before").hasNonNull(column)
+              && mayLackAPlaceholder(field, columnSchemas.get(column))) {
+            fields.add(field);
+          }
+        });
+    return new UnsureNulls(fields, payload.path("before").isObject());
+  }
+
+  /** Debezium has placeholders only for strings, bytes, and arrays of a few types. */
+  private static boolean mayLackAPlaceholder(FieldSpec field, @Nullable JsonNode schema) {
+    if (schema == null || field.type() == FieldType.VECTOR) {
+      return field.type() == FieldType.VECTOR || field.type() == FieldType.JSON;
+    }
+    JsonNode items = schema.path("items");
+    String name = text(items.path("name"));
+    return items.isObject()
+        && !ITEMS_WITH_A_PLACEHOLDER.contains(name.isEmpty() ? text(items.path("type")) : name);
+  }
+
+  private static String column(JsonPath container, JsonPath place) {
+    return container.pointer().append(place.pointer()).toString().replaceFirst("^/after/", "");
+  }
+
   /** The name that the schema gives a column's type; empty if it gives none. */
   private String typeAt(JsonPath container, JsonPath place) {
-    String path = container.pointer().append(place.pointer()).toString();
-    JsonNode schema = columnSchemas.get(path.replaceFirst("^/after/", ""));
+    JsonNode schema = columnSchemas.get(column(container, place));
     return schema == null ? "" : text(schema.path("name"));
   }
 

@@ -52,19 +52,30 @@ final class EventReader {
   }
 
   /**
-   * The event's change; null if it stands for none.
+   * The event's change, if it stands for one.
    *
    * @throws InvalidInputException if it cannot be used
    */
-  @Nullable Change read(KafkaEvent event) {
+  Reading read(KafkaEvent event) {
     if (event.value() == null) {
       // Debezium's tombstone follows a delete event, and is only there for compaction.
-      return format == Format.DEBEZIUM ? null : removal(keyId(event), headerVersion(event));
+      return Reading.of(
+          event, format == Format.DEBEZIUM ? null : removal(keyId(event), headerVersion(event)));
     }
     JsonNode document = object(event.value());
-    if (format == Format.DEBEZIUM) {
-      return debezium(event, new Envelope(document));
+    if (format != Format.DEBEZIUM) {
+      return Reading.of(event, plain(event, document));
     }
+    Envelope envelope = new Envelope(document);
+    Change change = debezium(event, envelope);
+    return new Reading(
+        isDoubtful(change) ? new DoubtfulDelete(event) : event,
+        change,
+        null,
+        envelope.unsureNulls(mapping, event.keyChanged()));
+  }
+
+  private Change plain(KafkaEvent event, JsonNode document) {
     ItemId id = id(event, document);
     Version version = version(event, document);
     if (mapping.isDeleted(document)) {
@@ -89,9 +100,8 @@ final class EventReader {
   }
 
   /** Whether the change is a delete that may carry its column's default in place of a version. */
-  boolean isDoubtful(Change change) {
-    return format == Format.DEBEZIUM
-        && change instanceof Change.Put put
+  private static boolean isDoubtful(Change change) {
+    return change instanceof Change.Put put
         && put.version().size() > VersionJson.MAX_SOURCE_PARTS
         && mayBeADefault(put.version());
   }

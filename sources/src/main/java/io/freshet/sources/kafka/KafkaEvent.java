@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
  * @param value null in a tombstone
+ * @param keyChanged whether Debezium made this insert from an update of a row's key
  */
 record KafkaEvent(
     String topic,
@@ -24,6 +25,7 @@ record KafkaEvent(
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
     byte @Nullable [] value,
+    boolean keyChanged,
     boolean canBeReadAgain)
     implements Event {
 
@@ -33,7 +35,14 @@ record KafkaEvent(
       throw new InvalidInputException("the letter holds no event");
     }
     return new KafkaEvent(
-        "", 0, 0, bytes(content, "key"), bytes(content, "version"), bytes(content, "value"), false);
+        "",
+        0,
+        0,
+        bytes(content, "key"),
+        bytes(content, "version"),
+        bytes(content, "value"),
+        content.has("key_changed"),
+        false);
   }
 
   static String position(String topic, int partition, long offset) {
@@ -51,6 +60,9 @@ record KafkaEvent(
     put(content, "key", key);
     put(content, "version", versionHeader);
     put(content, "value", value);
+    if (keyChanged) {
+      content.put("key_changed", true);
+    }
     return content;
   }
 

@@ -137,7 +137,7 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public List<Problem> check(Secrets secrets) {
+  public List<Problem> check(Secrets secrets, Set<String> planned) {
     try {
       KafkaConsumer<byte[], byte[]> consumer = connect(secrets, Map.of());
       try {
@@ -158,11 +158,15 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public List<Change> reread(JsonNode event) {
-    Change change = reader.read(KafkaEvent.of(event));
-    if (change != null && reader.isDoubtful(change)) {
+  public List<Change> reread(Context context, JsonNode event) throws InterruptedException {
+    Reading reading = reader.read(KafkaEvent.of(event));
+    if (reading.event() instanceof DoubtfulDelete) {
       throw new InvalidInputException(DoubtfulDelete.REASON);
     }
+    if (!NullCheck.passed(context, group, List.of(reading)).equals(List.of(reading))) {
+      throw new InvalidInputException("a null in it may stand for an unchanged value");
+    }
+    Change change = reading.change();
     return change == null ? List.of() : List.of(change);
   }
 

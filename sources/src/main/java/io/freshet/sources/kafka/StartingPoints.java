@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -33,7 +32,8 @@ record StartingPoints(
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     // Before any fetch, so that a topic that is replaced later is noticed.
     partitions.forEach(partition -> topics.stamp(partition.topic()));
-    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(partitions));
+    Map<TopicPartition, OffsetAndMetadata> committed =
+        topics.committed(consumer.groupMetadata().groupId());
     List<TopicPartition> adrift =
         partitions.stream()
             .filter(partition ->

@@ -2,10 +2,8 @@ package io.freshet.sources.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
@@ -28,7 +26,6 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One consumer's life. It reads one poll's events while those of the last are being staged, and
@@ -39,10 +36,8 @@ final class TopicReader {
   private static final long COMMIT_GAP_NANOS = Duration.ofMillis(500).toNanos();
   private static final int SMALL_BATCH = 500;
 
-  /** An event with its change, or with why it has none, or with neither if it is to be skipped. */
-  private record Reading(Event event, @Nullable Change change, @Nullable Rejection rejection) {}
-
   private final KafkaSource source;
+  private final Context context;
   private final Activity activity;
   private final Sink sink;
   private final Sink gaps;
@@ -55,6 +50,7 @@ final class TopicReader {
 
   TopicReader(KafkaSource source, Context context, Activity activity) {
     this.source = source;
+    this.context = context;
     this.activity = activity;
     checkpoint = new Checkpoint(context, activity.name());
     sink = new Sink(context, Origin.live(activity.name()), activity);
@@ -119,7 +115,7 @@ final class TopicReader {
                   + Gap.ADVICE);
       e.offsetOutOfRangePartitions()
           .forEach((partition, offset) ->
-              readings.add(new Reading(new Gap(partition, offset), null, missed)));
+              readings.add(Reading.refused(new Gap(partition, offset), missed)));
       consumer.seekToBeginning(e.partitions());
     }
     return Map.of();
@@ -135,13 +131,12 @@ final class TopicReader {
             record.key(),
             version == null ? null : version.value(),
             record.value(),
+            record.headers().lastHeader("__debezium.oldkey") != null,
             source.group.lookup() != null);
     try {
-      Change change = source.reader.read(event);
-      boolean doubtful = change != null && source.reader.isDoubtful(change);
-      return new Reading(doubtful ? new DoubtfulDelete(event) : event, change, null);
+      return source.reader.read(event);
     } catch (InvalidInputException e) {
-      return new Reading(event, null, source.reader.reject(event, Activity.describe(e)));
+      return Reading.refused(event, source.reader.reject(event, Activity.describe(e)));
     }
   }
 
@@ -149,7 +144,7 @@ final class TopicReader {
   private Map<TopicPartition, OffsetAndMetadata> stage(
       List<Reading> readings, Map<TopicPartition, OffsetAndMetadata> offsets)
       throws InterruptedException {
-    for (Reading reading : readings) {
+    for (Reading reading : NullCheck.passed(context, source.group, readings)) {
       if (reading.change() != null) {
         sink.add(reading.change(), reading.event());
       } else if (reading.rejection() != null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,10 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -48,6 +51,19 @@ final class Topics implements AutoCloseable {
   /** Whether an offset with this metadata belongs to another life of the topic. */
   boolean isForeign(String topic, String metadata) {
     return metadata.startsWith(STAMP) && !metadata.equals(stamp(topic));
+  }
+
+  /**
+   * A group's offsets. A consumer that fetched them itself would adopt their leader epochs, and
+   * after one from an earlier life of the topic it would take every leader of this life for
+   * outdated.
+   */
+  Map<TopicPartition, OffsetAndMetadata> committed(String group) {
+    try {
+      return Task.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
   }
 
   /** Starts a check now and then, and says whether one has found a topic replaced. */

@@ -12,7 +12,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,8 +99,10 @@ final class Catalog {
   private final List<Object> identities = new ArrayList<>();
   private final List<String> partitions = new ArrayList<>();
   private final String role;
+  private final String database;
   private final boolean publicationExists;
   private boolean mayPublish;
+  private boolean logHasGaps;
 
   /**
    * @param managed whether the connector may create the publication, and add tables to it
@@ -109,6 +113,7 @@ final class Catalog {
     this.publication = publication;
 
     role = value("select quote_ident(current_user)");
+    database = value("select pg_postmaster_start_time() || current_database()");
     checkServer();
     publicationExists = checkPublication();
     mayPublish =
@@ -118,18 +123,42 @@ final class Catalog {
     for (TableMapping mapping : mappings) {
       readTable(mapping);
     }
-    // One statement for all the tables, since a publication can be created only once.
-    require(
-        unpublished.isEmpty() || mayPublish,
-        String.join(", ", unpublished)
-            + (unpublished.size() == 1 ? " is" : " are")
-            + " not in publication "
-            + publication,
-        "as the owner: " + publishing() + ";");
   }
 
   List<Source.Problem> problems() {
-    return List.copyOf(problems);
+    return problems(new HashSet<>());
+  }
+
+  /**
+   * @param planned the publications and their tables that earlier fixes provide; this adds its own
+   */
+  List<Source.Problem> problems(Set<String> planned) {
+    List<Source.Problem> all = new ArrayList<>(problems);
+    String place = database + "/" + publication;
+    List<String> names =
+        mayPublish
+            ? List.of()
+            : unpublished.stream().filter(table -> !planned.contains(place + "/" + table)).toList();
+    if (!names.isEmpty()) {
+      // One statement for all the tables, since a publication can be created only once.
+      all.add(
+          new Source.Problem(
+              String.join(", ", names)
+                  + (names.size() == 1 ? " is" : " are")
+                  + " not in publication "
+                  + publication,
+              "as the owner: "
+                  + publishing(names, publicationExists || planned.contains(place))
+                  + ";"));
+      planned.add(place);
+      names.forEach(table -> planned.add(place + "/" + table));
+    }
+    return all;
+  }
+
+  /** Whether the log leaves out changes of the tables at present. */
+  boolean logHasGaps() {
+    return logHasGaps || !unpublished.isEmpty();
   }
 
   List<Table> tables() {
@@ -151,7 +180,7 @@ final class Catalog {
       return false;
     }
     try (Statement statement = connection.createStatement()) {
-      statement.execute(publishing());
+      statement.execute(publishing(unpublished, publicationExists));
     }
     return true;
   }
@@ -184,6 +213,10 @@ final class Catalog {
         "ALTER SYSTEM SET wal_level = logical; then restart the server");
     require(holds("select not pg_is_in_recovery()"), "the server is a standby", "name the primary");
     require(
+        !value("show synchronous_standby_names").contains("*"),
+        "synchronous_standby_names has a *, so commits could wait for the connector as their synchronous standby",
+        "list your standbys by name in synchronous_standby_names");
+    require(
         holds(
             """
             select rolreplication or rolsuper or exists (select from pg_roles m
@@ -201,7 +234,7 @@ final class Catalog {
             "select pubinsert and pubupdate and pubdelete and pubtruncate"
                 + " from pg_publication where pubname = ?",
             publication);
-    require(
+    requireOfLog(
         !complete.contains("f"),
         "publication " + publication + " leaves some kinds of change out",
         "ALTER PUBLICATION "
@@ -233,7 +266,8 @@ final class Catalog {
     }
     Relation table = found.getFirst();
     String name = table.name();
-    require(table.logged(), name + " is not a logged table", "map a table that writes to the log");
+    requireOfLog(
+        table.logged(), name + " is not a logged table", "map a table that writes to the log");
     require(
         table.readable(),
         role + " may not read " + name,
@@ -277,7 +311,7 @@ final class Catalog {
             mapping.idColumn(),
             Long.toString(table.oid()))) {
       String name = partition.name();
-      require(
+      requireOfLog(
           partition.logged(),
           name + " is not a logged table",
           "ALTER TABLE " + name + " SET LOGGED;");
@@ -348,7 +382,7 @@ final class Catalog {
             publication,
             Long.toString(table.oid()));
     if (!found.isEmpty()) {
-      require(
+      requireOfLog(
           found.getFirst().getValue(),
           "publication " + publication + " leaves out rows or columns of " + table.name(),
           "publish the table without a WHERE clause or a column list");
@@ -358,7 +392,7 @@ final class Catalog {
         && Database.column(
                 connection, "select pubviaroot from pg_publication where pubname = ?", publication)
             .contains("f")) {
-      require(
+      requireOfLog(
           false,
           "publication " + publication + " reports partitions, not their table " + table.name(),
           "ALTER PUBLICATION " + publication + " SET (publish_via_partition_root = true);");
@@ -369,12 +403,17 @@ final class Catalog {
     return "";
   }
 
-  private String publishing() {
-    String names = String.join(", ", unpublished);
-    return publicationExists
+  private String publishing(Collection<String> tableNames, boolean exists) {
+    String names = String.join(", ", tableNames);
+    return exists
         ? "ALTER PUBLICATION " + publication + " ADD TABLE " + names
         : "CREATE PUBLICATION %s FOR TABLE %s WITH (publish_via_partition_root = true)"
             .formatted(publication, names);
+  }
+
+  private void requireOfLog(boolean holds, String problem, String fix) {
+    logHasGaps |= !holds;
+    require(holds, problem, fix);
   }
 
   private void require(boolean holds, String problem, String fix) {

@@ -39,6 +39,18 @@ final class Connector implements Running {
     return own(source.database.connect(activity.secrets(), QUERY_PATIENCE));
   }
 
+  /**
+   * Reads the catalog. A slot that is found to miss changes is given up, even if that is mended.
+   */
+  Catalog catalog(Connection connection) throws SQLException, InterruptedException {
+    Catalog catalog = source.catalog(connection);
+    Epoch epoch = catalog.logHasGaps() ? slots.current() : null;
+    if (epoch != null) {
+      slots.update(epoch, now -> now.phase() == Epoch.Phase.TRUNCATED ? now : now.voided());
+    }
+    return catalog;
+  }
+
   /** Ends a session's helpers, and with them its connections. */
   void stop(List<Running> helpers) {
     for (Running helper : helpers) {
@@ -70,9 +82,9 @@ final class Connector implements Running {
   }
 
   /** Publishing a table that lacks a key would break its writers, so the checks come first. */
-  private Catalog prepare() throws SQLException {
+  private Catalog prepare() throws SQLException, InterruptedException {
     try (Connection connection = connect()) {
-      Catalog catalog = source.catalog(connection);
+      Catalog catalog = catalog(connection);
       if (!catalog.problems().isEmpty()) {
         throw new InvalidInputException(
             catalog.problems().stream()

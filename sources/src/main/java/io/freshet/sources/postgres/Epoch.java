@@ -25,6 +25,9 @@ record Epoch(
   /** In an origin, comes before the fingerprint of the tables' partitions. */
   static final String PARTITIONS = "+";
 
+  /** Passes from epoch to epoch until a sweep has ended, or the user has approved it. */
+  private static final String PARTITION_DOUBT = "A partition was truncated, detached or dropped. ";
+
   enum Phase {
     /** It has no slot, or is not to be used any more. */
     VOID,
@@ -48,9 +51,8 @@ record Epoch(
     boolean doubtful =
         before != null
             && (!partitionsOf(before.origin).equals(partitionsOf(origin))
-                || (!before.note.isEmpty()
-                    && (before.phase == Phase.SNAPSHOT || before.phase == Phase.SWEEP)));
-    String note = doubtful ? "A partition was truncated, detached or dropped. " : "";
+                || before.note.startsWith(PARTITION_DOUBT));
+    String note = doubtful ? PARTITION_DOUBT : "";
     return new Epoch(number, origin, 0, 0, Phase.VOID, new Cursor(List.of(), null), note);
   }
 
@@ -77,6 +79,10 @@ record Epoch(
 
   Epoch in(Phase next, String why) {
     return new Epoch(number, origin, start, acknowledged, next, cursor, why);
+  }
+
+  Epoch voided() {
+    return in(Phase.VOID, note);
   }
 
   /** Moves to a phase, unless something else has moved the epoch since it was in {@code from}. */

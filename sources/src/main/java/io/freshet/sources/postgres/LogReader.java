@@ -205,7 +205,7 @@ final class LogReader {
         int missing = Ints.indexOf(indexes, -1);
         if (missing >= 0) {
           // An absent column is not a NULL, and this slot would show the same at every try.
-          session.update(epoch -> epoch.in(Epoch.Phase.VOID, ""));
+          session.update(Epoch::voided);
           throw new InvalidInputException(
               "the change log of %s lacks the column %s; is it dropped, or left out of the publication?"
                   .formatted(table.name(), table.columns().get(missing).quoted()));

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: postgres}. */
@@ -67,9 +68,9 @@ public final class PostgresSource implements Source {
   }
 
   @Override
-  public List<Problem> check(Secrets secrets) {
+  public List<Problem> check(Secrets secrets, Set<String> planned) {
     try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
-      List<Problem> problems = new ArrayList<>(catalog(connection).problems());
+      List<Problem> problems = new ArrayList<>(catalog(connection).problems(planned));
       Catalog.checkRoomForSlot(connection).ifPresent(problems::add);
       return problems;
     } catch (SQLException | InvalidInputException e) {
@@ -87,7 +88,7 @@ public final class PostgresSource implements Source {
 
   /** A row that could not be used is owed, so the connector is already reading it again. */
   @Override
-  public List<Change> reread(JsonNode event) {
+  public List<Change> reread(Context context, JsonNode event) {
     throw new InvalidInputException("correct the row in the database");
   }
 

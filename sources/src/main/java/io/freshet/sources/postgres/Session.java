@@ -71,7 +71,7 @@ final class Session {
   void outbid(Sink sink) throws InterruptedException {
     Version rival = sink.highestRival();
     if (rival != null && rival.part(0) > epoch.number()) {
-      update(now -> now.in(Epoch.Phase.VOID, ""));
+      update(Epoch::voided);
       connector.slots.skipEpochsThrough(rival.part(0));
       throw new UnavailableException(
           "staging holds version " + rival + " from another writer, so a higher epoch begins");
@@ -89,6 +89,9 @@ final class Session {
 
   /** Streams until something fails, or until a table is truncated. */
   void run(Connection replication) throws SQLException, InterruptedException {
+    // The driver sends its status only when a message comes, so an idle stream answers once a
+    // heartbeat.
+    Database.column(replication, "select set_config('wal_sender_timeout', '60s', false)");
     PGConnection driver = replication.unwrap(PGConnection.class);
     PGReplicationStream stream =
         driver
@@ -151,7 +154,7 @@ final class Session {
     try (Connection connection = connect()) {
       while (update(now -> now.acknowledgedTo(watermark.acknowledged())).phase() != Epoch.Phase.VOID
           && holdsSlot(connection, reader)
-          && connector.source.catalog(connection).fingerprint().equals(fingerprint)) {
+          && isUnchanged(connector.catalog(connection))) {
         Watermark.mark(connection);
         Thread.sleep(HEARTBEAT);
       }
@@ -159,6 +162,10 @@ final class Session {
       activity.problem(e);
     }
     Database.abort(replication);
+  }
+
+  private boolean isUnchanged(Catalog catalog) {
+    return !catalog.logHasGaps() && catalog.fingerprint().equals(fingerprint);
   }
 
   private boolean holdsSlot(Connection connection, int reader) throws SQLException {

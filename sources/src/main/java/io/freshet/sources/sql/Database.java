@@ -65,7 +65,10 @@ public final class Database {
 
   /** Opens a connection that speaks the replication protocol. */
   public Connection connectForReplication(Secrets secrets) throws SQLException {
-    return connect(secrets, Map.of("replication", "database", "preferQueryMode", "simple"));
+    // With any socketTimeout, the driver ends a stream that is silent for one status interval.
+    return connect(
+        secrets,
+        Map.of("replication", "database", "preferQueryMode", "simple", "socketTimeout", "0"));
   }
 
   // The driver logs a URL that it cannot parse, so it gets one that holds no secret.

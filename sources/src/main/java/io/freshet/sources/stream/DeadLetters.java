@@ -41,6 +41,7 @@ public final class DeadLetters {
   private final Activity activity;
   private final String source;
   private final LetterStore earlier;
+  private final Placeholders placeholders = new Placeholders();
   private boolean moved;
 
   public DeadLetters(Context context, Activity activity) {
@@ -139,9 +140,7 @@ public final class DeadLetters {
           Letter.of(
               each.getKey(),
               rejection,
-              row == null
-                  ? rejection.version()
-                  : Letter.placeholderAbove(row.cell(rejection.group()))));
+              row == null ? rejection.version() : placeholders.above(row.cell(rejection.group()))));
     }
     return letters;
   }

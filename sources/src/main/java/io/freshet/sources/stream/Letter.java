@@ -5,22 +5,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
-import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.Json;
-import io.freshet.model.json.VersionJson;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A dead letter as it is stored.
  *
- * <p>An event that names an item but no version may have been newer than the stored value. So the
- * group is made to owe a <em>placeholder</em>: a version just above the stored one, and below any
- * that the source can send next. The letter records it first, so that reading the event again after
- * a crash withholds the same version, and not one that has arrived since.
+ * <p>For an event that names no version, it records the {@linkplain Placeholders placeholder}
+ * before that is announced. Reading the event again after a crash then withholds the same version,
+ * and not one that has arrived since.
  *
  * @param withheld the version that the group was made to owe
  * @param event JSON, unless it is not {@code whole}
@@ -38,7 +34,6 @@ public record Letter(
   private static final int MAX_EVENT_BYTES = 3 << 20;
 
   private static final int MAX_REASON_CHARS = 300;
-  private static final int PLACEHOLDER_PART = VersionJson.MAX_SOURCE_PARTS;
 
   static Letter of(Event event, Rejection rejection, @Nullable Version withheld) {
     return new Letter(
@@ -53,11 +48,6 @@ public record Letter(
             true,
             System.currentTimeMillis())
         .cutTo(MAX_EVENT_BYTES);
-  }
-
-  static Version placeholderAbove(Cell cell) {
-    Version base = Objects.requireNonNullElse(cell.latest(), Version.of(0));
-    return base.withPart(PLACEHOLDER_PART, base.part(PLACEHOLDER_PART) + 1);
   }
 
   Letter cutTo(int bytes) {
@@ -92,16 +82,18 @@ public record Letter(
   }
 
   @Nullable Version placeholder() {
-    return withheld != null && withheld.length > PLACEHOLDER_PART ? Version.of(withheld) : null;
+    return withheld != null && withheld.length > Placeholders.STAMP ? Version.of(withheld) : null;
   }
 
-  /** Whether the cell's value would be served but for this letter's placeholder. */
-  boolean aloneWithholds(Cell cell) {
+  /** Whether the owed version is this letter's placeholder, carried or not. */
+  boolean withholdsBy(Version owed) {
     Version placeholder = placeholder();
-    Version base = Objects.requireNonNullElse(cell.version(), Version.of(0));
-    return placeholder != null
-        && placeholder.equals(cell.owed())
-        && placeholder.withPart(PLACEHOLDER_PART, 0).equals(base.withPart(PLACEHOLDER_PART, 0));
+    if (placeholder == null) {
+      return false;
+    }
+    long stamp = placeholder.part(Placeholders.STAMP);
+    // In 0.1.0 a placeholder ended in a small count, which other letters share.
+    return stamp > atMillis ? stamp == owed.part(Placeholders.STAMP) : placeholder.equals(owed);
   }
 
   Target target() {

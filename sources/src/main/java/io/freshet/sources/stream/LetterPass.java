@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
@@ -94,6 +95,7 @@ public final class LetterPass {
         origins.addAll(Collections.nCopies(read.size(), i));
       }
     }
+    carryLaterPlaceholders(changes, origins.stream().map(page::get).toList());
     List<WriteResult> results = write(changes);
     IntStream.range(0, results.size())
         .filter(i -> results.get(i).outcome().isFailure())
@@ -112,9 +114,9 @@ public final class LetterPass {
         .toList();
   }
 
-  private static @Nullable List<Change> reread(Source reader, Letter letter) {
+  private @Nullable List<Change> reread(Source reader, Letter letter) throws InterruptedException {
     try {
-      return letter.whole() ? reader.reread(Json.MAPPER.readTree(letter.event())) : null;
+      return letter.whole() ? reader.reread(context, Json.MAPPER.readTree(letter.event())) : null;
     } catch (InvalidInputException e) {
       return null;
     }
@@ -133,26 +135,52 @@ public final class LetterPass {
     return held != null && held.isAfter(Version.of(requireNonNull(letter.withheld())));
   }
 
-  /** Serves the older values again that only these letters' placeholders withhold. */
-  private void release(List<Letter> done) throws InterruptedException {
-    List<Letter> withholding =
-        done.stream().filter(letter -> letter.placeholder() != null).toList();
-    Map<Target, Row> rows = Target.read(context, withholding.stream().map(Letter::target).toList());
-    List<Change> puts = new ArrayList<>();
-    for (Letter letter : withholding) {
-      Cell cell = requireNonNull(rows.get(letter.target())).cell(letter.group());
-      boolean wouldMakeAnItem =
-          cell.version() == null && letter.group() == context.configuration().owner();
-      if (letter.aloneWithholds(cell) && !wouldMakeAnItem) {
-        puts.add(
-            new Change.Put(
-                letter.target().id(),
-                letter.group(),
-                requireNonNull(cell.owed()),
-                Objects.requireNonNullElse(cell.fields(), Fields.EMPTY)));
+  /**
+   * Keeps a group pending past a replayed change if a later event, with no version, could not be
+   * used either.
+   *
+   * @param from the letter of each change
+   */
+  private void carryLaterPlaceholders(List<Change> changes, List<Letter> from)
+      throws InterruptedException {
+    Map<Target, Row> rows = Target.read(context, changes.stream().map(Target::of).toList());
+    List<Change> carried = new ArrayList<>();
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      Version owed = requireNonNull(rows.get(Target.of(change))).cell(change.group()).owed();
+      if (owed != null
+          && Placeholders.isHeld(owed)
+          && !from.get(i).withholdsBy(owed)
+          && !(change instanceof Change.Delete)) {
+        carried.add(
+            new Change.Announce(
+                change.id(), change.group(), Placeholders.carry(owed, Sink.versionOf(change))));
       }
     }
-    var _ = write(puts);
+    var _ = write(carried);
+  }
+
+  /** Serves the values again that only these letters' placeholders, or lifted ones, withhold. */
+  private void release(List<Letter> done) throws InterruptedException {
+    List<Letter> named = done.stream().filter(letter -> letter.item() != null).toList();
+    Map<Target, Row> rows = Target.read(context, named.stream().map(Letter::target).toList());
+    List<Change> changes = new ArrayList<>();
+    for (Letter letter : named) {
+      ItemId id = letter.target().id();
+      Cell cell = requireNonNull(rows.get(letter.target())).cell(letter.group());
+      Version owed = cell.owed();
+      if (owed == null || !(letter.withholdsBy(owed) || Placeholders.isLifted(owed))) {
+        continue;
+      }
+      boolean wouldMakeAnItem =
+          cell.version() == null && letter.group() == context.configuration().owner();
+      changes.add(
+          Placeholders.isJustAbove(owed, cell.version()) && !wouldMakeAnItem
+              ? new Change.Put(
+                  id, letter.group(), owed, Objects.requireNonNullElse(cell.fields(), Fields.EMPTY))
+              : new Change.Announce(id, letter.group(), Placeholders.lift(owed)));
+    }
+    var _ = write(changes);
   }
 
   private List<WriteResult> write(List<Change> changes) throws InterruptedException {

@@ -50,7 +50,7 @@ public final class Sink {
 
   /** Adds a put, an amendment, an announcement or a delete. A full batch is flushed. */
   public void add(Change change, Event event) throws InterruptedException {
-    Target key = new Target(change.id(), change.group());
+    Target key = Target.of(change);
     if (rejectedWithoutVersion.contains(key)) {
       // What that event withholds is the value from before it, not this one.
       flush();
@@ -178,7 +178,7 @@ public final class Sink {
     return Fields.of(values);
   }
 
-  private static Version versionOf(Change change) {
+  public static Version versionOf(Change change) {
     return switch (change) {
       case Change.Put put -> put.version();
       case Change.Amend amend -> amend.version();

@@ -10,6 +10,7 @@ import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
@@ -22,15 +23,19 @@ public interface Source {
   /** Starts the connector, which keeps trying until it is closed. */
   Running start(Context context, Activity activity);
 
-  /** Contacts the server, and says what would keep the connector from working. */
-  List<Problem> check(Secrets secrets);
+  /**
+   * Contacts the server, and says what would keep the connector from working.
+   *
+   * @param planned what the fixes for earlier sources would create; this adds its own
+   */
+  List<Problem> check(Secrets secrets, Set<String> planned);
 
   /**
    * Reads a dead letter's event again, under the present settings.
    *
    * @throws InvalidInputException if it still cannot be used
    */
-  List<Change> reread(JsonNode event);
+  List<Change> reread(Context context, JsonNode event) throws InterruptedException;
 
   /** The way to compare one of its groups with the source, if the source can be read back. */
   default Optional<Check> audit(Context context, GroupSpec group, Activity activity) {

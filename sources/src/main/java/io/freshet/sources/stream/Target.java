@@ -2,6 +2,7 @@ package io.freshet.sources.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.sources.support.Context;
@@ -13,9 +14,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The group of an item, or of a parent, that an event is about. */
-record Target(ItemId id, int group) {
+public record Target(ItemId id, int group) {
+  public static Target of(Change change) {
+    return new Target(change.id(), change.group());
+  }
+
   /** The row of each, read in as few calls as may be. */
-  static Map<Target, Row> read(Context context, Collection<Target> targets)
+  public static Map<Target, Row> read(Context context, Collection<Target> targets)
       throws InterruptedException {
     List<ItemId> items =
         targets.stream()

@@ -8,7 +8,12 @@ import io.freshet.sources.DeadLetter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -97,6 +102,47 @@ class DebeziumTest {
         .doesNotContain("unavailable");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"schemas", "bare"})
+  void unchangedFloatArrayThatArrivesAsNullIsWithheldAndNotCleared(String file) throws IOException {
+    read(file, "title: text, embedding: json");
+
+    Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("truncated"));
+    assertThat(rig.shown("2", "video")).isEqualTo("pending");
+    assertThat(rig.letters("events").toString()).contains("video.embedding is null");
+  }
+
+  @Test
+  void nullVectorCountsOnlyWhereItCannotBeAnUnchangedValue() {
+    String created = "{'op':'c','after':{'id':'ID','rev':1,'title':'one','v':[1,0]}}";
+    String cleared = "'after':{'id':'ID','rev':2,'title':'two','v':null}}";
+    String withoutOldRow = "{'op':'u','before':null," + cleared;
+    Map<String, List<String>> histories = new LinkedHashMap<>();
+    histories.put("unsure", List.of(created, withoutOldRow, withoutOldRow.replace("2", "3")));
+    histories.put("unknown", List.of(withoutOldRow));
+    histories.put(
+        "keyOnly", List.of(created, "{'op':'u','before':{'id':'ID','v':null}," + cleared));
+    histories.put(
+        "wholeRow", List.of(created, "{'op':'u','before':{'id':'ID','v':[1,0]}," + cleared));
+    histories.put("wasNull", List.of(created.replace("[1,0]", "null"), withoutOldRow));
+    histories.put("late", List.of(created.replace("1,'title", "9,'title"), withoutOldRow));
+    List<String> events = new ArrayList<>();
+    histories.forEach((id, history) ->
+        history.forEach(event -> events.add(event.replace("ID", id).replace('\'', '"'))));
+
+    read(events, "title: text, v: {type: vector, dimensions: 2}");
+
+    rig.expect("late", "video", "{'title':'one','v':[1.0,0.0]}");
+    rig.expect("wasNull", "video", "{'title':'two'}");
+    rig.expect("wholeRow", "video", "{'title':'two'}");
+    Stream.of("unsure", "unknown", "keyOnly")
+        .forEach(id -> assertThat(rig.shown(id, "video")).as(id).isEqualTo("pending"));
+    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(4));
+    rig.sources.replay("events", DeadLetter.Selection.ALL).join();
+    Stream.of("unsure", "unknown", "keyOnly")
+        .forEach(id -> assertThat(rig.shown(id, "video")).as(id).isEqualTo("pending"));
+  }
+
   @Test
   void deleteWithAMadeUpOldRowWithholdsTheValueThatItCouldNotRemove() throws IOException {
     read("schemas", "title: text");
@@ -109,11 +155,16 @@ class DebeziumTest {
   }
 
   private void read(String file, String fields) throws IOException {
+    read(
+        Resources.readLines(
+            Resources.getResource(DebeziumTest.class, "debezium-" + file + ".jsonl"), UTF_8),
+        fields);
+  }
+
+  private void read(List<String> events, String fields) {
     String topic = UUID.randomUUID().toString();
     broker.createTopic(topic, 1);
-    for (String event :
-        Resources.readLines(
-            Resources.getResource(DebeziumTest.class, "debezium-" + file + ".jsonl"), UTF_8)) {
+    for (String event : events) {
       producer.send(new ProducerRecord<>(topic, event.equals("null") ? null : event));
     }
     String yaml =

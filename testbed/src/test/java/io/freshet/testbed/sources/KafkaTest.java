@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -309,6 +311,76 @@ class KafkaTest {
   }
 
   @Test
+  void replayOfAnEarlierLetterKeepsWithholdingForALaterOneThatNamesNoVersion() {
+    start("group: catalog");
+    for (String id : List.of("a", "b")) {
+      send(0, id, "{'version':1,'fields':{'title':'oldest'}}");
+      send(0, id, "{'rev':2,'fields':{'title':'older'}}");
+    }
+    send(0, "a", "{broken");
+    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(3));
+    catchUp();
+
+    rig.node.apply(yaml("group: catalog, paths: {version: rev}"));
+    Rig.eventually(
+        () -> assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(2));
+
+    assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'older'}");
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'older'}");
+  }
+
+  @Test
+  void discardOfAnEarlierLetterKeepsWithholdingForALaterOneOfTheSameBatch() {
+    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
+    send(0, "a", "{broken");
+    send(0, "a", "{broken again");
+    producer.flush();
+    start("group: catalog");
+    rig.expect("a", "catalog", "pending");
+
+    discard(rig.letters("events").getFirst());
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    discard(rig.letters("events").getFirst());
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'old'}");
+  }
+
+  @Test
+  void letterThatWasDiscardedDoesNotWithholdAnEarlierOneThatIsReplayed() {
+    start("group: catalog");
+    send(0, "a", "{'version':2,'data':{'title':'new'}}");
+    send(0, "a", "{broken");
+    catchUp();
+    discard(rig.letters("events").getLast());
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+
+    rig.node.apply(yaml("group: catalog, paths: {fields: data}"));
+    Rig.eventually(
+        () -> assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(1));
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+  }
+
+  @Test
+  void offsetFromAnEarlierLifeOfTheTopicDoesNotStallTheReaderWithItsLeaderEpoch() throws Exception {
+    try (Admin admin = broker.admin()) {
+      // What a reader commits just after a topic whose leader had changed 5 times was replaced.
+      OffsetAndMetadata stale = new OffsetAndMetadata(40, Optional.of(5), "freshet-topic:earlier");
+      admin
+          .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), stale))
+          .all()
+          .get();
+    }
+    send(0, "a", "{'version':1,'fields':{}}");
+
+    start("group: catalog, properties: {group.id: " + topic + "}");
+
+    rig.expect("a", "catalog", "{}");
+    assertThat(rig.letters("events")).singleElement().asString().contains("created again");
+  }
+
+  @Test
   void sourceThatHasNoRoomForLettersWaitsAndDropsNone() {
     for (int n = 0; n < 3000; n++) {
       send(0, "item" + n, "{'version':1,'fields':{'title':5}}");
@@ -431,6 +503,18 @@ class KafkaTest {
     assertThat(Sources.check(Configuration.parse(yaml("group: catalog").replace(topic, "nowhere"))))
         .extracting(Finding::problem)
         .containsExactly("there is no topic nowhere");
+  }
+
+  /** Returns once the events sent so far to partition 0 have had all their effects. */
+  private void catchUp() {
+    for (String marker : List.of("marker", "marker in a later batch")) {
+      send(0, marker, "{'version':1,'fields':{}}");
+      rig.expect(marker, "catalog", "{}");
+    }
+  }
+
+  private void discard(DeadLetter letter) {
+    rig.sources.discard("events", new DeadLetter.Selection(letter.position(), "", 1)).join();
   }
 
   private void start(String settings) {

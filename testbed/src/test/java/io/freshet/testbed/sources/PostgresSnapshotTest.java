@@ -263,6 +263,40 @@ class PostgresSnapshotTest extends PostgresFixture {
   }
 
   @Test
+  void sourcesThatShareAMissingPublicationCreateItOnceInEachDatabase() {
+    String elsewhere = database + "_elsewhere";
+    server.execute("postgres", "create database " + elsewhere);
+    server.execute(elsewhere, "create table videos (id text primary key, name text)");
+    sql("create table ratings (id text primary key, stars bigint)");
+    Configuration configuration =
+        Configuration.parse(
+            """
+            owner: a
+            groups:
+              a: {fields: {name: text}}
+              b: {fields: {stars: long}}
+              c: {fields: {body: text}}
+              d: {fields: {views: long}}
+              e: {fields: {label: text}}
+            sources:
+              first: {type: postgres, url: "HERE", publication: shared, tables: [{table: videos, group: a}]}
+              second: {type: postgres, url: "HERE", publication: shared, tables: [{table: ratings, group: b}, {table: videos, group: c}]}
+              third: {type: postgres, url: "HERE", publication: shared, tables: [{table: videos, group: d}]}
+              other: {type: postgres, url: "THERE", publication: shared, tables: [{table: videos, group: e, columns: {label: name}}]}
+            """
+                .replace("THERE", server.url(elsewhere))
+                .replace("HERE", server.url(database)));
+
+    for (Finding finding : Sources.check(configuration)) {
+      server.execute(
+          finding.source().equals("other") ? elsewhere : database,
+          finding.fix().replace("as the owner: ", ""));
+    }
+
+    assertThat(Sources.check(configuration)).isEmpty();
+  }
+
+  @Test
   void checkRefusesTablesWhoseChangesTheLogWouldMisreport() {
     sql("create table child () inherits (videos)");
     assertThat(problems()).contains("other tables inherit from public.videos");

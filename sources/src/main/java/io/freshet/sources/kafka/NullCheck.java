@@ -1,0 +1,110 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.stream.Rejection;
+import io.freshet.sources.stream.Sink;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Context;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Judges {@link UnsureNulls} by the values before them, which staging must have by now. */
+final class NullCheck {
+  /**
+   * What is known of an item's group.
+   *
+   * @param held the version of the value
+   * @param latest that, or a higher one that is owed
+   */
+  private record Known(@Nullable Fields value, @Nullable Version held, @Nullable Version latest) {
+    Known after(Change change) {
+      Version version = Sink.versionOf(change);
+      Version newest = version.isAfter(latest) ? version : latest;
+      if (!version.isAfter(held)) {
+        return this;
+      }
+      return switch (change) {
+        case Change.Put put -> new Known(put.fields(), version, newest);
+        case Change.Amend amend when isCurrent() -> new Known(amend.fields(), version, newest);
+        default -> new Known(value, held, newest);
+      };
+    }
+
+    boolean isCurrent() {
+      return held != null && held.equals(latest);
+    }
+  }
+
+  private NullCheck() {}
+
+  /** The readings, with each that might clear a value by mistake withholding it instead. */
+  static List<Reading> passed(Context context, GroupSpec group, List<Reading> readings)
+      throws InterruptedException {
+    List<Target> targets =
+        readings.stream()
+            .filter(reading -> !reading.unsure().fields().isEmpty())
+            .map(reading -> Target.of(requireNonNull(reading.change())))
+            .toList();
+    if (targets.isEmpty()) {
+      return readings;
+    }
+    Map<ItemId, Known> items = new HashMap<>();
+    Target.read(context, targets)
+        .forEach((target, row) -> {
+          Cell cell = row.cell(group.id());
+          if (!row.isDeleted()) {
+            items.put(target.id(), new Known(cell.fields(), cell.version(), cell.latest()));
+          }
+        });
+    List<Reading> passed = new ArrayList<>(readings.size());
+    for (Reading reading : readings) {
+      passed.add(judge(reading, group, items));
+    }
+    return passed;
+  }
+
+  private static Reading judge(Reading reading, GroupSpec group, Map<ItemId, Known> items) {
+    Change change = reading.change();
+    Rejection rejection = reading.rejection();
+    if (rejection != null) {
+      items.computeIfPresent(
+          rejection.id(), (_, known) -> new Known(known.value(), known.held(), null));
+    }
+    Known known = change == null ? null : items.get(change.id());
+    if (change == null || known == null) {
+      return reading;
+    }
+    Version version = Sink.versionOf(change);
+    // A letter that is replayed finds its own version owed.
+    boolean current =
+        known.isCurrent() || (reading.unsure().hasOldRow() && version.equals(known.latest()));
+    FieldSpec doubt =
+        version.isAfter(known.held())
+            ? reading.unsure().doubt(known.value(), current).orElse(null)
+            : null;
+    Change effect = doubt == null ? change : new Change.Announce(change.id(), group.id(), version);
+    items.put(change.id(), known.after(effect));
+    if (doubt == null) {
+      return reading;
+    }
+    if (reading.event().canBeReadAgain()) {
+      return Reading.of(reading.event(), effect);
+    }
+    String reason =
+        "%s.%s is null, which Debezium also sends for a large array that is unchanged; give the table REPLICA IDENTITY FULL, and update the row again"
+            .formatted(group.name(), doubt.name());
+    return Reading.refused(
+        reading.event(), new Rejection(change.id(), group.id(), version, reason));
+  }
+}

@@ -1,0 +1,120 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.sources.Sources;
+import io.freshet.testbed.load.Tasks;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Settings of the server and the driver that change what the replication stream does. */
+class PostgresProtocolTest extends PostgresFixture {
+  private static final Duration PAST_THE_STATUS_INTERVAL = Duration.ofSeconds(3);
+
+  @Test
+  void changesThatThePublicationLeftOutForAWhileAreNotLost() {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit();
+
+    sql("alter publication freshet_db set (publish = 'insert')");
+    sql("update videos set name = 'new'");
+    rig.expectState("db", "retrying", "leaves some kinds of change out");
+    sql("alter publication freshet_db set (publish = 'insert, update, delete, truncate')");
+
+    expectTitle("a", "new");
+  }
+
+  @Test
+  void changesToATableThatWasUnloggedForAWhileAreNotLost() {
+    sql("insert into videos values ('a', 'old'); create publication freshet_db for all tables");
+    startWithoutAudit();
+
+    sql("alter table videos set unlogged");
+    sql("update videos set name = 'new'");
+    rig.expectState("db", "retrying", "is not a logged table");
+    sql("alter table videos set logged");
+
+    expectTitle("a", "new");
+  }
+
+  @Test
+  void slotLostDuringAPauseDoesNotApproveTheSweepOfADetachedPartition() {
+    sql("""
+        drop table videos;
+        create table videos (id text primary key, name text, body text) partition by range (id);
+        create table low partition of videos for values from ('a') to ('b');
+        create table rest partition of videos default;
+        insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')
+        """);
+    startWithoutAudit();
+    sql("alter table videos detach partition low");
+    rig.expectState("db", "paused", "A partition was");
+
+    loseSlot();
+    rig.start();
+
+    Rig.eventually(() -> assertThat(rig.status("db").state()).isIn("paused", "running"));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'old'}");
+  }
+
+  @Test
+  void serverThatWouldTakeTheConnectorForASynchronousStandbyIsRefused() {
+    sql("alter system set synchronous_standby_names = 'ANY 1 (*)'");
+    try {
+      sql("select pg_reload_conf()");
+      Rig.eventually(
+          () -> assertThat(query("show synchronous_standby_names")).contains("ANY 1 (*)"));
+
+      assertThat(Sources.check(Configuration.parse(yaml())).toString())
+          .contains("synchronous standby");
+    } finally {
+      sql("alter system reset synchronous_standby_names");
+      sql("select pg_reload_conf()");
+      Rig.eventually(() -> assertThat(query("show synchronous_standby_names")).contains(""));
+    }
+  }
+
+  @Test
+  void idleStreamOutlivesAShortSenderTimeout() throws SQLException {
+    sql("alter database " + database + " set wal_sender_timeout = '1s'");
+    startStreaming();
+
+ expectSameSenderAfterIdling();
+  }
+
+  @Test
+  void idleStreamOutlivesASocketTimeoutInTheUrl() throws SQLException {
+    rig.node.apply(yaml().replace(server.url(database), server.url(database) + "?socketTimeout=30"));
+    startStreaming();
+
+    expectSameSenderAfterIdling();
+  }
+
+  private void expectSameSenderAfterIdling() throws SQLException {
+    List<String> sender = sender();
+    Tasks.sleep(PAST_THE_STATUS_INTERVAL);
+    catchUp();
+    assertThat(sender()).isEqualTo(sender);
+  }
+
+  /** The audit would repair what the connector lost. */
+  private void startWithoutAudit() {
+    rig.node.apply(yaml().replace("type: postgres", "type: postgres\n    audit_per_second: 0"));
+    startStreaming();
+  }
+
+  private List<String> sender() throws SQLException {
+    return query("select active_pid from pg_replication_slots where database = current_database()");
+  }
+}
