@@ -43,6 +43,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | **Sources** | |
 | [PostgreSQL](postgres-snapshot-and-stream.md) | How does a snapshot run beside the change log? With versions from commit positions. |
 | [Kafka and dead letters](kafka-and-dead-letters.md) | What happens to an unreadable event? It is kept, and the value that it replaces is withheld. |
+| [What the connectors assume](connector-assumptions.md) | Do PostgreSQL, Kafka and the Parquet reader behave as the code expects? Seven mismatches, and what was sound. |
 | [Lookups](fenced-lookups.md) | How is a lagging replica survived? By the version in its reply, and a budget for the primary. |
 | [Importing files](importing-files.md) | Where is a file read, and what of ambiguous values? By the command, which never guesses. |
 | **Running and testing** | |

@@ -35,6 +35,18 @@ When only the item can be read (broken JSON under a good key), there is nothing 
 | Announce a fifth part above the stored version | Sources have at most four parts, so it is below anything they can send next. But a replay after a crash would withhold whatever newer value had arrived since. |
 | **The same, recorded in the letter first** | Chosen. A replay finds the letter, and announces the same version again. |
 
+The fifth part was a count at first, which went wrong in three ways. Replaying an earlier letter put its value above a later
+letter's placeholder. Two letters of one batch shared a count, so discarding either served the old value. And a discarded letter's
+placeholder could withhold a replayed value for good.
+
+| Option (weighed) | Trouble |
+|---|---|
+| Index the letters by item | A second set of keys, in backups and upgrades too, and a read for each letter of a flood |
+| Skip a letter while a later one withholds | One replay no longer clears a flood, and an earlier letter may hold the higher version |
+| **A stamp that no other letter has, carried above each replayed value** | Chosen. It costs two reads of rows for each page of letters. |
+
+A race is left: a letter that arrives between a replay's read of that item and its write is not carried.
+
 ## Where letters live
 
 One wrong path in a mapping makes every event a dead letter, so a flood is an ordinary mistake. 0.1.0 kept
@@ -70,8 +82,10 @@ wrote over HTTP, a change at a time:
 
 A search then counted 1,000,200 items. `DeadLetterFloodTest` does this with 20,000, and splits the shards as well.
 
-Not solved: a resolver remembers its tries for 50,000 debts a group and shard. A larger flood on a group with a lookup or a
-table leaves more debts than that which nobody can pay, so they are tried without backoff, and new debts wait among them.
+A flood on a group with a lookup or a table leaves debts that nobody can pay. A resolver remembers 50,000, and used to forget the oldest.
+In a sweep that is always the next one needed, so with 60,000 every retry passed for a first try. Remembering all would not
+help new debts either, since a sweep of a million takes over 10 s. So the rest now share one pause, and while there are any, a second resolver
+finds new debts in the shard's notices. That needs no new message, and costs nothing until then. `ManyDebtsTest` shows both.
 
 ## What real Debezium sends
 
@@ -86,7 +100,11 @@ with four sets of settings, showed these faults. Its output is now the tests' in
 | `numeric` | base64 | refused it, or served the base64 as a keyword |
 | unchanged `int[]`, `bytea`, `uuid[]` | three more placeholders | stored the placeholder |
 | a delete, by default | the row at revision 7 as `"rev": 1`, the column's default | lost to version 7, and served the deleted value for good |
-| unchanged `real[]` | `null` | cleared the field. It still does: nothing tells this from a real NULL. |
+| unchanged `real[]` | `null` | cleared the field |
+
+The event alone cannot tell that `null` from a real one. Keeping the old value would serve a removed one, and refusing every such event would
+stop a table whose vectors are mostly missing. But a field that was null before is null either way, and a whole old row
+has the value in it. So the stored row is read, for these events only, and just the rest are withheld.
 
 Treating every delete that loses as suspect would withhold good values whenever a crash replays a delete
 and a later insert. So only one at version 0 or 1 is.
