@@ -56,17 +56,24 @@ final class RecentDebts implements Resolver.Debts {
     List<Notice> notices =
         Task.await(context.staging().notices(shard, seen, MAX_NOTICES)).orElse(null);
     if (notices == null) {
+      byAge.clear();
       seen = head();
       return;
     }
     Set<ItemId> changed = new LinkedHashSet<>();
-    for (int i = 0; i < notices.size() && changed.size() < ROWS_AT_ONCE; i++) {
-      if (notices.get(i).group() == group) {
-        changed.add(notices.get(i).id());
+    long reached = seen;
+    for (Notice notice : notices) {
+      if (changed.size() == ROWS_AT_ONCE) {
+        break;
       }
-      seen = notices.get(i).sequence();
+      // A delete ends a debt too, and its notice names the owner group.
+      if (notice.group() == group || byAge.containsKey(notice.id())) {
+        changed.add(notice.id());
+      }
+      reached = notice.sequence();
     }
     Task.await(context.staging().rows(List.copyOf(changed))).forEach(this::note);
+    seen = reached;
   }
 
   private void note(ItemId id, Row row) {

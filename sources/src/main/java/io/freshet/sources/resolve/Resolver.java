@@ -99,7 +99,7 @@ public final class Resolver implements Running {
   private long nextRoundAt = System.nanoTime();
   private boolean inRound;
   private long crowdedSweep = Long.MIN_VALUE;
-  private @Nullable Resolver ofRecentDebts;
+  private volatile @Nullable Resolver ofRecentDebts;
 
   public Resolver(Context context, Scope scope, Payer payer, Activity activity) {
     this(
@@ -130,14 +130,7 @@ public final class Resolver implements Running {
   }
 
   private void run() throws InterruptedException {
-    try {
-      sweepUntilClosed();
-    } finally {
-      stopPayingRecentDebts();
-    }
-  }
 
-  private void sweepUntilClosed() throws InterruptedException {
     long gap = BUSY_GAP_NANOS;
     while (true) {
       long started = System.nanoTime();
@@ -245,9 +238,10 @@ public final class Resolver implements Running {
   }
 
   private void stopPayingRecentDebts() {
-    if (ofRecentDebts != null) {
-      ofRecentDebts.close();
-      ofRecentDebts = null;
+    Resolver running = ofRecentDebts;
+    ofRecentDebts = null;
+    if (running != null) {
+      running.close();
     }
   }
 
@@ -305,6 +299,7 @@ public final class Resolver implements Running {
   @Override
   public void close() {
     task.close();
+    stopPayingRecentDebts();
     writes.close();
   }
 }

@@ -79,6 +79,11 @@ public final class Sink {
   public void reject(Event event, Rejection rejection) throws InterruptedException {
     ItemId id = rejection.id();
     if (id != null && rejection.version() != null) {
+      // The value before it is staged too, and not folded away: later events are judged by it.
+      Integer earlier = newestEntry.remove(new Target(id, rejection.group()));
+      if (earlier != null && entries.get(earlier).change() instanceof Change.Amend) {
+        flush();
+      }
       add(new Change.Announce(id, rejection.group(), rejection.version()), event);
     } else if (id != null) {
       rejectedWithoutVersion.add(new Target(id, rejection.group()));

@@ -5,17 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Sources;
 import io.freshet.testbed.load.Tasks;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Settings of the server and the driver that change what the replication stream does. */
@@ -50,7 +42,8 @@ class PostgresProtocolTest extends PostgresFixture {
 
   @Test
   void slotLostDuringAPauseDoesNotApproveTheSweepOfADetachedPartition() {
-    sql("""
+    sql(
+        """
         drop table videos;
         create table videos (id text primary key, name text, body text) partition by range (id);
         create table low partition of videos for values from ('a') to ('b');
@@ -90,12 +83,13 @@ class PostgresProtocolTest extends PostgresFixture {
     sql("alter database " + database + " set wal_sender_timeout = '1s'");
     startStreaming();
 
- expectSameSenderAfterIdling();
+    expectSameSenderAfterIdling();
   }
 
   @Test
   void idleStreamOutlivesASocketTimeoutInTheUrl() throws SQLException {
-    rig.node.apply(yaml().replace(server.url(database), server.url(database) + "?socketTimeout=30"));
+    rig.node.apply(
+        yaml().replace(server.url(database), server.url(database) + "?socketTimeout=30"));
     startStreaming();
 
     expectSameSenderAfterIdling();
