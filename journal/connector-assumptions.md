@@ -52,3 +52,17 @@ It passed. A partial read resets the timeout, and the timeout ends the copy befo
 - A gap in a publication that opens and closes between two looks, or while the connector is down, is not seen. The audit repairs it.
 - Creating a slot has no timeout, since it waits for the user's transactions. If the server's machine vanishes just then, only TCP's keepalive ends the wait.
 - A Kafka record that fails its checksum stops its source, which shows as `retrying`.
+
+## Imports and the feed, as a user
+
+One script on three nodes, with a folder of 600,000 rows: gzipped CSV (one file of two members), gzipped JSON Lines in a subfolder, an empty
+file and `_SUCCESS`. Nothing needed a fix.
+
+| Step | Result |
+|---|---|
+| `jobs cancel`, then the same command | It stopped at 204,000 rows, and went on from there |
+| `kill -9` of the command, and later of its first gateway | It resumed at 244,000, rode out the node, and counted exactly 600,000 |
+| `/v1/feed/records` under writes and deletes: paused over a split from 3 to 6 shards, tailing through one to 9, and again from the older cursor | Each time all 600,000 items ended at their last version, and none went back |
+| A cursor in mid-scan of a shard that was then split, without writes | All 600,000 items |
+
+The script's first run found 297 wrong items. It had restarted its own versions, so those writes had rightly lost.

@@ -87,6 +87,14 @@ In a sweep that is always the next one needed, so with 60,000 every retry passed
 help new debts either, since a sweep of a million takes over 10 s. So the rest now share one pause, and while there are any, a second resolver
 finds new debts in the shard's notices. That needs no new message, and costs nothing until then. `ManyDebtsTest` shows both.
 
+One trial by script, on one node with one shard on a busy machine: 300,000 debts that a batched HTTP lookup never pays, and then, for 30 s,
+one new announcement after another whose value appears 100 ms later.
+
+| | Ids asked a second | Until the new value is served: p50, max |
+|---|---|---|
+| 0.1.0 | 362,000 | 0.52, 1.03 s |
+| With rounds | 56,000 | 0.14, 0.20 s |
+
 ## What real Debezium sends
 
 The first tests used events written by hand. Debezium 3.2.2's embedded engine, run against PostgreSQL 15
@@ -105,6 +113,7 @@ with four sets of settings, showed these faults. Its output is now the tests' in
 The event alone cannot tell that `null` from a real one. Keeping the old value would serve a removed one, and refusing every such event would
 stop a table whose vectors are mostly missing. But a field that was null before is null either way, and a whole old row
 has the value in it. So the stored row is read, for these events only, and just the rest are withheld.
+The first version still cleared a vector on replay: a batch folded the value into the letter's announcement, so staging never had it.
 
 Treating every delete that loses as suspect would withhold good values whenever a crash replays a delete
 and a later insert. So only one at version 0 or 1 is.
