@@ -81,7 +81,7 @@ and later runs had a machine to themselves.
 | The missing fsync is sought with a scripted power cut, not random seeds | As strict: the same check must break. |
 | The simulator's checker knows of second indexes; a linked-groups test reads every page | As strict. |
 
-## The last check: bd6f1ed, seed 11
+## The check of 0.1.0: bd6f1ed, seed 11
 
 All 34 runs passed: each of the 26 faults on three nodes, and the 8 kills and freezes again on 11 nodes
 with separate roles. Each run had a virtual machine of 8 cores to itself. The 7 network and random
@@ -106,7 +106,7 @@ node that was not struck, of which about 0.2 s is the pace of the readers.
 Five times 4,444 changes a second hardly slowed these machines, hence the higher rate. At that rate for
 120 s (fed6b03), 11.7 million changes were applied, 1.9 million lines were throttled, and nothing was lost.
 
-## Nine machines
+### Nine machines
 
 Two cores each, in three zones, with TLS and nine shards. All five runs passed. The machines are virtual,
 and their speeds differ. A power cut there drops what was not fsynced.
@@ -119,10 +119,72 @@ and their speeds differ. A power cut there drops what was not fsynced.
 | 43f0e84, 5 | As the first | 952,000, 76,000 | 0.19 s, 2.0 s |
 | bd6f1ed, 6 | A power cut of all the eight that were left | 354,000, 33,000 | 5.3 s, 21 s |
 
+## Extending it to every feature
+
+The first check used only plain writes and queries. Connectors, derived groups, vectors, paging, the
+feed, import, backup, the Java client and keys each had tests, but none under load with nodes failing.
+They now run as further clients beside the main load, which is unchanged, in every fault. The other way,
+a trial for each feature, was not built: it multiplies the runs, and misses a backup that crosses a split.
+
+- A row in PostgreSQL carries its own rank, since the connector's versions mean nothing to a client.
+- A derived group is a lane whose source is its input, so floors and ceilings needed no new rule.
+- A hot item hides a lost change behind the next one. So each way in also has items that are written once.
+- A restore is judged against a second ledger: the writes acknowledged before the last whole backup began.
+- The background audit would repair what a connector lost. A repair of the table's group fails the run.
+
+Each rule has a made-up history that breaks it. Bugs were also planted in a copy of the product:
+
+| Planted | What the checker said |
+|---|---|
+| The Kafka reader drops one event in 53 | 27 wrong final values |
+| The sweep after a lost slot removes nothing | 36 wrong final values |
+| One derivation in 100 returns the previous result | 791 values beside other inputs |
+| A cursor forgets its statistics | 2,248 items skipped or repeated |
+| The feed drops one record in 500 | 6 items with a wrong last record |
+| The Java client sends no seq, with a frozen node | 719 miscounts |
+| Keys are cached for 8 s | **Nothing.** Each try of a revoked key made the node read the keys again. With those tries held back until the 2 s are up: 9 late acceptances |
+| `import` does not wait for search | **Nothing, in three runs.** Saving the finished job probably takes longer than the rows need. Only the made-up history shows this rule at work |
+
+### What it found
+
+1. **A restore could bring back an older value** (0.1.0; fixed in b43a509). A bulk row and the stream's value of the same
+   version lay in two increments. Both were loaded as bulk rows, side by side, so the first to arrive won: 71 wrong
+   answers in the very first run, with no fault, and some in 5 of the next 19 runs.
+2. **A paging cursor was refused after a switch of index** (0.1.0; fixed in b32e3a6), though cursors were said not to
+   expire. It failed `crash-in-rebuild` in all four runs before the fix.
+3. **Bad events halved the pace of a Kafka source.** A batch and its dead letters were two writes in turn. On cold nodes,
+   where a write takes 1 to 2 s, an event took 5.7 s from the broker to a search, and one from PostgreSQL 3.5 s.
+
+Reading the code found three bugs that this check had passed: a takedown that overtook an earlier `patch` under
+throttling, a revoked key that worked during an outage of the control group, and a read of the cut
+that crossed a split. It sends no `patch`, excuses keys during faults, and seldom meets so short a race.
+
+### Where the check itself was wrong
+
+Each of these changes was reviewed by another author. No limit, pace or seed changed.
+
+| Failure | Cause | Change |
+|---|---|---|
+| Three runs with TLS missed the 5 s (6.2 to 6.7 s) as the load began | First guess: the recorder's compiler, which took 1.3 of the 8 cores. But requests to all nodes ended in the same instant, 10 s late and past their timeout: its one network thread was busy with hundreds of handshakes | It opens its connections first, so a burst of handshakes on a *new* cluster is no longer timed; one after a restart is. It also runs without the optimising compiler, and then offered more load, not less: 99,000 applied changes and 6,100 reads against 72,000 and 5,500, one run each, on two machines |
+| `lose-slot` timed out on a starved machine | The next connector had the slot before the test could drop it | The reader is cut off first |
+
+`damaged-index` once chose no file by chance, and said so; it now damages one in each replica. One `cut-one-link` missed the 5 s on a
+shared machine with a load average above 40, where reads already took 1 to 6 s before the cut.
+
+| Other tests' changes, reviewed | Verdict |
+|---|---|
+| Test servers get ports that are never given twice (ae34a35) | As strict: no assertion, limit or load changed |
+| A log test lets a simulated second pass before it looks for a deleted segment | As strict |
+| The simulator's parents ban, and its views are judged by the range that their shard had then | Stricter; and the same without splits |
+| A flood of bad events must be kept whole, where a cap was asserted | Stricter |
+| An audit test loses its rows another way; another turns the background audit off; a refusal's text grew | As strict |
+
 ## What it does not show
 
-- The data is about 10,000 items, so copies and fan-outs are short. A kill in a transfer follows the log
+- The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
   line that starts it, and may land just after its end.
 - Each client has at most 64 open requests, so the load falls somewhat while a node hangs.
+- Runs on several machines have no connectors, since the test servers listen only on loopback.
+- A stage of a split may be over before the blow that was aimed at it lands.
 - With separate roles, the assembler or search node that is struck is drawn at random.
 - `docs/guarantees.md` lists the features that this check leaves out.
