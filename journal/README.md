@@ -56,5 +56,5 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load into any number of shards, from one snapshot a shard. |
 | [Running short](running-short.md) | Who refuses new items when heap or disk runs out? The shard's leader, before the log, and imports first. |
 | [Trying the package](trying-the-package.md) | Do the unit, the alerts, the tutorial and an upgrade work when they are run? What was run, and what was not. |
-| [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Nine times they did not. |
+| [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Ten times they did not. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |

@@ -16,6 +16,7 @@ Each bug below but the last has a test that failed before the fix.
 | A store that refuses a write will take it later | After a background error RocksDB stays read-only. Its docs promise to resume by itself only after a lack of space | A leader throttled its shard for good. A follower went on applying, and its heap grew without bound, as with any store slower than the log | c53fd6c, below |
 | An entry will come to start a write-back | A node that gains a replica lowers each shard's budget, and a shard over its budget admits no entry | Writes were throttled until something else wrote back | c53fd6c |
 | A node's copy of the API keys is recent | Only a request refreshed it, and a restart reset it to the first admin key | In any outage of the control group, **a key revoked long before worked** on an idle or restarted node | 845ff8d: nodes read the keys every 30 s, and keep them on disk |
+| A copy of the keys under 50 ms old may refuse an unknown key | The key may be newer still | A new key got 401 once in `SecureClusterTest` | An unknown key waits for a read that began after it arrived |
 | Lucene maps a file in one piece | In pieces of 16 GiB | A run of vectors past that size (5 million of 3,072 dimensions) could not be opened, so its replica would be rebuilt for ever | A larger piece. Tested on a sparse file only |
 | The package holds the product | It held the launcher's whole class path | Every machine had the testbed, with the class that starts a node without a defence, and a Kafka broker | c594223. Checked by listing the tarball's jars |
 

@@ -8,6 +8,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -38,7 +38,7 @@ public final class Keys {
   private static final Duration IDLE_REFRESH = Duration.ofSeconds(30);
 
   /** An unknown key may be new, but guessing must not flood the control group with reads. */
-  private static final Duration MAX_AGE_FOR_UNKNOWN_KEY = Duration.ofMillis(50);
+  private static final Duration GAP_FOR_UNKNOWN_KEYS = Duration.ofMillis(50);
 
   /** Longer than a read takes to fail, so that a busy node's requests do not wait for each. */
   private static final Duration MAX_AGE_IN_OUTAGE = Duration.ofSeconds(30);
@@ -50,7 +50,7 @@ public final class Keys {
   private record Copy(Map<String, Grant> byDigest, long readAt, boolean reachable) {}
 
   private final Metadata metadata;
-  private final LongSupplier nanoTime;
+  private final Loop loop;
   private final Stored firstAdmin;
   private final SavedKeys saved;
   private volatile Copy copy;
@@ -58,7 +58,7 @@ public final class Keys {
 
   public Keys(Environment environment, Metadata metadata, String firstAdminDigest) {
     this.metadata = metadata;
-    this.nanoTime = environment.loop()::nanoTime;
+    this.loop = environment.loop();
     firstAdmin =
         new Stored(
             new Grant(FIRST_ADMIN, Set.of(Permission.ADMIN), Set.of()), firstAdminDigest, false);
@@ -66,10 +66,9 @@ public final class Keys {
     copy =
         new Copy(
             saved.read().orElse(Map.of(firstAdminDigest, firstAdmin.grant())),
-            nanoTime.getAsLong() - MAX_AGE.toNanos(),
+            loop.nanoTime() - MAX_AGE.toNanos(),
             true);
     refresh = completedFuture(copy);
-    Loop loop = environment.loop();
     loop.execute(() -> loop.repeat(IDLE_REFRESH, this::refresh));
   }
 
@@ -77,10 +76,12 @@ public final class Keys {
   public CompletableFuture<Optional<Grant>> check(String key) {
     String digest = Secrets.digest(key);
     Copy known = copy;
-    long age = nanoTime.getAsLong() - known.readAt();
-    boolean found = known.byDigest().containsKey(digest);
-    Duration maxAge =
-        !found ? MAX_AGE_FOR_UNKNOWN_KEY : known.reachable() ? MAX_AGE : MAX_AGE_IN_OUTAGE;
+    long now = loop.nanoTime();
+    if (!known.byDigest().containsKey(digest)) {
+      return readSince(now).thenApply(fresh -> find(fresh, digest));
+    }
+    long age = now - known.readAt();
+    Duration maxAge = known.reachable() ? MAX_AGE : MAX_AGE_IN_OUTAGE;
     if (age >= maxAge.toNanos()) {
       return refresh().thenApply(fresh -> find(fresh, digest));
     }
@@ -166,9 +167,22 @@ public final class Keys {
     return Optional.ofNullable(grant);
   }
 
+  /** The result of a read that began at this time or later, or of one that failed. */
+  private CompletableFuture<Copy> readSince(long time) {
+    Copy known = copy;
+    if (known.readAt() - time >= 0) {
+      return completedFuture(known);
+    }
+    Duration wait = GAP_FOR_UNKNOWN_KEYS.minusNanos(loop.nanoTime() - known.readAt());
+    return wait.isPositive()
+        ? Futures.onLoop(loop, () -> Futures.delay(loop, wait).thenCompose(_ -> readSince(time)))
+        : refresh()
+            .thenCompose(fresh -> fresh.reachable() ? readSince(time) : completedFuture(fresh));
+  }
+
   private synchronized CompletableFuture<Copy> refresh() {
     if (refresh.isDone()) {
-      long startedAt = nanoTime.getAsLong();
+      long startedAt = loop.nanoTime();
       refresh =
           readAll()
               .thenApply(keys ->

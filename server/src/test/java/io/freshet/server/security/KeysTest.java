@@ -55,6 +55,23 @@ class KeysTest {
   }
 
   @Test
+  void newKeyWorksOnANodeThatHasJustReadTheKeys() {
+    elsewhere.check(ADMIN).join();
+    world.runFor(Duration.ofMillis(10));
+    String secret = here.create(READER).join();
+    assertThat(world.await(elsewhere.check(secret))).contains(READER);
+  }
+
+  @Test
+  void steadyGuessingCostsAtMostTwentyReadsASecond() {
+    for (int guess = 0; guess < 1000; guess++) {
+      here.check("guess" + guess);
+      world.runFor(Duration.ofMillis(1));
+    }
+    assertThat(metadata.reads).isBetween(1, 21);
+  }
+
+  @Test
   void firstAdminKeyCanBeRevokedButNotAsTheLast() {
     assertThatThrownBy(() -> here.revoke("admin").join()).hasMessageContaining("last admin key");
     here.create(OPERATOR).join();
