@@ -64,3 +64,19 @@ from the looser threshold and the spare files.
   nearly half of them itself, each some tenths of a second of CPU. A thread's priority cannot be raised again without privileges. So a drain or
   merge that finds its predecessor still waiting goes to a thread of the usual priority (`acf4bae`), and the writer's share fell below
   what the profile shows. Pacing by sleeps was not built: it would take CPU from live work even when there is idle time a moment later.
+
+## In a cluster
+
+Three nodes of two cores on one machine, `bench --no-vectors --no-lookups --queries 0 --probes 5`, at `e3f33f7`, which has the
+changes to staging too. The machines were slow at the time: driven flat out with text, one took 52,400 changes a second,
+and 26,600 with 0.1.0 just before. Times are in ms.
+
+| Load | Cores busy, of 6 | Freshness p99 | The worst freshness in each 20 s |
+|---|---|---|---|
+| Text, 45,000/s | 5.05 | 510 | 1061 695 562 694 323 321 383 354 429 340 288 341 |
+| The same, on another machine | 5.26 | **1,355** | 1025 2406 887 537 421 461 575 573 439 925 427 736 |
+| The mix, 125,000/s | 5.02 | 749 | 697 883 1002 937 524 504 707 1007 503 |
+
+The limit of 1 s now holds up to about 85% of the cores, and the worst seconds of text come in the first minute. Earlier builds
+did not hold it closer to the top: text at 55,000/s had a p99 of 1.5 s with 5.3 cores busy. Text at 58,000/s and 60,000/s, and the mix at
+140,000/s and 160,000/s, were about all that those machines could take, and ran seconds behind.
