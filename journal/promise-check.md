@@ -149,7 +149,7 @@ Each rule has a made-up history that breaks it. Bugs were also planted in a copy
 
 1. **A restore could bring back an older value** (0.1.0; fixed in b43a509). A bulk row and the stream's value of the same
    version lay in two increments. Both were loaded as bulk rows, side by side, so the first to arrive won: 71 wrong
-   answers in the very first run, with no fault, and some in 5 of the next 19 runs.
+   answers in the very first run, with no fault, and some in at least 5 of the next 19 runs.
 2. **A paging cursor was refused after a switch of index** (0.1.0; fixed in b32e3a6), though cursors were said not to
    expire. It failed `crash-in-rebuild` in all four runs before the fix.
 3. **Bad events halved the pace of a Kafka source.** A batch and its dead letters were two writes in turn. On cold nodes,
