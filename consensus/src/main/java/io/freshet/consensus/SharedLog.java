@@ -73,7 +73,7 @@ final class SharedLog {
     this.env = env;
     this.limits = limits;
     this.files = new SegmentFiles(env.disk());
-    this.worker = new DiskWorker(env.loop(), env.workers().prompt("raft-log"));
+    this.worker = new DiskWorker(env, "raft-log");
     this.sweeper = new SegmentSweeper(env, files);
     this.fsyncs = env.meters().counter("freshet.raft.fsyncs");
     this.freeBytes = env.disk().freeBytes();

@@ -7,11 +7,6 @@ public interface Workers {
   /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
   Executor serial(String name);
 
-  /** As {@link #serial}, for short tasks that writers wait for. They get a core first. */
-  default Executor prompt(String name) {
-    return serial(name);
-  }
-
   /** The shared pool, sized to the cores, for queries. */
   Executor queries();
 

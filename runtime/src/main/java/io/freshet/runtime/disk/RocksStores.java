@@ -1,8 +1,8 @@
 package io.freshet.runtime.disk;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.KeyValueStore;
-import io.freshet.runtime.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,9 +37,7 @@ final class RocksStores implements AutoCloseable {
 
   RocksStores(long memoryBytes) throws IOException {
     loadLibrary();
-    // Flushes free memory, so they must not starve.
-    startThread(Priority.HIGH, ThreadPriority.WORK);
-    startThread(Priority.LOW, ThreadPriority.SPARE);
+    startCompactionThread();
     cache = new LRUCache(memoryBytes);
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     filter = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -75,12 +73,14 @@ final class RocksStores implements AutoCloseable {
             .setStatsPersistPeriodSec(0);
   }
 
-  /** A thread of RocksDB's takes its priority from the one that starts it. */
-  private static void startThread(Priority pool, ThreadPriority priority) {
+  /**
+   * It takes its priority from the thread that starts it. Flushes free memory, so they keep the
+   * normal one.
+   */
+  private static void startCompactionThread() {
     Thread starter =
-        priority
-            .threads("rocksdb-starter")
-            .newThread(() -> Env.getDefault().setBackgroundThreads(1, pool));
+        BackgroundThreads.named("rocksdb-starter")
+            .newThread(() -> Env.getDefault().setBackgroundThreads(1, Priority.LOW));
     starter.start();
     Uninterruptibles.joinUninterruptibly(starter);
   }

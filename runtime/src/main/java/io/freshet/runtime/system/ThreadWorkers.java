@@ -1,14 +1,15 @@
 package io.freshet.runtime.system;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Loop;
-import io.freshet.runtime.ThreadPriority;
 import io.freshet.runtime.Workers;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,18 +19,13 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(20);
 
   private final Loop loop;
-  private final ExecutorService blocking =
-      Executors.newCachedThreadPool(ThreadPriority.WORK.threads("freshet-worker"));
-  private final ExecutorService prompt =
-      Executors.newCachedThreadPool(ThreadPriority.PROMPT.threads("freshet-prompt"));
+  private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
   private final ExecutorService queries =
-      Executors.newFixedThreadPool(
-          Runtime.getRuntime().availableProcessors(), ThreadPriority.WORK.threads("freshet-query"));
+      Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), threads("query"));
 
   private final ExecutorService surplusQueries =
       Executors.newFixedThreadPool(
-          Runtime.getRuntime().availableProcessors(),
-          ThreadPriority.SPARE.threads("freshet-surplus"));
+          Runtime.getRuntime().availableProcessors(), BackgroundThreads.named("freshet-surplus"));
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -38,11 +34,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public Executor serial(String name) {
     return guarded(name, MoreExecutors.newSequentialExecutor(blocking));
-  }
-
-  @Override
-  public Executor prompt(String name) {
-    return guarded(name, MoreExecutors.newSequentialExecutor(prompt));
   }
 
   @Override
@@ -60,7 +51,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
     MoreExecutors.shutdownAndAwaitTermination(surplusQueries, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
-    MoreExecutors.shutdownAndAwaitTermination(prompt, CLOSE_WAIT);
   }
 
   private Executor guarded(String name, Executor executor) {
@@ -79,5 +69,9 @@ final class ThreadWorkers implements Workers, AutoCloseable {
     } catch (RuntimeException | Error failure) {
       loop.fail(new IllegalStateException("the worker " + name + " failed: " + failure, failure));
     }
+  }
+
+  private static ThreadFactory threads(String kind) {
+    return Thread.ofPlatform().name("freshet-" + kind + "-", 1).daemon().factory();
   }
 }

@@ -3,8 +3,8 @@ package io.freshet.search.index;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.ThreadPriority;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
 import java.io.IOException;
@@ -33,12 +33,16 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     this.root = root;
     Lanes lanes =
         new Lanes(
-            lane(ThreadPriority.WORK.threads("index-files")),
-            lane(ThreadPriority.SPARE.threads("index-drains")),
-            lane(ThreadPriority.SPARE.threads("index-merges")),
-            lane(ThreadPriority.WORK.threads("index-checkpoints")),
-            keep(Executors.newFixedThreadPool(2, ThreadPriority.WORK.threads("index-urgent"))));
+            lane(usualPriority("index-files")),
+            lane(BackgroundThreads.named("index-drains")),
+            lane(BackgroundThreads.named("index-merges")),
+            lane(usualPriority("index-checkpoints")),
+            keep(Executors.newFixedThreadPool(2, usualPriority("index-urgent"))));
     resources = new NodeResources(lanes, System::nanoTime, heapBytes);
+  }
+
+  private static ThreadFactory usualPriority(String name) {
+    return Thread.ofPlatform().name(name).daemon().factory();
   }
 
   private Executor lane(ThreadFactory thread) {

@@ -6,31 +6,21 @@ import java.lang.foreign.ValueLayout;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Who gets a core when several threads want one. It is the niceness of Linux, since Java's own
- * priorities do nothing there unless the process is root's. A thread starts with the priority of
- * the one that made it, and can only lower it.
+ * Threads for upkeep that nobody waits for. It comes in bursts that would take a whole core from
+ * live changes, so on Linux these threads, and any that they start, get what the others leave.
+ * Java's own priorities do nothing there unless the process is root's.
  */
-public enum ThreadPriority {
-  /** The steps that every write waits for. The loop and the HTTP threads have it too. */
-  PROMPT(0),
+public final class BackgroundThreads {
+  /** About a fourteenth of a normal thread's share, so upkeep never stops altogether. */
+  private static final int NICENESS = 12;
 
-  /** Indexing and searching, which another copy can do, and upkeep that frees memory. */
-  WORK(4),
+  private BackgroundThreads() {}
 
-  /** Gets about a fourteenth of what {@link #WORK} does, so it may all but stop on a busy node. */
-  SPARE(16);
-
-  private final int niceness;
-
-  ThreadPriority(int niceness) {
-    this.niceness = niceness;
-  }
-
-  public ThreadFactory threads(String name) {
+  public static ThreadFactory named(String name) {
     ThreadFactory plain = Thread.ofPlatform().name(name).daemon().factory();
     return task ->
         plain.newThread(() -> {
-          if (niceness > 0 && System.getProperty("os.name").equals("Linux")) {
+          if (System.getProperty("os.name").equals("Linux")) {
             lowerThisThread();
           }
           task.run();
@@ -41,7 +31,7 @@ public enum ThreadPriority {
    * On Linux, {@code setpriority(PRIO_PROCESS, 0, n)} is for the calling thread alone. A refusal
    * costs only speed.
    */
-  private void lowerThisThread() {
+  private static void lowerThisThread() {
     Linker linker = Linker.nativeLinker();
     try {
       linker
@@ -52,7 +42,7 @@ public enum ThreadPriority {
                   ValueLayout.JAVA_INT,
                   ValueLayout.JAVA_INT,
                   ValueLayout.JAVA_INT))
-          .invoke(0, 0, niceness);
+          .invoke(0, 0, NICENESS);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call setpriority", e);
     }
