@@ -9,9 +9,4 @@ public interface Workers {
 
   /** The shared pool, sized to the cores, for queries. */
   Executor queries();
-
-  /** As {@link #queries}, but it gets only the CPU that all other work leaves. */
-  default Executor surplusQueries() {
-    return queries();
-  }
 }

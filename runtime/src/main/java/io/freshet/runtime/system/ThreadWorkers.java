@@ -1,7 +1,6 @@
 package io.freshet.runtime.system;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.Workers;
 import java.time.Duration;
@@ -23,10 +22,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService queries =
       Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), threads("query"));
 
-  private final ExecutorService surplusQueries =
-      Executors.newFixedThreadPool(
-          Runtime.getRuntime().availableProcessors(), BackgroundThreads.named("freshet-surplus"));
-
   ThreadWorkers(Loop loop) {
     this.loop = loop;
   }
@@ -42,13 +37,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
-  public Executor surplusQueries() {
-    return guarded("queries", surplusQueries);
-  }
-
-  @Override
   public void close() {
-    MoreExecutors.shutdownAndAwaitTermination(surplusQueries, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
   }

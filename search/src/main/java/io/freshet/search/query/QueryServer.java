@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.runtime.Workers;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
@@ -41,9 +40,6 @@ public final class QueryServer {
 
   /** Each waiting call holds its views open, and past this many it would only wait too long. */
   private static final int MAX_OPEN_CALLS = 1024;
-
-  /** Past this many, more searches come than the node can run, and they must not delay writes. */
-  private static final int OVERLOAD_CALLS = 32;
 
   private final Environment environment;
   private final HeldViews views;
@@ -123,16 +119,13 @@ public final class QueryServer {
             open.decrementAndGet();
           }
         };
-    boolean ranks = request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty();
-    if (ranks) {
+    if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
       searches++;
       queue.addSearch(deadline, request.getLot(), work);
     } else {
       queue.addRead(work);
     }
-    Workers workers = environment.workers();
-    (ranks && open.get() > OVERLOAD_CALLS ? workers.surplusQueries() : workers.queries())
-        .execute(() -> queue.take().run());
+    environment.workers().queries().execute(() -> queue.take().run());
     return answer;
   }
 
