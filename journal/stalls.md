@@ -49,11 +49,33 @@ Its price is a longer replay after a crash: up to 256 MiB of log, where it was 1
   have added to it. Short runs on two cores had shown
   only the gain. Work that frees memory must not give way (`a7d4559`). The index moves a starved drain or merge to a
   thread of normal priority.
+- **Three priorities** (`82e39af`, taken back out): the loop, HTTP and the log's fsync above indexing and searching.
+  Switched on and off every 17 s within one run at 140,000 a second, it cut the median of each second's worst
+  freshness from 261 to 170 ms. Then three nodes of one core failed 1,814 of 2,400 queries in the two minutes after a load.
+  [The table below](#priorities-on-a-starved-core) shows why.
 - **A lower priority for the compiler:** 271 against 288 ms, on different machines. Within noise, and left out.
 - **A pause target of 12 ms:** 192 against 202 ms, with 29% fewer bulk rows. Left out.
 - **The JVM's default inlining:** 3% less CPU at 120,000 a second, one node against its neighbours. It makes the
   first minute slower, which is the weakest, and was left out.
 - **Regions of 16 MB:** no difference.
+
+## Priorities on a starved core
+
+The failure was reproduced with nodes of one core, a busy loop taking about two fifths of each, 220,000 items, and 4,444
+changes and 20 queries a second from the moment that the load ended. Two runs each, on different machines.
+
+| Niceness of indexing and searching | Of searches past 32 open calls | Of the compiler | Worst freshness, s | Queries failed, of 1,001 |
+|---|---|---|---|---|
+| 4 | 16 (`8816ea2`) | 0 | 64, 67 | 783, 755 |
+| 4 | 4 | 0 | 11, 15 | 93, 67 |
+| 4 | 4 | 4 | 18, 43 | 187, 453 |
+| 4 | 8, on threads of their own | 4 | 6.0, 6.5 | 26, 58 |
+| **0** | **0** | **0** | **3.2, 19** | **0, 37** |
+
+The 43 and the 19 are from one slow machine. Searches of the lowest priority got no time at all, so the count of open
+calls never fell below 32 again. Both changes had been measured, and had won, where some CPU was left over.
+Both were taken out: only upkeep that nobody waits for has a low priority. Chance in the checkpoints' turns, so that
+nodes differ, came with `82e39af` and was kept; its gain was not measured apart.
 
 ## What is left
 

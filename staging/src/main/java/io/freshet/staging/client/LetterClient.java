@@ -25,6 +25,12 @@ final class LetterClient implements LetterStore {
   /** Letters take their turns as one more source of live writes, so a flood crowds none out. */
   private static final String LANE = "dead letters";
 
+  /**
+   * A few letters give the index no work, and their source's changes wait for them, so they pass a
+   * throttled shard. A flood takes its turn.
+   */
+  private static final int MAX_URGENT_BYTES = 16 << 10;
+
   private final StagingClient staging;
   private final ClusterView cluster;
 
@@ -116,6 +122,7 @@ final class LetterClient implements LetterStore {
         WriteRequest.newBuilder()
             .setShard(shard)
             .setSource(LANE)
+            .setUrgent(letters.getSerializedSize() <= MAX_URGENT_BYTES ? 1 : 0)
             .setBatch(
                 Batch.newBuilder()
                     .setCount(1)
