@@ -48,6 +48,10 @@ final class BackupTaker implements Client {
 
   @Override
   public void finish() {
+    if (addsInBackup().isEmpty()) {
+      // The only whole backup began with the load, and so would have next to nothing to prove.
+      backUp();
+    }
     try (LocalCluster cluster =
         LocalCluster.builder(restored)
             .nodes(1)

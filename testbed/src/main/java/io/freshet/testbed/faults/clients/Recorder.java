@@ -77,7 +77,7 @@ public final class Recorder {
   List<Receipt> deliver(String query, List<Change> changes) {
     List<Receipt> receipts = new ArrayList<>();
     List<Change> open = changes;
-    for (int node = nextNode(); !givenUp; node = http.pick()) {
+    for (int node = nextNode(); !givenUp && !open.isEmpty(); node = http.pick()) {
       List<Receipt> tried = write(node, query, open);
       tried.stream().filter(receipt -> !receipt.answer().needsResend()).forEach(receipts::add);
       open = tried.stream().filter(it -> it.answer().needsResend()).map(Receipt::change).toList();
