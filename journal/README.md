@@ -24,11 +24,12 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Empty and old disks](disk-check.md) | How is a restored disk kept from voting? Peers witness a rising count. |
 | [Placement and healing](placement-and-healing.md) | Who decides where replicas run? One planner, run again and again. |
 | [Splitting shards](splitting-shards.md) | How do three shards become a hundred while serving? A new shard imports its half as a bulk job, and one delta switches the map with the cut. |
-| [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. |
+| [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. And what broke on 96 machines? |
 | **Reads** | |
 | [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |
 | [The cut](the-cut.md) | In the control log, or in leaderless registers? Both were built, and the registers won. |
 | [Replicas and hedging](choosing-replicas-and-hedging.md) | Is a silent node frozen or busy? A probe tells them apart. |
+| [An overload that fed itself](query-overload.md) | Why did searches fail after a load? Slow ones started over for ever. That is fixed; the cold half minute is not. |
 | [Matching and pruning](matching-and-boost-pruning.md) | How is a boosted query ranked without scoring every match, and alike on every replica? |
 | **The index** | |
 | [Its layout](index-layout.md) | One Lucene document an item, or columns and a log? Both were built, and the columns won. |
