@@ -64,14 +64,14 @@ The first 30 s after a load, at 300 queries a second and 520,000 items a machine
 | Leases and lots (`c27201b`) | 12 | 33% | 7.8 s |
 | With older filter answers, and the second rehearsal (`cc61e29`) | 12, 24, 48 | 5%, 5%, none | 10.5, 5.2, 0.8 s |
 | The third rehearsal, and the low priority (`8816ea2`) | 96 | 44% | 12.4 s |
-| The third rehearsal, and upkeep back at the usual priority (`639ec47`) | 12, 24, 48 | 22%, 38%, 7% | 12.4, 7.7, 2.3 s |
+| The third rehearsal, with searches at the usual priority (`639ec47`) | 12, 24, 48 | 22%, 38%, 7% | 12.4, 7.7, 2.3 s |
 
 The overload now ends by itself, and slow searches finish. But the first half minute still breaks the promised 5 s, and the last
-build is worse than `cc61e29`. Two things changed between them, so neither can be blamed alone.
+build is worse than `cc61e29`. The rehearsal is the first suspect, but the machines and other commits differed too.
 
 Profiles of the last run show what is left. On the overloaded nodes, the compiler took 0.3 of a core, although most rehearsals on
-the 24 machines had ended. The load's merges took up to 0.5. A third to two fifths of the searches' own time went into their filters' bit sets.
+the 24 machines had ended. The load's merges took up to 0.5, although most run at a low priority. A third to two fifths of the searches' own time went into their filters' bit sets.
 **The rehearsal has not been shown to help**, and the 96 machines loaded a quarter slower with its third form.
 
-To try next: a lower priority for merges alone; carrying a filter's bits through a merge, and building them off the query threads;
+To try next: carrying a filter's bits through a merge, and building them off the query threads;
 and a run with and without the rehearsal, to keep or remove it.
