@@ -33,6 +33,9 @@ public final class DeadLetters {
   private static final long MAX_BYTES = 8L << 30;
   private static final int MAX_REQUEST_BYTES = 256 << 10;
 
+  /** The stream waits for each call to staging, so the room is read only now and then. */
+  private static final long BYTES_BETWEEN_ROOM_CHECKS = 1 << 20;
+
   // The control group's store is small, and checkpoints and jobs must always find room in it.
   private static final int MAX_LETTERS_WHILE_UPGRADING = 2500;
   private static final int MAX_EVENT_BYTES_WHILE_UPGRADING = 1000;
@@ -42,13 +45,23 @@ public final class DeadLetters {
   private final String source;
   private final LetterStore earlier;
   private final Placeholders placeholders = new Placeholders();
-  private boolean moved;
+  private volatile boolean moved;
+  private long bytesSinceRoomCheck;
 
   public DeadLetters(Context context, Activity activity) {
     this.context = context;
     this.activity = activity;
     source = activity.name();
     earlier = new MetadataLetters(context.metadata());
+  }
+
+  /**
+   * Finds out early that no letters have to move, so that the first new one need not wait for it.
+   */
+  void lookAhead() {
+    if (context.staging().letters().isPresent()) {
+      var _ = earlier.list(source, "", 1).thenAccept(left -> moved = left.isEmpty());
+    }
   }
 
   /** Letters in a shard that does not answer soon are not counted, so that status still comes. */
@@ -153,12 +166,8 @@ public final class DeadLetters {
 
   private List<Letter> keepIfRoom(List<Letter> letters) throws InterruptedException {
     LetterStore store = store();
-    LetterStore.Size size = Task.await(store.size(source));
-    if (size.bytes() >= MAX_BYTES
-        || (store.equals(earlier) && size.letters() >= MAX_LETTERS_WHILE_UPGRADING)) {
-      throw new UnavailableException(
-          "there is no room for more dead letters, so the source waits; replay or discard some"
-              + (store.equals(earlier) ? ", or finish upgrading the nodes" : ""));
+    if (store.equals(earlier) || bytesSinceRoomCheck >= BYTES_BETWEEN_ROOM_CHECKS) {
+      requireRoom(store);
     }
     List<Letter> stored = put(store, letters);
     List<Letter> displaced = new ArrayList<>();
@@ -174,6 +183,17 @@ public final class DeadLetters {
     return kept;
   }
 
+  private void requireRoom(LetterStore store) throws InterruptedException {
+    LetterStore.Size size = Task.await(store.size(source));
+    if (size.bytes() >= MAX_BYTES
+        || (store.equals(earlier) && size.letters() >= MAX_LETTERS_WHILE_UPGRADING)) {
+      throw new UnavailableException(
+          "there is no room for more dead letters, so the source waits; replay or discard some"
+              + (store.equals(earlier) ? ", or finish upgrading the nodes" : ""));
+    }
+    bytesSinceRoomCheck = 0;
+  }
+
   /** Gives what each letter's position holds afterwards. */
   private List<Letter> put(LetterStore store, List<Letter> letters) throws InterruptedException {
     List<LetterStore.Entry> entries =
@@ -182,6 +202,7 @@ public final class DeadLetters {
                 store.equals(earlier) ? letter.cutTo(MAX_EVENT_BYTES_WHILE_UPGRADING) : letter)
             .map(letter -> new LetterStore.Entry(letter.position(), Stored.encode(letter)))
             .toList();
+    bytesSinceRoomCheck += entries.stream().mapToLong(entry -> entry.content().size()).sum();
     List<Letter> stored = new ArrayList<>();
     while (stored.size() < entries.size()) {
       Task.await(store.keep(source, firstRequest(entries.subList(stored.size(), entries.size()))))

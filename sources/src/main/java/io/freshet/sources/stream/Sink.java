@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import com.google.common.collect.Maps;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -8,6 +9,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,7 @@ public final class Sink {
     this.origin = origin;
     this.activity = activity;
     deadLetters = new DeadLetters(context, activity);
+    deadLetters.lookAhead();
   }
 
   /** Adds a put, an amendment, an announcement or a delete. A full batch is flushed. */
@@ -99,8 +103,7 @@ public final class Sink {
 
   /** Returns once everything added is durable, in staging or as a dead letter. */
   public void flush() throws InterruptedException {
-    List<WriteResult> results =
-        context.deliver(origin, entries.stream().map(Entry::change).toList(), activity);
+    List<WriteResult> results = deliverBesideLetters();
     List<Change> withheld = new ArrayList<>();
     for (int i = 0; i < results.size(); i++) {
       Entry entry = entries.get(i);
@@ -133,6 +136,26 @@ public final class Sink {
     rejections.clear();
     rejectedWithoutVersion.clear();
     bytes = 0;
+  }
+
+  /** Letters that name no item withhold nothing, so the stream need not wait for them in turn. */
+  private List<WriteResult> deliverBesideLetters() throws InterruptedException {
+    List<Change> changes = entries.stream().map(Entry::change).toList();
+    Map<Event, Rejection> itemless =
+        new LinkedHashMap<>(Maps.filterValues(rejections, rejection -> rejection.id() == null));
+    if (itemless.isEmpty()) {
+      return context.deliver(origin, changes, activity);
+    }
+    FutureTask<List<Change>> keeping = new FutureTask<>(() -> deadLetters.keep(itemless));
+    Thread.startVirtualThread(keeping);
+    try {
+      List<WriteResult> results = context.deliver(origin, changes, activity);
+      Task.await(keeping);
+      rejections.keySet().removeAll(itemless.keySet());
+      return results;
+    } finally {
+      keeping.cancel(true);
+    }
   }
 
   private void flushIfFull() throws InterruptedException {
