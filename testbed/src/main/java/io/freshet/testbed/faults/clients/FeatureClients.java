@@ -45,7 +45,7 @@ public record FeatureClients(
       case LETTERS -> new GarbageSender(recorder, operator, outside.servers());
       case CLIENT -> new JavaClientUser(recorder, access, run);
       case PAGING -> new Pager(recorder, http, run);
-      case FEED -> new FeedFollower(recorder, http, run);
+      case FEED -> new FeedFollower(recorder, http, operator, run);
       case IMPORT -> new FileImporter(recorder, access, dir, run);
       case BACKUP -> new BackupTaker(recorder, access, dir);
       case KEYS -> new KeyHolder(recorder, http, operator, run);

@@ -22,20 +22,22 @@ final class FeedFollower implements Client {
 
   private final Recorder recorder;
   private final Http http;
+  private final Operator operator;
   private final String run;
   private final Sink records = new Sink("/v1/feed/records?limit=1000", false);
   private final Sink notices = new Sink("/v1/feed/notices?limit=10000", true);
 
-  FeedFollower(Recorder recorder, Http http, String run) {
+  FeedFollower(Recorder recorder, Http http, Operator operator, String run) {
     this.recorder = recorder;
     this.http = http;
+    this.operator = operator;
     this.run = run;
   }
 
   @Override
   public void start(Pacer pacer) {
-    pacer.readSingly(Duration.ofMillis(250), _ -> records::readPage);
-    pacer.readSingly(Duration.ofSeconds(2), _ -> notices::readPage);
+    pacer.readSingly(Duration.ofMillis(250), _ -> () -> records.readPage(http.pick()));
+    pacer.readSingly(Duration.ofSeconds(2), _ -> () -> notices.readPage(http.pick()));
   }
 
   @Override
@@ -57,10 +59,10 @@ final class FeedFollower implements Client {
     }
 
     /** Says whether the feed had nothing more. */
-    boolean readPage() {
+    boolean readPage(int node) {
       long start = recorder.now();
       String from = cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8);
-      Http.Reply reply = http.get(http.pick(), path + from);
+      Http.Reply reply = http.get(node, path + from);
       if (!reply.isOk()) {
         if (!Event.asksForRetry(reply.status())) {
           recorder.failed(path + from + " got " + reply);
@@ -86,9 +88,11 @@ final class FeedFollower implements Client {
       return page.path("entries").isEmpty() && cursor.equals(before);
     }
 
+    /** Each call to a machine that is gone would use up a twentieth of the patience. */
     void finish() {
+      List<Integer> live = operator.liveNodes();
       long start = recorder.now();
-      while (!readPage()) {
+      for (int turn = 0; !readPage(live.get(turn % live.size())); turn++) {
         if (recorder.now() - start > PATIENCE.toNanos()) {
           throw new CommandException(path + " did not come to an end; its cursor is " + cursor);
         }

@@ -150,10 +150,15 @@ public final class Operator {
   }
 
   List<Integer> liveNodes() {
-    return IntStream.range(0, http.nodes())
-        .filter(node -> http.get(node, "/health/live").status() != 0)
-        .boxed()
-        .toList();
+    List<Integer> live =
+        IntStream.range(0, http.nodes())
+            .filter(node -> http.get(node, "/health/live").status() != 0)
+            .boxed()
+            .toList();
+    if (live.isEmpty()) {
+      throw new CommandException("no node answers");
+    }
+    return live;
   }
 
   /** Reads the row of every item that was written, and its record through each node that lives. */
@@ -166,9 +171,6 @@ public final class Operator {
             .toList();
     List<Item> served = items.stream().filter(item -> item.pool() != Item.Pool.CREATOR).toList();
     List<Integer> live = liveNodes();
-    if (live.isEmpty()) {
-      throw new CommandException("no node answers");
-    }
     // One read first, so that a cluster that is stuck costs one wait.
     readLast(live.getFirst(), Question.Kind.STAGED, List.of(items.getFirst()));
     try (Tasks readers = new Tasks(FINAL_READERS)) {
