@@ -138,3 +138,13 @@ to a topic the moment it is made, and ignored the producer's results. That fits 
 is refused because the partition has no leader yet, the second is taken, and the first is retried until it
 expires. The run kept no producer log, so this is the likely cause and not a proven one. The testbed now
 waits until each new partition answers, and the test flushes its producer before the connector starts.
+
+## A bad event must not slow its stream
+
+The promise check mixes four unreadable events a second into its Kafka topic. In the first seconds of load, on cold nodes, a call to staging
+takes 1 to 2 s, and Kafka's changes then took up to 10.4 s while every other source stayed under 5.
+
+The first guess was that the letters waited behind the throttle, so a few now pass it (`639ec47`). That did not cure it. A batch with a bad
+event made three or four calls in turn: the changes, a look for letters that 0.1.0 had left, a read of the room, and the letter. Now a letter
+that names no item is written beside the changes, the look is made ahead, and the room is read once a megabyte (`91f3164`). A letter that names
+an item still follows the changes, since what it withholds depends on them.

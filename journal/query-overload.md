@@ -67,11 +67,25 @@ The first 30 s after a load, at 300 queries a second and 520,000 items a machine
 | The third rehearsal, with searches at the usual priority (`639ec47`) | 12, 24, 48 | 22%, 38%, 7% | 12.4, 7.7, 2.3 s |
 
 The overload now ends by itself, and slow searches finish. But the first half minute still breaks the promised 5 s, and the last
-build is worse than `cc61e29`. The rehearsal is the first suspect, but the machines and other commits differed too.
+build is worse than `cc61e29`. The rehearsal was the first suspect, wrongly as it seems (below); the machines and other commits differed too.
 
 Profiles of the last run show what is left. On the overloaded nodes, the compiler took 0.3 of a core, although most rehearsals on
 the 24 machines had ended. The load's merges took up to 0.5, although most run at a low priority. A third to two fifths of the searches' own time went into their filters' bit sets.
-**The rehearsal has not been shown to help**, and the 96 machines loaded a quarter slower with its third form.
+The 96 machines loaded a quarter slower with the rehearsal's third form.
 
-To try next: carrying a filter's bits through a merge, and building them off the query threads;
-and a run with and without the rehearsal, to keep or remove it.
+## With and without the rehearsal
+
+Three nodes of two cores, 1.3 million items, and 300 queries a second from the moment that the load ended. Both sides ran
+on each of four machines, two in each order, at `91f3164`.
+
+| | With | Without |
+|---|---|---|
+| Worst freshness, s | 2.2, 0.9, 1.5, 1.6 | 20, 9.7, 12.6, 11.1 |
+| Queries failed, of 12,000 | None | 2,897; 892; 1,337; 1,330 |
+| First load, items a second | 7,950; 13,200; 10,600; 11,400 | 8,970; 14,300; 12,400; 13,200 |
+
+It costs an eighth of the first load's speed, and stays. Why 12 and 24 machines still overload is not known. There a search
+ranks on several nodes and fetches apart, which a rehearsal on a node's own shards does not run; and 300 a second is all that
+those machines can serve when warm.
+
+To try next: rehearsing that path too, carrying a filter's bits through a merge, and building them off the query threads.

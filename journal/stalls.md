@@ -72,12 +72,22 @@ changes and 20 queries a second from the moment that the load ended. Two runs ea
 | 4 | 8, on threads of their own | 4 | 6.0, 6.5 | 26, 58 |
 | **0** | **0** | **0** | **3.2, 19** | **0, 37** |
 
-The 43 and the 19 are from one slow machine. Searches of the lowest priority got no time at all, so the count of open
+The 43 and the 19 are from one slow machine. Five more runs of the last row gave 2.1, 2.9, 3.5, 4.2 and, on that machine, 11.5 s.
+They did no better with the searches past 32 calls at niceness 4: 2.5, 2.3, 2.9, 4.6 and 22 s.
+ Searches of the lowest priority got no time at all, so the count of open
 calls never fell below 32 again. Both changes had been measured, and had won, where some CPU was left over.
 Both were taken out: only upkeep that nobody waits for has a low priority. Chance in the checkpoints' turns, so that
 nodes differ, came with `82e39af` and was kept; its gain was not measured apart.
 
 ## What is left
+
+The rate that holds for five minutes varied more between runs than between commits. `5bc4056` held 104,500, 152,700 and 134,000 changes a
+second on three machines, and `639ec47` an hour later 107,200, 103,700 and 116,400 on the same three. The second of those kept only 3.6 cores
+busy: the search for the rate steps down after one bad trial, and does not come back up. OpenSearch's rate on one machine moved by up to a third.
+
+On one core, a first load driven flat out left one replica so far behind that it had to copy two shards' stores. Writes sent in the first 5 s after
+the load then took up to 7.8 s to be acknowledged. Pacing a load by its slowest replica might prevent that; it was not tried.
+
 
 Bursts remain, of up to a second at 85% of the cores. In them the kernel's share doubles. The likely cause is
 the first touch of fresh pages, which is slow in these virtual machines; that was not confirmed.
