@@ -152,8 +152,10 @@ Each rule has a made-up history that breaks it. Bugs were also planted in a copy
    answers in the very first run, with no fault, and some in at least 5 of the next 19 runs.
 2. **A paging cursor was refused after a switch of index** (0.1.0; fixed in b32e3a6), though cursors were said not to
    expire. It failed `crash-in-rebuild` in all four runs before the fix.
-3. **Bad events halved the pace of a Kafka source.** A batch and its dead letters were two writes in turn. On cold nodes,
-   where a write takes 1 to 2 s, an event took 5.7 s from the broker to a search, and one from PostgreSQL 3.5 s.
+3. **Bad events slowed a Kafka source.** On cold nodes, where a call to staging takes 1 to 2 s, an event took
+   5.7 s from the broker to a search, and one from PostgreSQL 3.5 s. The first guess was that dead letters were throttled, and
+   letting them pass (639ec47) did not help: up to 10.4 s. A batch with a letter made three calls in turn. Since 91f3164 it makes one round,
+   and the two connectors are about as fast. Both can still miss the 5 s; see the last check.
 
 Reading the code found three bugs that this check had passed: a takedown that overtook an earlier `patch` under
 throttling, a revoked key that worked during an outage of the control group, and a read of the cut
@@ -161,13 +163,17 @@ that crossed a split. It sends no `patch`, excuses keys during faults, and seldo
 
 ### Where the check itself was wrong
 
-Each of these changes was reviewed by another author. No limit, pace or seed changed.
+Each of these changes was reviewed by another author. No limit or seed changed.
 
 | Failure | Cause | Change |
 |---|---|---|
 | Three runs with TLS missed the 5 s (6.2 to 6.7 s) as the load began | First guess: the recorder's compiler, which took 1.3 of the 8 cores. But requests to all nodes ended in the same instant, 10 s late and past their timeout: its one network thread was busy with hundreds of handshakes | It opens its connections first, so a burst of handshakes on a *new* cluster is no longer timed; one after a restart is. It also runs without the optimising compiler, and then offered more load, not less: 99,000 applied changes and 6,100 reads against 72,000 and 5,500, one run each, on two machines |
 | `lose-slot` timed out on a starved machine | The next connector had the slot before the test could drop it | The reader is cut off first |
+| `kill-all` and `kill-majority` crashed the recorder (639ec47) | The only whole backup began with the load, so there were no adds to send again | It then takes one more backup |
+| On six machines the feed did not end in 120 s (639ec47) | The follower spent 74 s of them calling a destroyed machine | It finishes through the nodes that live |
 
+After that `lose-slot` failure, the features' clients were also slowed at rates under 2,000, which lightens them in `bin/test` alone.
+On two cores shared with a busy loop that trial passed in 156 and 224 s before, and in 177 s after.
 `damaged-index` once chose no file by chance, and said so; it now damages one in each replica. One `cut-one-link` missed the 5 s on a
 shared machine with a load average above 40, where reads already took 1 to 6 s before the cut.
 
@@ -178,6 +184,53 @@ shared machine with a load average above 40, where reads already took 1 to 6 s b
 | The simulator's parents ban, and its views are judged by the range that their shard had then | Stricter; and the same without splits |
 | A flood of bad events must be kept whole, where a cap was asserted | Stricter |
 | An audit test loses its rows another way; another turns the background audit off; a refusal's text grew | As strict |
+
+## The last check: 91f3164, seed 41
+
+**47 of 52 runs passed, and 5 failed.** The runs were the 40 faults, the 8 kills and freezes again on 11 nodes, and four
+with TLS or more load (one with seed 1). Each had a virtual machine of 8 cores to itself. They held 11.7 million applied changes,
+505,000 answered reads and 52 restores. None had a wrong answer or a lost write, and each split fault saw all four stages.
+
+| Failed, of the 23 runs that judge freshness | From the commit to a search |
+|---|---|
+| `kill-control-leader`; `freeze-control-leader --separate-roles` | Kafka: 5.5 s; 6.7 s |
+| `kill-assembler`; `freeze-search`; `freeze-connector` | PostgreSQL: 5.2 s; 5.3 s; 5.2 s |
+
+The worst of each was a change from the first seconds of the load, when the nodes, the broker and the recorder are all cold and fill the 8
+cores. Timing from the commit asks more than promise 3, which counts from staging's acknowledgement, and by that count no run
+missed. But a viewer would count from the commit, so the limit was left as it is, and the runs stand as failures. To test the cause, four of them
+were run once on 24 shared cores: the connectors' worst was 2.3 s there. What would fix it is a cheaper cold start.
+
+| Fault, held for 10 s | Worst from the acknowledgement | Worst from a connector's commit | Longest query stall |
+|---|---|---|---|
+| None | 4.2 s | 4.9 s | 0.7 s |
+| One node killed: 3 nodes; 11 nodes | 3.3 s; 4.3 s | **5.5 s**; 3.9 s | 0.7 s; 0.9 s |
+| One node frozen: 3 nodes; 11 nodes | 3.8 s; 3.3 s | **5.3 s; 6.7 s** | 0.5 s; 1.4 s |
+| One node cut off, both ways or one | 3.4 s | 5.8 s | 0.9 s |
+| One link cut | 2.6 s | 3.9 s | 1.0 s |
+| Three splits; one node struck in each stage of a split | 2.1 s; 4.4 s | 2.0 s; 3.8 s | 0.3 s; every node was struck |
+| An upgrade from 0.1.0 | 2.7 s | 4.4 s | Every node was struck |
+| A full, wiped or damaged disk, or a crash in a rebuild | 2.6 s | 3.4 s | 0.5 s |
+| A majority killed; all killed | 19.6 s; 22.4 s | 21.9 s; 22.4 s | 17.5 s; 20.8 s |
+| 20,000 changes a second, raised five times for 40 s | 6.3 s | 6.8 s | 0.8 s |
+
+These are worse than the figures for 0.1.0, with no fault too, because the added clients and servers share the same 8 cores. The two
+checks cannot be compared. The whole check on 639ec47 had passed 46 of 52: four runs missed the 5 s for Kafka, and two met the recorder's crash.
+
+### Six machines
+
+Two cores each, in three zones, with TLS, and the recorder on a seventh. 9ffa455 differs from 91f3164 only in the recorder.
+
+| Commit, seed | Faults | Applied, reads | Freshness: p99, worst | Result |
+|---|---|---|---|---|
+| c605e0f, 31 | Growth from 3 nodes to 6, a power cut of all during a split, a partition into halves | 732,000, 35,000 | 2.0 s, 22 s | Passed |
+| 639ec47, 42 | That growth, and two power cuts of all | 535,000, 27,000 | 1.8 s, 33 s | Passed |
+| 639ec47, 43 | One at a time, timed: a power cut, a frozen control leader, a machine destroyed | 848,000, 57,000 | 0.42 s, 1.4 s | Failed in the recorder, as above |
+| 9ffa455, 42 | As the first, and a one-way partition | 702,000, 33,000 | 1.3 s, 23 s | Passed |
+| 9ffa455, 43 | As the third | 856,000, 57,000 | 0.32 s, 1.7 s | Passed |
+
+In the last run the longest query stall through an unstruck node was 0.6 s. The node whose power was cut showed as dead again for 6 s
+just after its restart; that was not traced.
 
 ## What it does not show
 
