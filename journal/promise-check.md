@@ -197,8 +197,8 @@ with TLS or more load (one with seed 1). Each had a virtual machine of 8 cores t
 | `kill-assembler`; `freeze-search`; `freeze-connector` | PostgreSQL: 5.2 s; 5.3 s; 5.2 s |
 
 The worst of each was a change from the first seconds of the load, when the nodes, the broker and the recorder are all cold and fill the 8
-cores. Timing from the commit asks more than promise 3, which counts from staging's acknowledgement, and by that count no run
-missed. But a viewer would count from the commit, so the limit was left as it is, and the runs stand as failures. To test the cause, four of them
+cores. Timing from the commit asks more than promise 3, which counts from staging's acknowledgement, and no group that is
+timed from there missed. But a viewer would count from the commit, so the limit was left as it is, and the runs stand as failures. To test the cause, four of them
 were run once on 24 shared cores: the connectors' worst was 2.3 s there. What would fix it is a cheaper cold start.
 
 | Fault, held for 10 s | Worst from the acknowledgement | Worst from a connector's commit | Longest query stall |
@@ -214,7 +214,7 @@ were run once on 24 shared cores: the connectors' worst was 2.3 s there. What wo
 | A majority killed; all killed | 19.6 s; 22.4 s | 21.9 s; 22.4 s | 17.5 s; 20.8 s |
 | 20,000 changes a second, raised five times for 40 s | 6.3 s | 6.8 s | 0.8 s |
 
-These are worse than the figures for 0.1.0, with no fault too, because the added clients and servers share the same 8 cores. The two
+These are worse than the figures for 0.1.0, with no fault too. The added clients and servers share the same 8 cores, so the two
 checks cannot be compared. The whole check on 639ec47 had passed 46 of 52: four runs missed the 5 s for Kafka, and two met the recorder's crash.
 
 ### Six machines
