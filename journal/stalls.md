@@ -83,7 +83,8 @@ nodes differ, came with `82e39af` and was kept; its gain was not measured apart.
 
 The rate that holds for five minutes varied more between runs than between commits. `5bc4056` held 104,500, 152,700 and 134,000 changes a
 second on three machines, and `639ec47` an hour later 107,200, 103,700 and 116,400 on the same three. The second of those kept only 3.6 cores
-busy: the search for the rate steps down after one bad trial, and does not come back up. OpenSearch's rate on one machine moved by up to a third.
+busy: the search for the rate steps down after one bad trial, and does not come back up. OpenSearch's rate on one machine moved as much: its bulk rows
+went from 6,200 to 17,200 a second within an hour.
 
 On one core, a first load driven flat out left one replica so far behind that it had to copy two shards' stores. Writes sent in the first 5 s after
 the load then took up to 7.8 s to be acknowledged. Pacing a load by its slowest replica might prevent that; it was not tried.
