@@ -12,6 +12,7 @@
     <module>model</module>
     <module>runtime</module>
     <module>simulation</module>
+    <module>microraft</module>
     <module>consensus</module>
     <module>control</module>
     <module>staging</module>
@@ -86,6 +87,11 @@
       <dependency>
         <groupId>io.freshet</groupId>
         <artifactId>freshet-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.freshet</groupId>
+        <artifactId>freshet-microraft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

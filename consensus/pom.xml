@@ -16,8 +16,8 @@
       <artifactId>freshet-runtime</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-microraft</artifactId>
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.MembershipChange;
+import io.freshet.runtime.Defence;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
@@ -95,6 +96,7 @@ final class RaftDriver {
                 .setStateMachine(new Applier())
                 .build();
     this.state = node.state();
+    state.halfMayCommit = !services.env().has(Defence.TRUE_MAJORITY);
     this.heapLog = new HeapLog(state);
   }
 

@@ -15,6 +15,7 @@ record Services(
     CopyTarget copyTarget) {
   /** Recovers the log, which blocks. */
   static Services start(Environment env) {
+    RaftQuorum.requireTrueMajority();
     Limits limits = Limits.forHeap(env.heapBytes());
     SharedLog log = new SharedLog(env, limits);
     Stores stores = new Stores(env);

@@ -71,23 +71,32 @@ class DiskCheckTest {
   }
 
   @Test
-  void norDoesItAmongFourVotersOfWhichTwoTookTheWrites() {
+  void norDoesItAmongFourVotersOfWhichThreeTookTheWrites() {
     cluster = new TestCluster(new World(1), 4, GROUP);
     cluster.write(1);
     cluster.world.runFor(ofSeconds(2));
     NodeId leader = cluster.leader();
     List<NodeId> others = cluster.followers();
-    NodeId old = others.getFirst();
-    others.subList(1, 3).forEach(absent -> cluster.node(absent).crash());
+    NodeId old = others.get(0);
+    NodeId current = others.get(1);
+    NodeId absent = others.get(2);
+    cluster.node(absent).crash();
     cluster.world.runFor(ofSeconds(2));
     DiskImage copy = cluster.node(old).disk().copy();
     cluster.write(5);
     cluster.node(leader).crash();
+    cluster.node(current).crash();
     cluster.node(old).disk().restore(copy);
-    others.forEach(cluster::start);
+    cluster.start(old);
+    cluster.start(absent);
+    assertThat(electsALeader()).isFalse();
+    assertThat(cluster.replica(old).machine()).isNull();
+    cluster.start(current);
+    // The old disk is no voter any more, so these three are still no majority.
     assertThat(electsALeader()).isFalse();
     cluster.start(leader);
     cluster.assertConverges();
+    assertThat(cluster.history(GROUP).seen).isEqualTo(7);
   }
 
   @Test

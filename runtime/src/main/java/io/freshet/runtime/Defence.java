@@ -6,6 +6,7 @@ package io.freshet.runtime;
  */
 public enum Defence {
   FSYNC_BEFORE_ACK,
+  TRUE_MAJORITY,
   DISK_CHECK,
   FETCH_FENCE,
   EXACT_CUT,
