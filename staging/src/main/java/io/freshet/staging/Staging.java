@@ -95,8 +95,8 @@ public interface Staging {
   /** As {@link #read}, for items of any shards. */
   CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids);
 
-  /** Where dead letters are kept; absent until every member of the cluster can hold them. */
-  Optional<LetterStore> letters();
+  /** Where dead letters are kept. */
+  LetterStore letters();
 
   /** As {@link #read}, for the parent that a write to a linked group names. */
   CompletableFuture<Row> readParent(int group, ItemId name);

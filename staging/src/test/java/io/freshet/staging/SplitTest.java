@@ -93,7 +93,7 @@ class SplitTest {
   @Test
   void deadLettersMoveWithTheirSourceThoughTheyChangeMeanwhile() {
     String source = movedBy(6, "source").toString();
-    LetterStore letters = cluster.staging().letters().orElseThrow();
+    LetterStore letters = cluster.staging().letters();
     NavigableMap<String, LetterStore.Entry> kept = new TreeMap<>();
     IntStream.range(1000, 2500).forEach(at -> kept.put("p" + at, letter("p" + at)));
     cluster.world.await(letters.keep(source, List.copyOf(kept.values())));

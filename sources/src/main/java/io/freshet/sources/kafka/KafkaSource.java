@@ -101,15 +101,16 @@ public final class KafkaSource implements Source {
       throw named.error("announcements need a lookup in group " + group.name());
     }
     Setting paths =
-        Settings.optionalBlock(block.get("paths"), "id", "version", "fields", "deleted", "key");
+        Settings.optionalBlock(
+            block.get("paths"), "id", "version", "fields", "deleted", "key", "ignore");
     boolean debezium = format == EventReader.Format.DEBEZIUM;
     if (debezium && !paths.get("version").isGiven()) {
       throw paths.get("version").error("missing; name the row's version, such as after.version");
     }
-    JsonMapping mapping = JsonMapping.read(paths, group, debezium ? "after" : "fields");
-    if (debezium && !paths.get("id").isGiven()) {
-      mapping = mapping.withId(JsonPath.of("after.id"));
-    }
+    JsonMapping mapping =
+        debezium
+            ? JsonMapping.read(paths, group, "after", "after.id")
+            : JsonMapping.read(paths, group);
     JsonPath idInKey = paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null;
     return new EventReader(configuration, format, mapping, idInKey);
   }

@@ -63,13 +63,13 @@ public final class DeriveSettings {
     Duration timeout =
         Duration.ofMillis(Settings.integer(block.get("timeout_ms"), 1, 60_000, 10_000));
     HttpService.Address address = HttpService.Address.read(block.get("url"), block, timeout);
-    Setting paths = Settings.optionalBlock(block.get("paths"), "items", "id", "fields");
+    Setting paths = Settings.optionalBlock(block.get("paths"), "items", "id", "fields", "ignore");
     HttpDeriver.Exchange exchange =
         new HttpDeriver.Exchange(
             derivation.model(),
             inputs,
             JsonPath.read(paths.get("items"), "items"),
-            JsonMapping.read(paths, group, "fields"));
+            JsonMapping.read(paths, group));
     limits =
         new Endpoint.Limits(
             Settings.integer(block.get("batch_size"), 1, 10_000, 128),

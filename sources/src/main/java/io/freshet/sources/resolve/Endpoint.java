@@ -6,6 +6,7 @@ import dev.failsafe.CircuitBreaker;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Running;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,14 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
  * A server that is asked about single items. It gathers the questions into batches by priority,
- * keeps to a budget and a number of open requests, and spares a failing server with a circuit
- * breaker.
+ * keeps to a budget and a number of open requests, spares a failing server with a circuit breaker,
+ * and sends nothing during a pause that the server has asked for.
  *
  * @param <Q> a question about one item
  * @param <R> its answer
@@ -56,6 +58,16 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
+  /** The server has asked to be left alone for a while. */
+  static final class PauseException extends IOException {
+    private final Duration pause;
+
+    PauseException(int status, Duration pause) {
+      super("HTTP status " + status + ", with a Retry-After of " + pause.toSeconds() + " s");
+      this.pause = pause;
+    }
+  }
+
   /** A question waited for its turn for as long as it was allowed to. */
   static final class ExpiredException extends UnavailableException {
     ExpiredException(String message) {
@@ -79,6 +91,7 @@ public final class Endpoint<Q, R> implements Running {
   private final Deque<List<Ask<Q, R>>> halves = new ArrayDeque<>();
   private final Thread dispatcher;
   private volatile String lastFailure = "";
+  private final AtomicLong pausedUntil = new AtomicLong(System.nanoTime());
   private boolean closed;
 
   public Endpoint(String name, Transport<Q, R> transport, Limits limits, Budget.Account budget) {
@@ -119,8 +132,8 @@ public final class Endpoint<Q, R> implements Running {
         }
         boolean affordable = budget.awaitTurn();
         List<Ask<Q, R>> batch = nextBatch();
-        if (affordable && !batch.isEmpty() && breaker.tryAcquirePermit()) {
-
+        boolean paused = pausedUntil.get() - System.nanoTime() > 0;
+        if (affordable && !batch.isEmpty() && !paused && breaker.tryAcquirePermit()) {
           Thread.startVirtualThread(() -> request(batch));
         } else {
           if (affordable) {
@@ -184,6 +197,10 @@ public final class Endpoint<Q, R> implements Running {
       }
     } catch (Exception e) {
       lastFailure = name + ": " + Activity.describe(e);
+      if (e instanceof PauseException wish) {
+        pausedUntil.accumulateAndGet(
+            System.nanoTime() + wish.pause.toNanos(), (old, next) -> next - old > 0 ? next : old);
+      }
       boolean refused = e instanceof RefusedException;
       // That a server again refuses what failed before says nothing about its health.
       if (refused && batch.getFirst().priority() == Priority.RETRY) {

@@ -36,7 +36,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
   private Supplier<Found> one(ItemId id) throws IOException, Endpoint.RefusedException {
     HttpService.Reply reply = service.get(id);
     if (reply.status() == 404 || reply.status() == 410) {
-      return () -> notFound(reply.body());
+      return () -> notFound(id, reply.body());
     }
     JsonNode document = reply.json();
     return () -> read(document);
@@ -63,11 +63,14 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
         mapping.isDeleted(document) ? null : mapping.fieldsOf(document));
   }
 
-  private Found notFound(byte[] body) {
+  /** Any router or proxy may send a 404, so one counts only if it names the item. */
+  private Found notFound(ItemId id, byte[] body) {
     try {
-      return new Found(mapping.versionOf(Json.readTree(body)), null);
+      JsonNode document = Json.readTree(body);
+      return mapping.idOf(document).equals(id)
+          ? new Found(mapping.versionOf(document), null)
+          : Found.NOTHING;
     } catch (InvalidInputException e) {
-      // An ordinary error page, which names no version.
       return Found.NOTHING;
     }
   }

@@ -2,6 +2,7 @@ package io.freshet.sources.resolve;
 
 import com.google.common.base.Suppliers;
 import com.google.common.net.PercentEscaper;
+import com.google.common.primitives.Longs;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
@@ -18,6 +19,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -29,9 +31,12 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A user's HTTP service that speaks JSON. No message names its URL, which may hold a key. */
@@ -39,6 +44,8 @@ final class HttpService {
   static final String ID = "{id}";
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final Duration REREAD = Duration.ofSeconds(10);
+  private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
+  private static final Set<Integer> ASKING_FOR_A_PAUSE = Set.of(429, 503);
   private static final PercentEscaper ESCAPER = new PercentEscaper("-_.~", false);
   private static final Set<Integer> ABOUT_THE_CONTENT = Set.of(400, 413, 422, 500);
   private static final Set<String> RESERVED_HEADERS = Set.of("content-length", "transfer-encoding");
@@ -148,6 +155,8 @@ final class HttpService {
         .exceptionallyAsync(_ -> request.cancel(), Thread::startVirtualThread);
     try {
       return client.get().execute(request, HttpService::read);
+    } catch (Endpoint.PauseException e) {
+      throw e;
     } catch (ConnectException e) {
       throw new IOException("cannot connect");
     } catch (SSLException e) {
@@ -164,6 +173,10 @@ final class HttpService {
   }
 
   private static Reply read(ClassicHttpResponse response) throws IOException {
+    Duration pause = ASKING_FOR_A_PAUSE.contains(response.getCode()) ? retryAfter(response) : null;
+    if (pause != null) {
+      throw new Endpoint.PauseException(response.getCode(), pause);
+    }
     InputStream content =
         response.getEntity() == null
             ? InputStream.nullInputStream()
@@ -173,6 +186,22 @@ final class HttpService {
       throw new IOException("the reply has more than " + MAX_REPLY_BYTES + " bytes");
     }
     return new Reply(response.getCode(), body);
+  }
+
+  /** The header holds seconds or a date. */
+  private static @Nullable Duration retryAfter(ClassicHttpResponse response) {
+    Header header = response.getFirstHeader("Retry-After");
+    if (header == null) {
+      return null;
+    }
+    Long seconds = Longs.tryParse(header.getValue());
+    Instant date = seconds == null ? DateUtils.parseStandardDate(header.getValue()) : null;
+    if (date != null) {
+      seconds = Duration.between(Instant.now(), date).toSeconds() + 1;
+    }
+    return seconds == null
+        ? null
+        : Duration.ofSeconds(Math.clamp(seconds.longValue(), 0, LONGEST_PAUSE.toSeconds()));
   }
 
   private static Address expand(Address address, Secrets secrets) {

@@ -91,8 +91,9 @@ public final class LookupSettings {
     }
     HttpService.Address address = HttpService.Address.read(url, block, timeout(block));
     Setting paths =
-        Settings.optionalBlock(block.get("paths"), "items", "id", "version", "fields", "deleted");
-    JsonMapping mapping = JsonMapping.read(paths, group, "fields");
+        Settings.optionalBlock(
+            block.get("paths"), "items", "id", "version", "fields", "deleted", "ignore");
+    JsonMapping mapping = JsonMapping.read(paths, group);
     boolean single = address.url().contains(HttpService.ID);
     if (!single && !block.get("batch_size").isGiven()) {
       throw url.error("needs {id} for a GET of one item, or batch_size for a POST of many");

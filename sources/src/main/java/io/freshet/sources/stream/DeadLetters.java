@@ -1,7 +1,5 @@
 package io.freshet.sources.stream;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.collect.Iterables;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -36,14 +34,10 @@ public final class DeadLetters {
   /** The stream waits for each call to staging, so the room is read only now and then. */
   private static final long BYTES_BETWEEN_ROOM_CHECKS = 1 << 20;
 
-  // The control group's store is small, and checkpoints and jobs must always find room in it.
-  private static final int MAX_LETTERS_WHILE_UPGRADING = 2500;
-  private static final int MAX_EVENT_BYTES_WHILE_UPGRADING = 1000;
-
   private final Context context;
   private final Activity activity;
   private final String source;
-  private final LetterStore earlier;
+  private final MetadataLetters earlier;
   private final Placeholders placeholders = new Placeholders();
   private volatile boolean moved;
   private long bytesSinceRoomCheck;
@@ -52,16 +46,14 @@ public final class DeadLetters {
     this.context = context;
     this.activity = activity;
     source = activity.name();
-    earlier = new MetadataLetters(context.metadata());
+    earlier = new MetadataLetters(context.metadata(), source);
   }
 
   /**
    * Finds out early that no letters have to move, so that the first new one need not wait for it.
    */
   void lookAhead() {
-    if (context.staging().letters().isPresent()) {
-      var _ = earlier.list(source, "", 1).thenAccept(left -> moved = left.isEmpty());
-    }
+    var _ = earlier.first(1).thenAccept(left -> moved = left.isEmpty());
   }
 
   /** Letters in a shard that does not answer soon are not counted, so that status still comes. */
@@ -70,13 +62,11 @@ public final class DeadLetters {
         context
             .staging()
             .letters()
-            .map(store -> store.size(source).thenApply(LetterStore.Size::letters))
-            .orElse(completedFuture(0L))
+            .size(source)
+            .thenApply(LetterStore.Size::letters)
             .exceptionally(_ -> 0L)
             .completeOnTimeout(0L, 1, TimeUnit.SECONDS);
-    return new MetadataLetters(context.metadata())
-        .size(source)
-        .thenCombine(staged, (size, more) -> size.letters() + more);
+    return new MetadataLetters(context.metadata(), source).count().thenCombine(staged, Long::sum);
   }
 
   /**
@@ -166,7 +156,7 @@ public final class DeadLetters {
 
   private List<Letter> keepIfRoom(List<Letter> letters) throws InterruptedException {
     LetterStore store = store();
-    if (store.equals(earlier) || bytesSinceRoomCheck >= BYTES_BETWEEN_ROOM_CHECKS) {
+    if (bytesSinceRoomCheck >= BYTES_BETWEEN_ROOM_CHECKS) {
       requireRoom(store);
     }
     List<Letter> stored = put(store, letters);
@@ -185,11 +175,9 @@ public final class DeadLetters {
 
   private void requireRoom(LetterStore store) throws InterruptedException {
     LetterStore.Size size = Task.await(store.size(source));
-    if (size.bytes() >= MAX_BYTES
-        || (store.equals(earlier) && size.letters() >= MAX_LETTERS_WHILE_UPGRADING)) {
+    if (size.bytes() >= MAX_BYTES) {
       throw new UnavailableException(
-          "there is no room for more dead letters, so the source waits; replay or discard some"
-              + (store.equals(earlier) ? ", or finish upgrading the nodes" : ""));
+          "there is no room for more dead letters, so the source waits; replay or discard some");
     }
     bytesSinceRoomCheck = 0;
   }
@@ -198,8 +186,6 @@ public final class DeadLetters {
   private List<Letter> put(LetterStore store, List<Letter> letters) throws InterruptedException {
     List<LetterStore.Entry> entries =
         letters.stream()
-            .map(letter ->
-                store.equals(earlier) ? letter.cutTo(MAX_EVENT_BYTES_WHILE_UPGRADING) : letter)
             .map(letter -> new LetterStore.Entry(letter.position(), Stored.encode(letter)))
             .toList();
     bytesSinceRoomCheck += entries.stream().mapToLong(entry -> entry.content().size()).sum();
@@ -219,18 +205,14 @@ public final class DeadLetters {
     return entries.subList(0, count);
   }
 
-  /** Where letters are kept now. Those in the control group move to staging once they can. */
+  /** Where letters are kept, once those in the control group have moved there. */
   private LetterStore store() throws InterruptedException {
-    LetterStore staged = context.staging().letters().orElse(null);
-    if (staged == null) {
-      moved = false;
-      return earlier;
-    }
+    LetterStore staged = context.staging().letters();
     while (!moved) {
-      List<LetterStore.Entry> page = Task.await(earlier.list(source, "", PAGE));
+      List<LetterStore.Entry> page = Task.await(earlier.first(PAGE));
       moved = page.isEmpty();
       var _ = put(staged, page.stream().map(DeadLetters::decode).toList());
-      Task.await(earlier.remove(source, page.stream().map(LetterStore.Entry::position).toList()));
+      Task.await(earlier.remove(page));
     }
     return staged;
   }

@@ -11,14 +11,17 @@ import io.freshet.model.config.Setting;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.model.json.ValueReader;
 import io.freshet.model.json.VersionJson;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Finds an item's id, its version and one group's fields in another system's JSON. Keys that it
- * does not need are ignored. Its methods throw {@link InvalidInputException}.
+ * does not need are ignored, unless they look like a {@linkplain KeyDrift renamed field}. Its
+ * methods throw {@link InvalidInputException}.
  *
  * @param container the object that holds the fields
  * @param places by field, its path within the container
@@ -30,7 +33,8 @@ public record JsonMapping(
     JsonPath deleted,
     JsonPath container,
     Map<FieldSpec, JsonPath> places,
-    GroupSpec group) {
+    GroupSpec group,
+    KeyDrift drift) {
 
   /** Reads a value that is not null, from its place in the container. */
   public interface Decoder {
@@ -38,7 +42,13 @@ public record JsonMapping(
   }
 
   /** Reads a {@code paths} block, whose keys the caller has checked. */
-  public static JsonMapping read(Setting paths, GroupSpec group, String usualContainer) {
+  public static JsonMapping read(Setting paths, GroupSpec group) {
+    return read(paths, group, "fields", "id");
+  }
+
+  /** The same, for documents that usually have their fields and their id elsewhere. */
+  public static JsonMapping read(
+      Setting paths, GroupSpec group, String usualContainer, String usualId) {
     Setting fields = paths.get("fields");
     boolean byField = fields.json().isObject();
     if (byField) {
@@ -48,17 +58,16 @@ public record JsonMapping(
     for (FieldSpec field : group.fields()) {
       places.put(field, JsonPath.read(fields.get(field.name()), field.name()));
     }
-    return new JsonMapping(
-        JsonPath.read(paths.get("id"), "id"),
-        JsonPath.read(paths.get("version"), "version"),
-        JsonPath.read(paths.get("deleted"), "deleted"),
-        byField ? JsonPath.of(".") : JsonPath.read(fields, usualContainer),
-        places,
-        group);
-  }
-
-  public JsonMapping withId(JsonPath path) {
-    return new JsonMapping(path, version, deleted, container, places, group);
+    JsonPath id = JsonPath.read(paths.get("id"), usualId);
+    JsonPath version = JsonPath.read(paths.get("version"), "version");
+    JsonPath deleted = JsonPath.read(paths.get("deleted"), "deleted");
+    JsonPath container = byField ? JsonPath.of(".") : JsonPath.read(fields, usualContainer);
+    List<JsonPath> others = new ArrayList<>(List.of(id, version, deleted));
+    if (paths.get("ignore").isGiven()) {
+      paths.get("ignore").values().forEach(path -> others.add(JsonPath.read(path, ".")));
+    }
+    KeyDrift drift = new KeyDrift(group, container, places, others);
+    return new JsonMapping(id, version, deleted, container, places, group, drift);
   }
 
   public static ItemId toId(JsonNode value) {
@@ -98,6 +107,7 @@ public record JsonMapping(
     if (!object.isObject()) {
       throw new InvalidInputException("expected an object at " + Names.quote(container.text()));
     }
+    drift.check(object);
     @Nullable Object[] values = new Object[group.fieldSlots()];
     places.forEach((field, place) -> {
       JsonNode value = place.find(object);

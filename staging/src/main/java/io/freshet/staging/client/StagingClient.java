@@ -212,10 +212,8 @@ public final class StagingClient implements Staging {
   }
 
   @Override
-  public Optional<LetterStore> letters() {
-    return Optional.ofNullable(cluster.map())
-        .filter(ClusterMap::isUpgraded)
-        .map(_ -> new LetterClient(this, cluster));
+  public LetterStore letters() {
+    return new LetterClient(this, cluster);
   }
 
   /** Sends a write that is safe to repeat. */

@@ -24,7 +24,11 @@ public final class JsonServer implements AutoCloseable {
   /**
    * @param body anything that Jackson can write
    */
-  public record Reply(int status, Object body) {}
+  public record Reply(int status, Object body, Map<String, String> headers) {
+    public Reply(int status, Object body) {
+      this(status, body, Map.of());
+    }
+  }
 
   private final Vertx vertx =
       Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
@@ -75,6 +79,7 @@ public final class JsonServer implements AutoCloseable {
     } catch (JacksonException e) {
       reply = new Reply(400, Map.of("error", String.valueOf(e.getOriginalMessage())));
     }
+    request.response().headers().addAll(reply.headers());
     request
         .response()
         .setStatusCode(reply.status())

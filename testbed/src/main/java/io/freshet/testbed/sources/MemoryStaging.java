@@ -15,7 +15,6 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.NodeId;
-import io.freshet.sources.stream.MetadataLetters;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
@@ -41,7 +40,7 @@ public class MemoryStaging implements Staging {
   private final NavigableMap<ItemId, Row> rows = new TreeMap<>();
   private final NavigableSet<ItemId> owing = new TreeSet<>();
   private final Queue<Notice> ring = EvictingQueue.create(10_000);
-  private final LetterStore letters = new MetadataLetters(new MemoryMetadata());
+  private final LetterStore letters = new MemoryLetters();
   private long sequence;
 
   public MemoryStaging(Supplier<Configuration> configuration) {
@@ -101,8 +100,8 @@ public class MemoryStaging implements Staging {
   }
 
   @Override
-  public Optional<LetterStore> letters() {
-    return Optional.of(letters);
+  public LetterStore letters() {
+    return letters;
   }
 
   @Override

@@ -1,12 +1,9 @@
 package io.freshet.testbed.sources;
 
-import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.freshet.model.config.Configuration;
-import io.freshet.sources.DeadLetter;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
 import java.io.IOException;
@@ -16,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -29,46 +25,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class KafkaTest {
-  private static final AtomicInteger TOPICS = new AtomicInteger();
-  private static KafkaBroker broker;
-  private static KafkaProducer<String, String> producer;
-
-  @TempDir Path folder;
-  private final String topic = "topic" + TOPICS.incrementAndGet();
-  private Rig rig;
-
-  @BeforeAll
-  static void startBroker() throws IOException {
-    broker = new KafkaBroker();
-    producer = broker.producer();
-  }
-
-  @AfterAll
-  static void stopBroker() {
-    producer.close(Duration.ZERO);
-    broker.close();
-  }
-
-  @BeforeEach
-  void createTopic() {
-    broker.createTopic(topic, 2);
-  }
-
-  @AfterEach
-  void stopConnector() {
-    if (rig != null) {
-      rig.close();
-    }
-  }
-
+class KafkaTest extends KafkaFixture {
   @Test
   void versionsDecideAndOffsetsDoNot() {
     start("group: catalog");
@@ -262,107 +221,6 @@ class KafkaTest {
   }
 
   @Test
-  void deadLetterWithholdsTheOlderValueAndReplaysUnderANewMapping() {
-    start("group: catalog");
-    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
-    send(0, "a", "{'version':2,'data':{'title':'new'}}");
-    send(0, null, "not json");
-    send(0, "b", "{'version':1,'fields':{'title':'not blocked'}}");
-    rig.expect("b", "catalog", "{'title':'not blocked'}");
-    Rig.eventually(() -> assertThat(rig.status("events").deadLetters()).isEqualTo(2));
-    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
-    DeadLetter letter = rig.letters("events").getFirst();
-    assertThat(letter.item()).isEqualTo("a");
-    assertThat(letter.position()).isEqualTo(topic + "-0-000000000001");
-    assertThat(letter.reason()).isEqualTo("there is no object of fields at 'fields'");
-    assertThat(rig.sources.replay("events", ALL).join())
-        .isEqualTo(new DeadLetter.Replay(0, 2, null));
-
-    rig.node.apply(yaml("group: catalog, paths: {fields: data}"));
-    Rig.eventually(() ->
-        assertThat(
-                rig.sources
-                    .replay("events", new DeadLetter.Selection(letter.position(), "", 1))
-                    .join()
-                    .replayed())
-            .isEqualTo(1));
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
-    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
-    assertThat(rig.letters("events")).isEmpty();
-  }
-
-  @Test
-  void eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt() {
-    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
-    send(0, "a", "{broken");
-    send(0, "a", "{'version':2,'fields':{'title':'newer'}}");
-    send(0, "b", "{'version':1,'fields':{'title':'old'}}");
-    send(0, "b", "{broken");
-    start("group: catalog");
-    rig.expect("b", "catalog", "pending");
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
-
-    // Another consumer group reads the topic from its start, as after a lost commit.
-    rig.node.apply(yaml("group: catalog, properties: {group.id: again-" + topic + "}"));
-    Rig.eventually(() -> assertThat(rig.status("events").changes()).isGreaterThanOrEqualTo(9));
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
-    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(2);
-    assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'old'}");
-  }
-
-  @Test
-  void replayOfAnEarlierLetterKeepsWithholdingForALaterOneThatNamesNoVersion() {
-    start("group: catalog");
-    for (String id : List.of("a", "b")) {
-      send(0, id, "{'version':1,'fields':{'title':'oldest'}}");
-      send(0, id, "{'rev':2,'fields':{'title':'older'}}");
-    }
-    send(0, "a", "{broken");
-    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(3));
-    catchUp();
-
-    rig.node.apply(yaml("group: catalog, paths: {version: rev}"));
-    Rig.eventually(
-        () -> assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(2));
-
-    assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'older'}");
-    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
-    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'older'}");
-  }
-
-  @Test
-  void discardOfAnEarlierLetterKeepsWithholdingForALaterOneOfTheSameBatch() {
-    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
-    send(0, "a", "{broken");
-    send(0, "a", "{broken again");
-    producer.flush();
-    start("group: catalog");
-    rig.expect("a", "catalog", "pending");
-
-    discard(rig.letters("events").getFirst());
-    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
-    discard(rig.letters("events").getFirst());
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'old'}");
-  }
-
-  @Test
-  void letterThatWasDiscardedDoesNotWithholdAnEarlierOneThatIsReplayed() {
-    start("group: catalog");
-    send(0, "a", "{'version':2,'data':{'title':'new'}}");
-    send(0, "a", "{broken");
-    catchUp();
-    discard(rig.letters("events").getLast());
-    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
-
-    rig.node.apply(yaml("group: catalog, paths: {fields: data}"));
-    Rig.eventually(
-        () -> assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(1));
-
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
-  }
-
-  @Test
   void offsetFromAnEarlierLifeOfTheTopicDoesNotStallTheReaderWithItsLeaderEpoch() throws Exception {
     try (Admin admin = broker.admin()) {
       // What a reader commits just after a topic whose leader had changed 5 times was replaced.
@@ -378,44 +236,6 @@ class KafkaTest {
 
     rig.expect("a", "catalog", "{}");
     assertThat(rig.letters("events")).singleElement().asString().contains("created again");
-  }
-
-  @Test
-  void sourceThatHasNoRoomForLettersWaitsAndDropsNone() {
-    for (int n = 0; n < 3000; n++) {
-      send(0, "item" + n, "{'version':1,'fields':{'title':5}}");
-    }
-    producer.flush();
-    rig = new Rig(yaml("group: catalog"), folder);
-    rig.upgraded = false;
-    rig.start().expectState("events", "retrying", "no room for more dead letters");
-
-    rig.upgraded = true;
-
-    Rig.eventually(() -> assertThat(rig.node.metadata().count("sources/dead/").join()).isZero());
-    Rig.eventually(() -> assertThat(rig.status("events").deadLetters()).isEqualTo(3000));
-    rig.expect("item2999", "catalog", "pending");
-  }
-
-  @Test
-  void letterThatTheFirstReleaseStoredIsCountedListedAndReplayed() {
-    start("group: catalog");
-    String stored =
-        """
-        {"format":1,"value":{"position":"videos-0-000000000001","item":"a","group":0,"withheld":[2],
-        "reason":"why","event":"{\\"key\\":\\"a\\",\\"version\\":null,\\"value\\":\\"{\\\\\\"version\\\\\\":2,\\\\\\"fields\\\\\\":{}}\\"}",
-        "whole":true,"atMillis":1}}
-        """;
-    rig.node
-        .metadata()
-        .put("sources/dead/events/videos-0-000000000001", ByteString.copyFromUtf8(stored))
-        .join();
-
-    assertThat(rig.status("events").deadLetters()).isEqualTo(1);
-    assertThat(rig.letters("events")).extracting(DeadLetter::reason).containsExactly("why");
-    assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(1);
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{}");
-    assertThat(rig.status("events").deadLetters()).isZero();
   }
 
   @Test
@@ -503,42 +323,5 @@ class KafkaTest {
     assertThat(Sources.check(Configuration.parse(yaml("group: catalog").replace(topic, "nowhere"))))
         .extracting(Finding::problem)
         .containsExactly("there is no topic nowhere");
-  }
-
-  /** Returns once the events sent so far to partition 0 have had all their effects. */
-  private void catchUp() {
-    for (String marker : List.of("marker", "marker in a later batch")) {
-      send(0, marker, "{'version':1,'fields':{}}");
-      rig.expect(marker, "catalog", "{}");
-    }
-  }
-
-  private void discard(DeadLetter letter) {
-    rig.sources.discard("events", new DeadLetter.Selection(letter.position(), "", 1)).join();
-  }
-
-  private void start(String settings) {
-    rig = new Rig(yaml(settings), folder).start();
-  }
-
-  private String yaml(String settings) {
-    return """
-    owner: catalog
-    groups:
-      catalog: {fields: {title: text, body: text}}
-      tags: {fields: {tags: keyword}}
-    sources:
-      events: {type: kafka, brokers: "%s", topic: %s, %s}
-    """
-        .formatted(broker.address(), topic, settings);
-  }
-
-  private void send(int partition, String key, String value) {
-    producer.send(
-        new ProducerRecord<>(
-            topic,
-            partition,
-            key == null ? null : key.replace('\'', '"'),
-            value == null ? null : value.replace('\'', '"')));
   }
 }

@@ -89,7 +89,10 @@ class LookupTest {
   @Test
   void notFoundCountsOnlyWithAVersionAtOrAboveTheAnnouncedOne() {
     handler =
-        request -> new Reply(404, request.uri().endsWith("plain") ? "gone" : Map.of("version", 7));
+        request -> {
+          String id = request.uri().substring(request.uri().lastIndexOf('/') + 1);
+          return new Reply(404, id.equals("plain") ? "gone" : Map.of("id", id, "version", 7));
+        };
     start(REPLICA);
     announce("plain", 7);
     announce("older", 8);
@@ -100,6 +103,41 @@ class LookupTest {
     rig.expectState("moderation", "retrying", "owes version");
     assertThat(rig.shown("plain", "moderation")).isEqualTo("pending");
     assertThat(rig.shown("older", "moderation")).isEqualTo("pending");
+  }
+
+  @Test
+  void notFoundThatDoesNotNameTheItemProvesNothing() {
+    handler =
+        request ->
+            new Reply(
+                404,
+                request.uri().endsWith("routed")
+                    ? Map.of("error", "no route", "version", 9)
+                    : Map.of("id", "request-81", "version", 9));
+    start(REPLICA);
+    for (String id : List.of("routed", "traced")) {
+      announce(id, 7);
+      Rig.eventually(() -> assertThat(count("/replica/" + id)).isGreaterThan(2));
+      assertThat(rig.shown(id, "moderation")).isEqualTo("pending");
+    }
+  }
+
+  @Test
+  void serviceIsLeftAloneForAsLongAsItsRetryAfterSays() {
+    List<Long> askedAt = new CopyOnWriteArrayList<>();
+    handler =
+        _ -> {
+          askedAt.add(System.nanoTime());
+          return askedAt.size() == 1
+              ? new Reply(429, "later", Map.of("Retry-After", "2"))
+              : found(7, "ok");
+        };
+    start(REPLICA + ", concurrency: 1, audit_per_second: 0");
+    announce("a", 7);
+
+    rig.expect("a", "moderation", "{'state':'ok'}");
+    assertThat(Duration.ofNanos(askedAt.get(1) - askedAt.get(0)))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,8 +42,17 @@ final class Rig implements AutoCloseable {
   final AtomicInteger throttledBatches = new AtomicInteger();
   final AtomicInteger largestBatch = new AtomicInteger();
   volatile Predicate<Origin> throttle = _ -> false;
-  volatile boolean upgraded = true;
+  volatile boolean roomForLetters = true;
   Sources sources;
+
+  private final LetterStore letterStore =
+      new MemoryLetters() {
+        @Override
+        public synchronized CompletableFuture<Size> size(String source) {
+          return super.size(source)
+              .thenApply(size -> roomForLetters ? size : new Size(size.letters(), Long.MAX_VALUE));
+        }
+      };
 
   Rig(String yaml, Path folder) {
     this(yaml, folder, EnumSet.allOf(Defence.class));
@@ -55,8 +63,8 @@ final class Rig implements AutoCloseable {
     staging =
         new MemoryStaging(node::configuration) {
           @Override
-          public Optional<LetterStore> letters() {
-            return super.letters().filter(_ -> upgraded);
+          public LetterStore letters() {
+            return letterStore;
           }
 
           @Override

@@ -1,0 +1,181 @@
+package io.freshet.testbed.sources;
+
+import static io.freshet.sources.DeadLetter.Selection.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.freshet.sources.DeadLetter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterTest extends KafkaFixture {
+  @Test
+  void deadLetterWithholdsTheOlderValueAndReplaysUnderANewMapping() {
+    start("group: catalog");
+    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
+    send(0, "a", "{'version':2,'data':{'title':'new'}}");
+    send(0, null, "not json");
+    send(0, "b", "{'version':1,'fields':{'title':'not blocked'}}");
+    rig.expect("b", "catalog", "{'title':'not blocked'}");
+    Rig.eventually(() -> assertThat(rig.status("events").deadLetters()).isEqualTo(2));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    DeadLetter letter = rig.letters("events").getFirst();
+    assertThat(letter.item()).isEqualTo("a");
+    assertThat(letter.position()).isEqualTo(topic + "-0-000000000001");
+    assertThat(letter.reason()).isEqualTo("there is no object of fields at 'fields'");
+    assertThat(rig.sources.replay("events", ALL).join())
+        .isEqualTo(new DeadLetter.Replay(0, 2, null));
+
+    rig.node.apply(yaml("group: catalog, paths: {fields: data}"));
+    Rig.eventually(() ->
+        assertThat(
+                rig.sources
+                    .replay("events", new DeadLetter.Selection(letter.position(), "", 1))
+                    .join()
+                    .replayed())
+            .isEqualTo(1));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt() {
+    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
+    send(0, "a", "{broken");
+    send(0, "a", "{'version':2,'fields':{'title':'newer'}}");
+    send(0, "b", "{'version':1,'fields':{'title':'old'}}");
+    send(0, "b", "{broken");
+    start("group: catalog");
+    rig.expect("b", "catalog", "pending");
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
+
+    // Another consumer group reads the topic from its start, as after a lost commit.
+    rig.node.apply(yaml("group: catalog, properties: {group.id: again-" + topic + "}"));
+    Rig.eventually(() -> assertThat(rig.status("events").changes()).isGreaterThanOrEqualTo(9));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(2);
+    assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'old'}");
+  }
+
+  @Test
+  void replayOfAnEarlierLetterKeepsWithholdingForALaterOneThatNamesNoVersion() {
+    start("group: catalog");
+    for (String id : List.of("a", "b")) {
+      send(0, id, "{'version':1,'fields':{'title':'oldest'}}");
+      send(0, id, "{'rev':2,'fields':{'title':'older'}}");
+    }
+    send(0, "a", "{broken");
+    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(3));
+    catchUp();
+
+    rig.node.apply(yaml("group: catalog, paths: {version: rev}"));
+    Rig.eventually(
+        () -> assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(2));
+
+    assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'older'}");
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'older'}");
+  }
+
+  @Test
+  void discardOfAnEarlierLetterKeepsWithholdingForALaterOneOfTheSameBatch() {
+    send(0, "a", "{'version':1,'fields':{'title':'old'}}");
+    send(0, "a", "{broken");
+    send(0, "a", "{broken again");
+    producer.flush();
+    start("group: catalog");
+    rig.expect("a", "catalog", "pending");
+
+    discard(rig.letters("events").getFirst());
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    discard(rig.letters("events").getFirst());
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'old'}");
+  }
+
+  @Test
+  void letterThatWasDiscardedDoesNotWithholdAnEarlierOneThatIsReplayed() {
+    start("group: catalog");
+    send(0, "a", "{'version':2,'data':{'title':'new'}}");
+    send(0, "a", "{broken");
+    catchUp();
+    discard(rig.letters("events").getLast());
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+
+    rig.node.apply(yaml("group: catalog, paths: {fields: data}"));
+    Rig.eventually(
+        () -> assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(1));
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+  }
+
+  @Test
+  void sourceThatHasNoRoomForLettersWaitsAndDropsNone() {
+    for (int n = 0; n < 3000; n++) {
+      send(0, "item" + n, "{'version':1,'fields':{'title':5,'body':'" + "x".repeat(1000) + "'}}");
+    }
+    producer.flush();
+    rig = new Rig(yaml("group: catalog"), folder);
+    rig.roomForLetters = false;
+    rig.start().expectState("events", "retrying", "no room for more dead letters");
+
+    rig.roomForLetters = true;
+
+    Rig.eventually(() -> assertThat(rig.status("events").deadLetters()).isEqualTo(3000));
+    rig.expect("item2999", "catalog", "pending");
+  }
+
+  @Test
+  void letterThatTheFirstReleaseStoredIsCountedListedAndReplayed() {
+    start("group: catalog");
+    String stored =
+        """
+        {"format":1,"value":{"position":"videos-0-000000000001","item":"a","group":0,"withheld":[2],
+        "reason":"why","event":"{\\"key\\":\\"a\\",\\"version\\":null,\\"value\\":\\"{\\\\\\"version\\\\\\":2,\\\\\\"fields\\\\\\":{}}\\"}",
+        "whole":true,"atMillis":1}}
+        """;
+    rig.node
+        .metadata()
+        .put("sources/dead/events/videos-0-000000000001", ByteString.copyFromUtf8(stored))
+        .join();
+
+    assertThat(rig.status("events").deadLetters()).isEqualTo(1);
+    assertThat(rig.letters("events")).extracting(DeadLetter::reason).containsExactly("why");
+    assertThat(rig.sources.replay("events", ALL).join().replayed()).isEqualTo(1);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{}");
+    assertThat(rig.status("events").deadLetters()).isZero();
+  }
+
+  @Test
+  void renamedKeyOfAHidingFieldWithholdsTheGroupAndLiftsNoTakedown() {
+    start("group: verdict");
+    send(0, "a", "{'version':1,'fields':{'state':'taken_down'}}");
+    send(0, "a", "{'version':2,'fields':{'status':'taken_down'}}");
+    send(0, "b", "{'version':2,'fields':{'status':'taken_down','reason':'spam'}}");
+    send(0, "left out", "{'version':2,'fields':{'reason':'none'}}");
+    send(0, "null", "{'version':2,'fields':{'state':null,'by':'someone'}}");
+
+    rig.expect("left out", "verdict", "{'reason':'none'}");
+    rig.expect("null", "verdict", "{}");
+    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(2));
+    assertThat(rig.letters("events").getFirst().reason())
+        .contains("verdict.state is missing", "'fields.status'");
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+    assertThat(rig.shown("b", "verdict")).isEqualTo("pending");
+
+    rig.node.apply(yaml("group: verdict, paths: {fields: {state: fields.status}}"));
+    Rig.eventually(() -> assertThat(rig.sources.replay("events", ALL).join().remaining()).isZero());
+    assertThat(rig.shown("b", "verdict")).isEqualTo("{'state':'taken_down'}");
+  }
+
+  @Test
+  void eventThatFitsNoFieldEmptiesNoGroupUnlessItsKeysAreToBeIgnored() {
+    start("group: tags, paths: {ignore: fields.sender}");
+    send(0, "a", "{'version':1,'fields':{'labels':['x']}}");
+    send(0, "b", "{'version':1,'fields':{'sender':'x'}}");
+
+    rig.expect("a", "tags", "pending");
+    rig.expect("b", "tags", "{}");
+  }
+}

@@ -1,0 +1,88 @@
+package io.freshet.testbed.sources;
+
+import io.freshet.sources.DeadLetter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real broker, and for each test a topic of two partitions with a connector on it. */
+abstract class KafkaFixture {
+  private static final AtomicInteger TOPICS = new AtomicInteger();
+  static KafkaBroker broker;
+  static KafkaProducer<String, String> producer;
+
+  @TempDir Path folder;
+  final String topic = "topic" + TOPICS.incrementAndGet();
+  Rig rig;
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    broker = new KafkaBroker();
+    producer = broker.producer();
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    producer.close(Duration.ZERO);
+    broker.close();
+  }
+
+  @BeforeEach
+  void createTopic() {
+    broker.createTopic(topic, 2);
+  }
+
+  @AfterEach
+  void stopConnector() {
+    if (rig != null) {
+      rig.close();
+    }
+  }
+
+  /** Returns once the events sent so far to partition 0 have had all their effects. */
+  void catchUp() {
+    for (String marker : List.of("marker", "marker in a later batch")) {
+      send(0, marker, "{'version':1,'fields':{}}");
+      rig.expect(marker, "catalog", "{}");
+    }
+  }
+
+  void discard(DeadLetter letter) {
+    rig.sources.discard("events", new DeadLetter.Selection(letter.position(), "", 1)).join();
+  }
+
+  void start(String settings) {
+    rig = new Rig(yaml(settings), folder).start();
+  }
+
+  String yaml(String settings) {
+    return """
+    owner: catalog
+    groups:
+      catalog: {fields: {title: text, body: text}}
+      tags: {fields: {tags: keyword}}
+      verdict: {fields: {state: keyword, reason: keyword}, hide_when: {state: [taken_down]}}
+    sources:
+      events: {type: kafka, brokers: "%s", topic: %s, %s}
+    """
+        .formatted(broker.address(), topic, settings);
+  }
+
+  void send(int partition, String key, String value) {
+    producer.send(
+        new ProducerRecord<>(
+            topic,
+            partition,
+            key == null ? null : key.replace('\'', '"'),
+            value == null ? null : value.replace('\'', '"')));
+  }
+}
