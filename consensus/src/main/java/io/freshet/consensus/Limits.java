@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.runtime.memory.HeapShare;
 import java.time.Duration;
 
 /**
@@ -26,7 +27,10 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
   static Limits forHeap(long heapBytes) {
     // A longer log stores a hot row less often, but a restart holds all of it on the heap.
     long segment = Math.clamp(heapBytes / 192, USUAL_SEGMENT_BYTES, 2 * USUAL_SEGMENT_BYTES);
-    return new Limits(Math.min(segment, heapBytes / 64), heapBytes / 8, heapBytes / 16);
+    return new Limits(
+        Math.min(segment, heapBytes / 64),
+        HeapShare.RAFT_LOG.of(heapBytes),
+        HeapShare.RAFT_PENDING.of(heapBytes));
   }
 
   /** The free space under which followers take no entries. Leaders stop at twice as much. */

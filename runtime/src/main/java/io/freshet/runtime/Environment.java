@@ -1,23 +1,33 @@
 package io.freshet.runtime;
 
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Set;
 
 /**
  * What one node is given.
  *
- * @param heapBytes the heap that the node may fill; each cache and queue takes a stated share
+ * @param memory the heap that the node may fill, and what its clients hold of it
  */
 public record Environment(
     Loop loop,
     Workers workers,
     Rpc rpc,
     Disk disk,
-    long heapBytes,
+    MemoryBudget memory,
     MeterRegistry meters,
     Set<Defence> defences) {
   public NodeId self() {
     return rpc.self();
+  }
+
+  public long heapBytes() {
+    return memory.heapBytes();
+  }
+
+  public long bytesFor(HeapShare share) {
+    return share.of(heapBytes());
   }
 
   public boolean has(Defence defence) {

@@ -2,6 +2,7 @@ package io.freshet.runtime;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -66,6 +67,17 @@ public final class Futures {
         to.completeExceptionally(cause(failure));
       }
     });
+  }
+
+  /** Gives {@code result}, whose cancellation now cancels the work that it stems from. */
+  public static <T> CompletableFuture<T> cancelling(
+      CompletableFuture<?> work, CompletableFuture<T> result) {
+    result.whenComplete((_, failure) -> {
+      if (failure instanceof CancellationException) {
+        work.cancel(false);
+      }
+    });
+    return result;
   }
 
   /** The results in order, once all are there. It fails, after all have ended, if any did. */

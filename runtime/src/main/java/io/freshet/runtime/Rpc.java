@@ -42,7 +42,8 @@ public interface Rpc {
 
   /**
    * Fails with {@link UnavailableException}: at the timeout, at once if the connection breaks, or
-   * within about a second if the peer is found not to be working on the call.
+   * within about a second if the peer is found not to be working on the call. Cancelling the future
+   * cancels the one that the peer's handler gave.
    */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       NodeId to, Method<Q, R> method, Q request, Duration timeout);

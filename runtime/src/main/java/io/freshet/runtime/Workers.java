@@ -7,6 +7,8 @@ public interface Workers {
   /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
   Executor serial(String name);
 
-  /** The shared pool, sized to the cores, for queries. */
+  /** The shared pool for queries, with two threads for each core: a quick and a costly search. */
   Executor queries();
+
+  int cores();
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.rpc.TransportRpc;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -84,7 +85,7 @@ public final class SimulatedNode {
             new SimulatedWorkers(loop, disk, random.split()),
             TransportRpc.over(world.network().attach(id, loop), loop, meters),
             disk.mount(),
-            heapBytes,
+            new MemoryBudget(heapBytes, loop::nanoTime),
             meters,
             world.defences());
     latest = new Run(loop, environment);

@@ -27,6 +27,11 @@ final class SimulatedWorkers implements Workers {
   }
 
   @Override
+  public int cores() {
+    return 2;
+  }
+
+  @Override
   public Executor queries() {
     return new Executor() {
       @Override

@@ -14,6 +14,7 @@ import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.leader.LeaderReads;
 import io.freshet.staging.leader.Room;
@@ -44,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 public final class StagingService {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
-  private static final double ROW_CACHE_SHARE_OF_HEAP = 0.2;
 
   /** Puts this node's replicas where placement wants them. */
   public interface Host {
@@ -156,7 +156,7 @@ public final class StagingService {
   }
 
   private long cacheBytesPerShard() {
-    return (long) (env.heapBytes() * ROW_CACHE_SHARE_OF_HEAP) / replicaCount;
+    return env.bytesFor(HeapShare.ROW_CACHE) / replicaCount;
   }
 
   private void tick() {

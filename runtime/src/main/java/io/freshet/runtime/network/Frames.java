@@ -40,7 +40,8 @@ final class Frames {
           Header.Kind.REPLY,
           Header.Kind.FAILURE,
           Header.Kind.SIGNAL,
-          Header.Kind.REMINDER);
+          Header.Kind.REMINDER,
+          Header.Kind.CANCELLATION);
 
   private Frames() {}
 

@@ -14,6 +14,8 @@ public record Header(Kind kind, long call, String name) {
     FAILURE,
     SIGNAL,
     /** Asks whether a request is still being worked on. Only "no" is answered, as a failure. */
-    REMINDER
+    REMINDER,
+    /** Says that nobody waits for a request's reply any more. */
+    CANCELLATION
   }
 }

@@ -4,8 +4,8 @@ import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.VerifyException;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -50,7 +51,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   private final Transport transport;
   private final MeterRegistry meters;
   private final PendingCalls pending;
-  private final Multiset<Caller> unanswered = HashMultiset.create();
+  private final Multimap<Caller, CompletableFuture<?>> unanswered = ArrayListMultimap.create(64, 1);
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
 
@@ -100,6 +101,11 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
       } catch (UnavailableException refusal) {
         loop.execute(() -> pending.fail(id, describe(refusal)));
       }
+      reply.whenComplete((_, failure) -> {
+        if (failure instanceof CancellationException) {
+          onLoop(() -> cancel(id));
+        }
+      });
     });
     return reply;
   }
@@ -126,6 +132,14 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     if (!call.to().equals(self())) {
       Header reminder = new Header(Kind.REMINDER, id, call.method().name());
       transmitOrDrop(call.to(), call.lane(), reminder, Empty.getDefaultInstance());
+    }
+  }
+
+  private void cancel(long id) {
+    PendingCalls.Call<?> call = pending.remove(id);
+    if (call != null) {
+      Header cancellation = new Header(Kind.CANCELLATION, id, call.method().name());
+      transmitOrDrop(call.to(), call.lane(), cancellation, Empty.getDefaultInstance());
     }
   }
 
@@ -174,11 +188,15 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
         }
       }
       case REMINDER -> {
-        if (!unanswered.contains(new Caller(from, header.call()))) {
+        if (!unanswered.containsKey(new Caller(from, header.call()))) {
           String problem = "a " + header.name() + " call to " + self() + ", or its reply, was lost";
           refuse(from, lane, header, new UnavailableException(problem));
         }
       }
+      case CANCELLATION ->
+          unanswered
+              .removeAll(new Caller(from, header.call()))
+              .forEach(answer -> answer.cancel(false));
       case SIGNAL -> {
         Listener<?> listener = listeners.get(header.name());
         if (listener != null) {
@@ -196,25 +214,33 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
 
   private <Q extends MessageLite, R extends MessageLite> void answer(
       Service<Q, R> service, NodeId from, Lane lane, Header request, Body body) {
-    unanswered.add(new Caller(from, request.call()));
-    CompletableFuture<R> answer;
-    try {
-      answer = service.handler().apply(from, body.as(service.method().request()));
-    } catch (InvalidProtocolBufferException | RuntimeException failure) {
-      answer = failedFuture(failure);
-    }
+    Caller caller = new Caller(from, request.call());
+    CompletableFuture<R> answer = start(service, from, body);
+    unanswered.put(caller, answer);
     answer.whenComplete((reply, failure) -> {
       try {
-        onLoop(() -> respond(from, lane, request, reply, failure));
+        onLoop(() -> {
+          if (unanswered.remove(caller, answer)) {
+            respond(from, lane, request, reply, failure);
+          }
+        });
       } catch (RuntimeException | Error broken) {
         loop.fail(broken);
       }
     });
   }
 
+  private static <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> start(
+      Service<Q, R> service, NodeId from, Body body) {
+    try {
+      return service.handler().apply(from, body.as(service.method().request()));
+    } catch (InvalidProtocolBufferException | RuntimeException failure) {
+      return failedFuture(failure);
+    }
+  }
+
   private void respond(
       NodeId to, Lane lane, Header request, MessageLite reply, @Nullable Throwable failure) {
-    unanswered.remove(new Caller(to, request.call()));
     if (failure == null) {
       transmitOrDrop(to, lane, new Header(Kind.REPLY, request.call(), request.name()), reply);
     } else {

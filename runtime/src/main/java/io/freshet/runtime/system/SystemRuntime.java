@@ -4,6 +4,8 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.disk.FileDisk;
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.network.SocketTransport;
 import io.freshet.runtime.rpc.TransportRpc;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,9 +18,8 @@ public final class SystemRuntime implements AutoCloseable {
    * The stores' cache and write buffers lie outside the heap, and take this part of its size. It is
    * small, since the rows in use are on the heap and the page cache has the rest.
    */
-  private static final int HEAP_TO_STORE_MEMORY = 10;
-
   private final NettyLoop loop;
+
   private final ThreadWorkers workers;
   private final FileDisk disk;
   private final Environment environment;
@@ -44,7 +45,7 @@ public final class SystemRuntime implements AutoCloseable {
       Set<Defence> defences,
       Consumer<Throwable> onFailure) {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    FileDisk disk = FileDisk.open(settings.data(), heapBytes / HEAP_TO_STORE_MEMORY);
+    FileDisk disk = FileDisk.open(settings.data(), HeapShare.STORES.of(heapBytes));
     NettyLoop loop = new NettyLoop(onFailure);
     try {
       SocketTransport transport =
@@ -53,7 +54,14 @@ public final class SystemRuntime implements AutoCloseable {
       transport.listen(settings.bind());
       ThreadWorkers workers = new ThreadWorkers(loop);
       Environment environment =
-          new Environment(loop, workers, rpc, disk, heapBytes, meters, defences);
+          new Environment(
+              loop,
+              workers,
+              rpc,
+              disk,
+              new MemoryBudget(heapBytes, loop::nanoTime),
+              meters,
+              defences);
       return new SystemRuntime(loop, workers, disk, environment);
     } catch (RuntimeException failure) {
       loop.close();

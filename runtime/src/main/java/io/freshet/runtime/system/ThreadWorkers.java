@@ -18,9 +18,9 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(20);
 
   private final Loop loop;
+  private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
-  private final ExecutorService queries =
-      Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), threads("query"));
+  private final ExecutorService queries = Executors.newFixedThreadPool(2 * cores, threads("query"));
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -34,6 +34,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public Executor queries() {
     return guarded("queries", queries);
+  }
+
+  @Override
+  public int cores() {
+    return cores;
   }
 
   @Override

@@ -119,7 +119,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   this,
                   real.rpc(),
                   real.disk(),
-                  real.heapBytes(),
+                  real.memory(),
                   real.meters(),
                   real.defences()),
               this);
@@ -128,6 +128,11 @@ final class TestCluster implements AutoCloseable, ClusterView {
     @Override
     public Executor serial(String name) {
       return process.environment().workers().serial(name);
+    }
+
+    @Override
+    public int cores() {
+      return process.environment().workers().cores();
     }
 
     @Override

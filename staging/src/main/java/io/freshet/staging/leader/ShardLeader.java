@@ -12,6 +12,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.links.LinkWork;
 import io.freshet.staging.links.ParentSpreader;
@@ -41,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLeader {
   private static final Duration NOTICE_REPEAT = Duration.ofMillis(250);
-  private static final long HEAP_BYTES_PER_LANE_BYTE = 128;
 
   private final Environment env;
   private final ClusterView cluster;
@@ -73,7 +73,7 @@ public final class ShardLeader {
     this.number = number;
     this.replica = replica;
     this.shard = shard;
-    this.admission = new Admission(Math.max(1 << 16, env.heapBytes() / HEAP_BYTES_PER_LANE_BYTE));
+    this.admission = new Admission(Math.max(1 << 16, env.bytesFor(HeapShare.ADMISSION_LANE)));
     this.electedAtNanos = env.loop().nanoTime();
     this.gap = new CommitGap(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);

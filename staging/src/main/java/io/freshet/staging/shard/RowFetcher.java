@@ -13,6 +13,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.ShardState;
@@ -27,8 +28,6 @@ public final class RowFetcher {
 
   /** Each holds the loop for some microseconds. */
   private static final int MAX_STORE_READS = 2000;
-
-  private static final long HEAP_BYTES_PER_REPLY_BYTE = 128;
 
   /** What a scan sends. */
   public enum Extent {
@@ -46,7 +45,7 @@ public final class RowFetcher {
   public RowFetcher(Environment env) {
     this.env = env;
     this.scanner = env.workers().serial("staging-scan");
-    this.maxReplyBytes = Math.clamp(env.heapBytes() / HEAP_BYTES_PER_REPLY_BYTE, 1024, 16 << 20);
+    this.maxReplyBytes = Math.clamp(env.bytesFor(HeapShare.FETCH_REPLY), 1024, 16 << 20);
   }
 
   /** Follows the notices. It runs in one task of the loop, so every row is as of one sequence. */

@@ -3,6 +3,7 @@ package io.freshet.search.query.execute;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import io.freshet.runtime.memory.HeapShare;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.apache.lucene.util.IOFunction;
  * An entry covers one shard, and forgets a segment as soon as it is asked without it.
  */
 public final class SegmentCache {
-  private static final int HEAP_SHARE_DIVISOR = 25;
   private static final int BYTES_PER_SEGMENT = 32;
   private static final int BYTES_PER_ENTRY = 256;
 
@@ -31,7 +31,7 @@ public final class SegmentCache {
 
   /** Takes at most a twenty-fifth of this heap. */
   public SegmentCache(long heapBytes) {
-    capacityBytes = heapBytes / HEAP_SHARE_DIVISOR;
+    capacityBytes = HeapShare.SEARCH_CACHE.of(heapBytes);
     entries =
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes)

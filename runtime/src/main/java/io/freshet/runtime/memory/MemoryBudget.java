@@ -1,0 +1,183 @@
+package io.freshet.runtime.memory;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bytes that a node holds for its clients, from a request's first byte until the reply's
+ * last has left. When a share is full, requests whose clients have stalled give way.
+ */
+@SuppressWarnings("EnumOrdinal") // Counts by share, for every request; they are never stored.
+public final class MemoryBudget {
+  /** A client has stalled once it is so far behind a pace of {@link #LEAST_BYTES_A_SECOND}. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long LEAST_BYTES_A_SECOND = 1 << 20;
+  private static final long SMALL_REPLY_BYTES = 256 << 10;
+  private static final int SHARES = HeapShare.values().length;
+
+  private final long heapBytes;
+  private final LongSupplier nanoClock;
+  private final long[] used = new long[SHARES];
+
+  /** The longest waiting first. */
+  private final Set<Reservation> awaitingClients = new LinkedHashSet<>();
+
+  public MemoryBudget(long heapBytes, LongSupplier nanoClock) {
+    this.heapBytes = heapBytes;
+    this.nanoClock = nanoClock;
+  }
+
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  public synchronized long usedBytes() {
+    long sum = 0;
+    for (long bytes : used) {
+      sum += bytes;
+    }
+    return sum;
+  }
+
+  /** An empty reservation, for one request. */
+  public Reservation open() {
+    return new Reservation();
+  }
+
+  private boolean fits(HeapShare share, long bytes) {
+    return used[share.ordinal()] + bytes <= share.of(heapBytes);
+  }
+
+  private void makeRoom(HeapShare share, long bytes, Reservation asker, boolean onlyStalled) {
+    if (fits(share, bytes)) {
+      return;
+    }
+    long now = nanoClock.getAsLong();
+    List<Reservation> candidates = new ArrayList<>(awaitingClients);
+    for (int i = 0; i < candidates.size() && !fits(share, bytes); i++) {
+      Reservation other = candidates.get(i);
+      boolean stalled = now - other.stallsAtNanos > 0;
+      if (!other.equals(asker) && other.held[share.ordinal()] > 0 && (stalled || !onlyStalled)) {
+        other.cutOff();
+      }
+    }
+  }
+
+  /** What one request holds. Once it is closed, it takes no more. */
+  public final class Reservation implements AutoCloseable {
+    private final long[] held = new long[SHARES];
+    private @Nullable Runnable dropClient;
+    private long stallsAtNanos;
+    private boolean closed;
+
+    private Reservation() {}
+
+    /** Takes bytes if they fit. A request that is alone in a share always fits. */
+    public boolean tryTake(HeapShare share, long bytes) {
+      synchronized (MemoryBudget.this) {
+        if (closed) {
+          return false;
+        }
+        makeRoom(share, bytes, this, true);
+        boolean taken = fits(share, bytes) || used[share.ordinal()] == held[share.ordinal()];
+        if (taken) {
+          count(share, bytes);
+        }
+        return taken;
+      }
+    }
+
+    /** Makes sure that so many bytes are held for the reply's hits or rows in all, if they fit. */
+    public boolean tryHoldForReply(long totalBytes) {
+      synchronized (MemoryBudget.this) {
+        long more =
+            totalBytes
+                - held[HeapShare.SMALL_REPLIES.ordinal()]
+                - held[HeapShare.LARGE_REPLIES.ordinal()];
+        return more <= 0
+            || (totalBytes <= SMALL_REPLY_BYTES && tryTake(HeapShare.SMALL_REPLIES, more))
+            || tryTake(HeapShare.LARGE_REPLIES, more);
+      }
+    }
+
+    /** Counts bytes that exist already. The clients that have waited longest make room for them. */
+    public void take(HeapShare share, long bytes) {
+      synchronized (MemoryBudget.this) {
+        if (!closed) {
+          makeRoom(share, bytes, this, false);
+          count(share, bytes);
+        }
+      }
+    }
+
+    public void giveBack(HeapShare share) {
+      synchronized (MemoryBudget.this) {
+        count(share, -held[share.ordinal()]);
+      }
+    }
+
+    /**
+     * Says that the request now depends on its client, to send or to read.
+     *
+     * @param drop ends the request if it must give way. It runs under a lock, on any thread.
+     */
+    public void awaitClient(Runnable drop) {
+      synchronized (MemoryBudget.this) {
+        if (!closed && awaitingClients.add(this)) {
+          dropClient = drop;
+          stallsAtNanos = nanoClock.getAsLong() + PATIENCE_NANOS;
+        }
+      }
+    }
+
+    /** The client has sent or read so many more bytes. */
+    public void clientMoved(long bytes) {
+      synchronized (MemoryBudget.this) {
+        long earned = bytes * Duration.ofSeconds(1).toNanos() / LEAST_BYTES_A_SECOND;
+        long now = nanoClock.getAsLong();
+        stallsAtNanos = now + Math.min(PATIENCE_NANOS, stallsAtNanos - now + earned);
+      }
+    }
+
+    /** The request no longer depends on its client. */
+    public void clientIsDone() {
+      synchronized (MemoryBudget.this) {
+        if (dropClient != null) {
+          awaitingClients.remove(this);
+          dropClient = null;
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (MemoryBudget.this) {
+        closed = true;
+        clientIsDone();
+        for (int share = 0; share < SHARES; share++) {
+          used[share] -= held[share];
+          held[share] = 0;
+        }
+      }
+    }
+
+    private void cutOff() {
+      Runnable drop = dropClient;
+      close();
+      if (drop != null) {
+        drop.run();
+      }
+    }
+
+    private void count(HeapShare share, long bytes) {
+      held[share.ordinal()] += bytes;
+      used[share.ordinal()] += bytes;
+    }
+  }
+}

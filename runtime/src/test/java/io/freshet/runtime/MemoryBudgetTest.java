@@ -1,0 +1,69 @@
+package io.freshet.runtime;
+
+import static io.freshet.runtime.memory.HeapShare.LARGE_REPLIES;
+import static io.freshet.runtime.memory.HeapShare.LIVE_WRITES;
+import static io.freshet.runtime.memory.HeapShare.UNSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.MemoryBudget;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final long HEAP = 1 << 30;
+  private final AtomicLong clock = new AtomicLong();
+  private final MemoryBudget budget = new MemoryBudget(HEAP, clock::get);
+  private final List<String> dropped = new ArrayList<>();
+
+  @Test
+  void aFullShareRefusesUntilItsHolderCloses() {
+    Reservation first = budget.open();
+    assertThat(first.tryTake(LIVE_WRITES, 2 * LIVE_WRITES.of(HEAP))).as("alone").isTrue();
+    assertThat(budget.open().tryTake(LIVE_WRITES, 1)).isFalse();
+    first.close();
+    assertThat(first.tryTake(LIVE_WRITES, 1)).as("closed").isFalse();
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void largePagesLeaveRoomForSmallOnes() {
+    assertThat(budget.open().tryHoldForReply(LARGE_REPLIES.of(HEAP))).isTrue();
+    assertThat(budget.open().tryHoldForReply(1 << 20)).isFalse();
+    assertThat(budget.open().tryHoldForReply(20_000)).isTrue();
+  }
+
+  @Test
+  void aStalledClientGivesWayAndOneThatKeepsPaceDoesNot() {
+    Reservation steady = half("steady", LIVE_WRITES);
+    half("stalled", LIVE_WRITES).clientMoved(100 << 20);
+    assertThat(budget.open().tryTake(LIVE_WRITES, 1)).isFalse();
+    for (int step = 0; step < 3; step++) {
+      clock.addAndGet(Duration.ofMillis(500).toNanos());
+      steady.clientMoved(1 << 20);
+    }
+    assertThat(budget.open().tryTake(LIVE_WRITES, 1)).isTrue();
+    assertThat(budget.open().tryTake(LIVE_WRITES, LIVE_WRITES.of(HEAP) / 2)).isFalse();
+    assertThat(dropped).containsExactly("stalled");
+  }
+
+  @Test
+  void unsentBytesPushOutTheLongestWaiting() {
+    half("first", UNSENT);
+    half("second", UNSENT);
+    budget.open().take(UNSENT, 1);
+    assertThat(dropped).containsExactly("first");
+    assertThat(budget.usedBytes()).isLessThan(UNSENT.of(HEAP));
+  }
+
+  private Reservation half(String name, HeapShare share) {
+    Reservation reservation = budget.open();
+    assertThat(reservation.tryTake(share, share.of(HEAP) / 2)).isTrue();
+    reservation.awaitClient(() -> dropped.add(name));
+    return reservation;
+  }
+}
