@@ -78,15 +78,25 @@ final class Rankings {
     return merged.subList(0, Math.min(depth, merged.size()));
   }
 
-  /** Scores by ranks alone, since BM25 and cosines share no scale. */
+  /**
+   * Scores by ranks alone, since BM25 and cosines share no scale. Past the fused depth an item's
+   * better rank alone counts, so no deeper ranking changes the order of the earlier pages.
+   */
   private static List<RankedItem> fuse(List<List<RankedItem>> rankings) {
     Map<ByteString, RankedItem> fused = new LinkedHashMap<>();
-    for (List<RankedItem> ranking : rankings) {
-      for (int place = 0; place < ranking.size(); place++) {
+    int depth = rankings.stream().mapToInt(List::size).max().orElse(0);
+    for (int place = 0; place < depth; place++) {
+      for (List<RankedItem> ranking : rankings) {
+        if (place >= ranking.size()) {
+          continue;
+        }
         RankedItem item = ranking.get(place);
         RankedItem earlier = fused.get(item.getId());
-        float score = 1 / (FUSION_OFFSET + place + 1) + (earlier == null ? 0 : earlier.getScore());
-        fused.put(item.getId(), item.toBuilder().setScore(score).build());
+        if (earlier == null || place < SearchRequest.FUSION_DEPTH) {
+          float score =
+              1 / (FUSION_OFFSET + place + 1) + (earlier == null ? 0 : earlier.getScore());
+          fused.put(item.getId(), item.toBuilder().setScore(score).build());
+        }
       }
     }
     return fused.values().stream()

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -45,6 +46,16 @@ public final class VectorIndex implements Closeable {
 
     private View(Snapshot snapshot) {
       this.snapshot = snapshot;
+    }
+
+    /** Accepts the ordinals of the items that have a vector of this length in the field. */
+    public IntPredicate holders(FieldRef field, int dimensions) {
+      Held held = kinds.get(new Kind(field, Code.widthFor(dimensions)));
+      if (held == null) {
+        return _ -> false;
+      }
+      Column.Reader locations = held.locations().at(snapshot);
+      return ordinal -> Location.dimensions(locations.get(ordinal)) == dimensions;
     }
   }
 

@@ -115,7 +115,8 @@ final class BruteForce {
                 / (double) statistics.getAverageLengths(fields.indexOf(field));
         double bm25 = rarity * count / (count + 1.2 * (0.25 + 0.75 * length));
         double weight = weights.get(field) / (ANALYZERS.containsKey(field) ? 2 : 1);
-        score += weight * (bm25 + 0.5 * looseWays(clause, item, field));
+        double once = rarity / (1 + 1.2 * (0.25 + 0.75 * length));
+        score += weight * (bm25 + 0.5 * once * looseWays(clause, item, field));
       }
     }
     return score * boost(item);

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -231,6 +234,40 @@ class SearchFeaturesTest {
         cluster.search("{'q':'bread','vector':{'field':'embedding.vector','values':[5,0]}}");
     assertThat(ids(reply)).containsExactly("both", "near", "words");
     assertThat(reply.at("/hits/0/score").asDouble()).isCloseTo(2 / 62.0, within(1e-6));
+  }
+
+  @Test
+  void pagesOfWordsWithAVectorFitTogetherAndAreCounted() {
+    List<ItemRecord> items = new ArrayList<>();
+    for (int i = 0; i < 330; i++) {
+      Map<String, Object> values = new HashMap<>();
+      values.put("catalog.title", (i % 3 == 0 ? "desk" : "kettle") + " so".repeat(i % 7));
+      if (i % 11 != 0) {
+        values.put("embedding.vector", new float[] {1, i * 37 % 330 / 100f});
+      }
+      items.add(cluster.record("" + i, values));
+    }
+    cluster.commit(items);
+    String near = "'count':true,'vector':{'field':'embedding.vector','values':[1,0]}";
+    List<String> paged = new ArrayList<>();
+    for (int offset = 0; offset < 330; offset += 30) {
+      paged.addAll(
+          ids(cluster.search("{'q':'kettle','limit':30,'offset':" + offset + "," + near + "}")));
+    }
+    JsonNode whole = cluster.search("{'q':'kettle','limit':330," + near + "}");
+    assertThat(paged).hasSize(320).doesNotHaveDuplicates().isEqualTo(ids(whole));
+    assertThat(whole.get("total").asInt()).isEqualTo(320);
+    assertThat(cluster.search("{'q':'absent'," + near + "}").get("total").asInt()).isEqualTo(300);
+    assertThat(cluster.search("{" + near + "}").get("total").asInt()).isEqualTo(300);
+  }
+
+  @Test
+  void completionsAndNearSpellingsRankAsTheWordWould() {
+    titles("a tour of the old lighthouse by night", "Lighthouse", "the lighthouse keeper");
+    for (String q :
+        List.of("'lighthouse'", "'ligthhouse','typos':true", "'lightho','prefix':true")) {
+      assertThat(ids(cluster.search("{'q':" + q + "}"))).containsExactly("1", "2", "0");
+    }
   }
 
   @Test

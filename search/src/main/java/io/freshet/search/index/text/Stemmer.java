@@ -33,7 +33,6 @@ import org.apache.lucene.analysis.gl.GalicianAnalyzer;
 import org.apache.lucene.analysis.hi.HindiAnalyzer;
 import org.apache.lucene.analysis.hu.HungarianAnalyzer;
 import org.apache.lucene.analysis.hy.ArmenianAnalyzer;
-import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.id.IndonesianAnalyzer;
 import org.apache.lucene.analysis.it.ItalianAnalyzer;
 import org.apache.lucene.analysis.lt.LithuanianAnalyzer;
@@ -89,10 +88,13 @@ public final class Stemmer {
   @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
   WordSplitter.Sink addingStems(ByteBuffer utf8, WordSplitter.Sink sink) {
     String text = new String(utf8.array(), utf8.position(), utf8.remaining(), UTF_8);
-    return (term, from, to, step, start, end) -> {
-      sink.accept(term, from, to, step, start, end);
-      byte[] stem = stem(text.substring(start, end)).getBytes(UTF_8);
-      sink.accept(stem, 0, stem.length, 0, start, end);
+    return (term, from, to, kind, start, end) -> {
+      sink.accept(term, from, to, kind, start, end);
+      // A bare form has the same text as its word, and so the same stem.
+      if (kind != TermKind.BARE) {
+        byte[] stem = stem(text.substring(start, end)).getBytes(UTF_8);
+        sink.accept(stem, 0, stem.length, TermKind.STEM, start, end);
+      }
     };
   }
 
@@ -108,14 +110,10 @@ public final class Stemmer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    String folded = fold(stem.toString());
+    String folded = Folding.fold(stem.toString());
     // Words of which nothing is left must not all share the empty stem.
-    String term = folded.isEmpty() ? fold(word) : folded;
+    String term = folded.isEmpty() ? Folding.fold(word) : folded;
     return MARK + language.code() + term;
-  }
-
-  private static String fold(String text) {
-    return ICUFoldingFilter.NORMALIZER.normalize(text);
   }
 
   /** Without stop words: a title may consist of nothing else. */

@@ -7,21 +7,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
-import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 
-/**
- * Turns text into terms, for indexing and for queries alike.
- *
- * <p>Words are found by Unicode's rules, with dictionaries for Thai, Lao, Khmer and Burmese. Letter
- * case, accents and width are folded away. A run of Chinese, Japanese or Korean gives each
- * character, and at the same position the pair that starts with it. A query that requires all of
- * those terms finds the run inside any longer one.
- */
+/** The terms of {@link Token#allOf}, for Lucene. */
 public final class TextAnalyzer extends Analyzer {
   public static final Analyzer INSTANCE = new TextAnalyzer();
 
@@ -30,11 +21,6 @@ public final class TextAnalyzer extends Analyzer {
   @Override
   protected TokenStreamComponents createComponents(String fieldName) {
     return new TokenStreamComponents(new Words());
-  }
-
-  @Override
-  protected TokenStream normalize(String fieldName, TokenStream in) {
-    return new ICUFoldingFilter(in);
   }
 
   private static final class Words extends Tokenizer {
@@ -55,9 +41,9 @@ public final class TextAnalyzer extends Analyzer {
       words.clear();
       splitter.split(
           ByteBuffer.wrap(text.getBytes(UTF_8)),
-          (bytes, from, to, positions, start, end) ->
+          (bytes, from, to, kind, start, end) ->
               words.add(
-                  new Word(new String(bytes, from, to - from, UTF_8), positions, start, end)));
+                  new Word(new String(bytes, from, to - from, UTF_8), kind.step(), start, end)));
     }
 
     @Override

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 public record WordAnalysis(WordSplitter splitter, @Nullable Stemmer stemmer) implements Analysis {
   @Override
   public void analyze(ByteBuffer utf8, Sink sink) {
-    WordSplitter.Sink words = (term, from, to, step, _, _) -> sink.accept(term, from, to, step);
+    WordSplitter.Sink words =
+        (term, from, to, kind, _, _) -> sink.accept(term, from, to, kind.step());
     splitter.split(utf8, stemmer == null ? words : stemmer.addingStems(utf8, words));
   }
 }

@@ -1,37 +1,21 @@
 package io.freshet.search.index.text;
 
+import static io.freshet.search.index.text.RunAnalyzer.MAX_WORD_CHARS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.Tokenizer;
-import org.apache.lucene.analysis.cjk.CJKBigramFilter;
-import org.apache.lucene.analysis.cjk.CJKWidthFilter;
-import org.apache.lucene.analysis.icu.ICUFoldingFilter;
-import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
-import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
-import org.apache.lucene.analysis.miscellaneous.LengthFilter;
-import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.util.BytesRef;
 
 /**
- * Finds the terms that {@link TextAnalyzer} describes, for one thread.
+ * Finds the terms of a text, for one thread.
  *
- * <p>ICU decides, but it is asked about one run of text between spaces at a time, so that its
- * answers can be remembered. A run of ASCII letters and digits needs only to be put in lower case.
+ * <p>{@link RunAnalyzer} decides, but it is asked about one run of text between spaces at a time,
+ * so that its answers can be remembered. A run of ASCII letters and digits needs only to be put in
+ * lower case.
  */
 public final class WordSplitter {
-  /** Longer words are left out, which keeps every term below Lucene's limit. */
-  static final int MAX_WORD_CHARS = 255;
-
   private static final int MAX_REMEMBERED_BYTES = 48;
   private static final int SLOT_BITS = 17;
   private static final int BATCH = 64;
@@ -40,41 +24,20 @@ public final class WordSplitter {
   /** The slot of a run that needs no answer. */
   private static final int PLAIN = 1 << SLOT_BITS;
 
-  private static final int CJK_SCRIPTS =
-      CJKBigramFilter.HAN
-          | CJKBigramFilter.HIRAGANA
-          | CJKBigramFilter.KATAKANA
-          | CJKBigramFilter.HANGUL;
-
-  static final Analyzer ICU =
-      new Analyzer() {
-        @Override
-        protected TokenStreamComponents createComponents(String fieldName) {
-          Tokenizer words =
-              new ICUTokenizer(
-                  new DefaultICUTokenizerConfig(
-                      /* cjkAsWords= */ false, /* myanmarAsWords= */ true));
-          TokenStream pairs =
-              new CJKBigramFilter(
-                  new CJKWidthFilter(words), CJK_SCRIPTS, /* outputUnigrams= */ true);
-          return new TokenStreamComponents(
-              words, new LengthFilter(new ICUFoldingFilter(pairs), 1, MAX_WORD_CHARS));
-        }
-      };
+  private static final TermKind[] KINDS = TermKind.values();
 
   /** Takes the terms of a text in order. */
   interface Sink {
     /**
      * @param term its UTF-8 is in [from, to), and only for the time of the call
-     * @param step how many positions it is after the one before
      * @param start where it starts in the text, in chars
      * @param end where it ends in the text
      */
-    void accept(byte[] term, int from, int to, int step, int start, int end);
+    void accept(byte[] term, int from, int to, TermKind kind, int start, int end);
   }
 
   /**
-   * A run, and then its length in chars and its terms, each as its step, start, end, length and
+   * A run, and then its length in chars and its terms, each as its kind, start, end, length and
    * bytes.
    */
   private record Answer(byte[] run, byte[] terms) {}
@@ -142,7 +105,8 @@ public final class WordSplitter {
         for (int at = start; at < end; at++) {
           word[at - start] = (byte) (text[at] | LOWER_CASE);
         }
-        sink.accept(word, 0, end - start, 1, start + charsLessBytes, end + charsLessBytes);
+        sink.accept(
+            word, 0, end - start, TermKind.WORD, start + charsLessBytes, end + charsLessBytes);
       } else {
         int length = replay(termsOf(text, start, end, slots[run]), start + charsLessBytes, sink);
         charsLessBytes += length - (end - start);
@@ -160,33 +124,23 @@ public final class WordSplitter {
 
   private static byte[] termsOf(byte[] text, int start, int end, int slot) {
     if (end - start > MAX_REMEMBERED_BYTES) {
-      return askIcu(new String(text, start, end - start, UTF_8));
+      return analyze(new String(text, start, end - start, UTF_8));
     }
     Answer answer = ANSWERS[slot];
     if (!Arrays.equals(answer.run, 0, answer.run.length, text, start, end)) {
       byte[] run = Arrays.copyOfRange(text, start, end);
-      answer = new Answer(run, askIcu(new String(run, UTF_8)));
+      answer = new Answer(run, analyze(new String(run, UTF_8)));
       ANSWERS[slot] = answer;
     }
     return answer.terms;
   }
 
-  private static byte[] askIcu(String run) {
+  private static byte[] analyze(String run) {
     ByteWriter terms = new ByteWriter(32).varint(run.length());
-    try (TokenStream tokens = ICU.tokenStream("", run)) {
-      TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
-      PositionIncrementAttribute step = tokens.getAttribute(PositionIncrementAttribute.class);
-      OffsetAttribute place = tokens.getAttribute(OffsetAttribute.class);
-      tokens.reset();
-      while (tokens.incrementToken()) {
-        BytesRef bytes = term.getBytesRef();
-        terms.varint(step.getPositionIncrement());
-        terms.varint(place.startOffset()).varint(place.endOffset());
-        terms.varint(bytes.length).raw(bytes.bytes, bytes.offset, bytes.offset + bytes.length);
-      }
-      tokens.end();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (RunAnalyzer.Term term : RunAnalyzer.termsOf(run)) {
+      byte[] bytes = term.text().getBytes(UTF_8);
+      terms.varint(term.kind().ordinal()).varint(term.start()).varint(term.end());
+      terms.varint(bytes.length).raw(bytes, 0, bytes.length);
     }
     return terms.toByteArray();
   }
@@ -196,11 +150,11 @@ public final class WordSplitter {
     ByteReader in = new ByteReader(terms);
     int runLength = in.varint32();
     while (in.hasMore()) {
-      int step = in.varint32();
+      TermKind kind = KINDS[in.varint32()];
       int start = runStart + in.varint32();
       int end = runStart + in.varint32();
       int length = in.varint32();
-      sink.accept(terms, in.position(), in.position() + length, step, start, end);
+      sink.accept(terms, in.position(), in.position() + length, kind, start, end);
       in.skip(length);
     }
     return runLength;

@@ -92,6 +92,9 @@ final class KeywordTally implements Counts.Tally {
     long least = 1;
     for (ShardCounts shard : shards.values()) {
       for (int i = 0; i < shard.seen.length(); i++) {
+        if (i % MatchCollector.BATCH == 0) {
+          deadline.check();
+        }
         int number = shard.seen.intAt(i);
         // A keyword that reaches a total has at least an equal share of it in some shard.
         if ((long) shard.counts[number] * shards.size() < least) {

@@ -30,6 +30,8 @@ final class Matcher {
   /** Reading this many postings in bulk costs as much as skipping to one candidate. */
   private static final int POSTINGS_PER_SKIP = 24;
 
+  private static final int TESTS_PER_CHECK = 256;
+
   private final List<Condition> conditions;
   private final Deadline deadline;
   private final FixedBitSet candidates = new FixedBitSet(WINDOW);
@@ -132,6 +134,7 @@ final class Matcher {
       if (count + Long.bitCount(words[i]) > batch.length) {
         collector.collect(batch, count);
         count = 0;
+        deadline.check();
       }
       for (long word = words[i]; word != 0; word &= word - 1) {
         batch[count++] = base + i * Long.SIZE + Long.numberOfTrailingZeros(word);
@@ -160,6 +163,7 @@ final class Matcher {
         if (source.ceiling > 0 && source.ceiling < useless) {
           useless -= source.ceiling;
         } else {
+          deadline.check();
           source.mark(window, count);
         }
       }
@@ -182,6 +186,7 @@ final class Matcher {
     Step(Condition condition, Segment segment) throws IOException {
       use = condition.use();
       for (Way way : condition.ways()) {
+        deadline.check();
         ScorerSupplier supplier = way.unscored().matches(segment);
         if (supplier != null) {
           sources.add(new Source(supplier, way.ceiling()));
@@ -200,6 +205,7 @@ final class Matcher {
     private final ScorerSupplier supplier;
     private @Nullable DocIdSetIterator docs;
     private @Nullable TwoPhaseIterator test;
+    private int tests;
 
     Source(ScorerSupplier supplier, float ceiling) {
       this.supplier = supplier;
@@ -235,6 +241,9 @@ final class Matcher {
 
     private void skipToEach(DocIdSetIterator matches, Window window) throws IOException {
       for (int from = window.base(); from < window.end(); ) {
+        if (test != null && ++tests % TESTS_PER_CHECK == 0) {
+          deadline.check();
+        }
         int bit = candidates.nextSetBit(from - window.base());
         if (bit == DocIdSetIterator.NO_MORE_DOCS) {
           return;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.IOFunction;
 
 /**
@@ -37,7 +38,7 @@ public final class NodeSearch {
     this.words = search.getWords();
     this.deadline = deadline;
     this.boosts = new Boosts(search.getBoostsList());
-    this.all = new ShardSet(Maps.transformValues(views, SearchView.class::cast), cache);
+    this.all = new ShardSet(Maps.transformValues(views, SearchView.class::cast), cache, deadline);
   }
 
   public void answer(QueryReply.Builder reply) throws IOException {
@@ -49,9 +50,41 @@ public final class NodeSearch {
     }
     if (search.getCount() || search.getFacetsCount() > 0) {
       Counts counts = new Counts(search.getFacetsList());
-      unscoredMatcher().search(all.segments(), counts::in);
+      count(counts);
       counts.addTo(reply, deadline);
     }
+  }
+
+  /** Counts what the search's pages would list, were there no limit to their depth. */
+  private void count(Counts counts) throws IOException {
+    if (!search.hasVector()) {
+      unscoredMatcher().search(all.segments(), counts::in);
+      return;
+    }
+    matcher(all, List.of())
+        .search(all.segments(), segment -> byVector(segment, true, counts.in(segment)));
+    if (words.getWantedCount() > 0) {
+      unscoredMatcher()
+          .search(all.segments(), segment -> byVector(segment, false, counts.in(segment)));
+    }
+  }
+
+  /** Passes on only the docs that have a vector to compare, or only those that have none. */
+  private MatchCollector byVector(Segment segment, boolean has, MatchCollector collector) {
+    IntPredicate isComparable =
+        segment
+            .view()
+            .vectors()
+            .holders(
+                Segment.ref(search.getVector().getField()), search.getVector().getValuesCount());
+    return (docs, count) -> {
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        docs[kept] = docs[i];
+        kept += isComparable.test(segment.ordinal(docs[i])) == has ? 1 : 0;
+      }
+      collector.collect(docs, kept);
+    };
   }
 
   private void rank(QueryReply.Builder reply) throws IOException {
@@ -134,6 +167,6 @@ public final class NodeSearch {
   }
 
   private ShardSet some(SortedMap<Integer, SearchView> views) throws IOException {
-    return views.size() == all.views().size() ? all : new ShardSet(views, all.cache());
+    return views.size() == all.views().size() ? all : new ShardSet(views, all.cache(), deadline);
   }
 }

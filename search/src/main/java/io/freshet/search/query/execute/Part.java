@@ -20,15 +20,19 @@ interface Part {
 
   /** Matches that all earn the same score. */
   static ScorerSupplier constant(DocIdSetIterator docs, float score) {
+    return supplying(new ConstantScoreScorer(score, ScoreMode.COMPLETE, docs));
+  }
+
+  static ScorerSupplier supplying(Scorer scorer) {
     return new ScorerSupplier() {
       @Override
       public Scorer get(long leadCost) {
-        return new ConstantScoreScorer(score, ScoreMode.COMPLETE, docs);
+        return scorer;
       }
 
       @Override
       public long cost() {
-        return docs.cost();
+        return scorer.iterator().cost();
       }
     };
   }

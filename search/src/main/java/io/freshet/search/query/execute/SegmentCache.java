@@ -56,8 +56,13 @@ public final class SegmentCache {
       ToLongFunction<A> bytes)
       throws IOException {
     List<Optional<A>> answers = new ArrayList<>(shards.segments().size());
+    IOFunction<Segment, Optional<A>> inTime =
+        segment -> {
+          shards.deadline().check();
+          return ask.apply(segment);
+        };
     for (int shard : shards.views().keySet()) {
-      answer(new Key(shard, question), shards.segmentsOf(shard), ask, bytes, answers);
+      answer(new Key(shard, question), shards.segmentsOf(shard), inTime, bytes, answers);
     }
     return answers;
   }

@@ -20,11 +20,14 @@ final class ShardSet {
   private final SortedMap<Integer, SearchView> views;
   private final IndexSearcher searcher;
   private final SegmentCache cache;
+  private final Deadline deadline;
   private final TermLookups terms = new TermLookups(this);
   private final ListMultimap<Integer, Segment> byShard = ArrayListMultimap.create();
   private final List<Segment> segments = new ArrayList<>();
 
-  ShardSet(SortedMap<Integer, SearchView> views, SegmentCache cache) throws IOException {
+  ShardSet(SortedMap<Integer, SearchView> views, SegmentCache cache, Deadline deadline)
+      throws IOException {
+    this.deadline = deadline;
     this.cache = cache;
     this.views = views;
     // It takes no references and is never closed: the caller holds the views.
@@ -49,6 +52,10 @@ final class ShardSet {
 
   IndexReader reader() {
     return searcher.getIndexReader();
+  }
+
+  Deadline deadline() {
+    return deadline;
   }
 
   SegmentCache cache() {

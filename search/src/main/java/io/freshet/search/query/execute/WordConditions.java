@@ -21,11 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class WordConditions {
   /**
-   * What a completion or a near spelling earns, times the field's weight. The word itself earns
-   * this too, on top of its BM25. Since it is constant, every such term can match, not only the
-   * most frequent few, which would differ between replicas.
+   * A completion or a near spelling earns this share of what the word itself would earn in its
+   * place. Every such term can match, not only the most frequent few.
    */
-  private static final float LOOSE_MATCH_SCORE = 0.5f;
+  private static final float LOOSE_SHARE = 0.5f;
 
   private final Words words;
   private final ShardSet shards;
@@ -60,9 +59,10 @@ final class WordConditions {
   private Condition inSomePhraseField(Clause phrase, int place) throws IOException {
     List<Way> ways = new ArrayList<>();
     for (TextField field : words.getFieldsList()) {
-      if (field.getPhrases()) {
-        for (Clause form : Cursors.withStems(List.of(phrase))) {
-          ways.add(term(form.getTerms(place), field, null));
+      for (Clause form : Cursors.withForms(List.of(phrase))) {
+        int terms = form.getTermsCount();
+        if (field.getPhrases() || terms == 1) {
+          ways.add(term(form.getTerms(Math.min(place, terms - 1)), field, null));
         }
       }
     }
@@ -71,7 +71,8 @@ final class WordConditions {
 
   private List<Way> ways(List<Clause> clauses, @Nullable Bm25 scoring) throws IOException {
     List<Way> ways = new ArrayList<>();
-    for (Clause clause : Cursors.withStems(clauses)) {
+    for (Clause clause : Cursors.withForms(clauses)) {
+      shards.deadline().check();
       List<LooseWord> loose = LooseWord.of(clause);
       if (clause.getTermsCount() == 1) {
         ways.addAll(word(clause.getTerms(0), scoring));
@@ -81,13 +82,23 @@ final class WordConditions {
           ways.add(phrase(clause, field, scoring));
         }
         for (LooseWord word : loose) {
-          float score = field.getWeight() * LOOSE_MATCH_SCORE;
-          Part part = word.in(shards, Segment.name(field.getField()), score);
-          ways.add(scoring == null ? Way.plain(part) : new Way(part, part, score, null));
+          ways.add(loose(word, clause, field, scoring));
         }
       }
     }
     return ways;
+  }
+
+  private Way loose(LooseWord word, Clause clause, TextField field, @Nullable Bm25 scoring)
+      throws IOException {
+    String name = Segment.name(field.getField());
+    if (scoring == null) {
+      return Way.plain(word.in(shards, name, null));
+    }
+    TextField lesser = field.toBuilder().setWeight(field.getWeight() * LOOSE_SHARE).build();
+    SimScorer formula = scoring.formula(lesser, clause.getTermsList());
+    return new Way(
+        word.in(shards, name, null), word.in(shards, name, formula), ceiling(formula), null);
   }
 
   private List<Way> word(String text, @Nullable Bm25 scoring) throws IOException {

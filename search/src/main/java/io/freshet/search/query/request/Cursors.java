@@ -67,12 +67,13 @@ public final class Cursors {
     return cursor;
   }
 
-  /** Each clause, followed by its stemmed forms. */
-  public static List<Clause> withStems(List<Clause> clauses) {
+  /** Each clause, followed by its stemmed forms and its variants. */
+  public static List<Clause> withForms(List<Clause> clauses) {
     List<Clause> all = new ArrayList<>();
     for (Clause clause : clauses) {
       all.add(clause);
       all.addAll(clause.getStemmedList());
+      all.addAll(withForms(clause.getVariantsList()));
     }
     return all;
   }
@@ -101,7 +102,7 @@ public final class Cursors {
   /** The terms that {@link WordStatistics} counts, in its order. */
   public static List<String> scoredTerms(Words words) {
     Set<String> terms = new LinkedHashSet<>();
-    withStems(words.getWantedList()).forEach(clause -> terms.addAll(clause.getTermsList()));
+    withForms(words.getWantedList()).forEach(clause -> terms.addAll(clause.getTermsList()));
     return List.copyOf(terms);
   }
 
@@ -143,10 +144,11 @@ public final class Cursors {
   private static Search withoutIdleSettings(Search search) {
     Search.Builder bare = search.toBuilder();
     Words.Builder words = bare.getWordsBuilder();
-    words.getUnwantedBuilderList().forEach(Clause.Builder::clearStemmed);
+    words.getUnwantedBuilderList().forEach(clause -> clause.clearStemmed().clearVariants());
     if (!isOrderedByWords(search)) {
-      words.clearFields().getWantedBuilderList().forEach(Clause.Builder::clearStemmed);
-    } else if (withStems(words.getWantedList()).stream()
+      words.clearFields();
+      words.getWantedBuilderList().forEach(clause -> clause.clearStemmed().clearVariants());
+    } else if (withForms(words.getWantedList()).stream()
         .allMatch(clause -> clause.getTermsCount() <= 1)) {
       words.getFieldsBuilderList().forEach(field -> field.clearPhrases());
     }

@@ -34,9 +34,6 @@ public final class RequestParser {
 
   private static final int DEFAULT_LIMIT = 10;
 
-  /** Both rankings of a hybrid search go at least this deep, so that its first pages agree. */
-  private static final int FUSION_DEPTH = 100;
-
   private static final List<String> KEYS =
       List.of(
           "q",
@@ -99,7 +96,8 @@ public final class RequestParser {
     int limit = body.optional("limit").map(at -> at.integer(0, Limits.HITS)).orElse(DEFAULT_LIMIT);
     int offset = body.optional("offset").map(at -> offset(at, limit)).orElse(0);
     boolean hybrid = search.hasVector() && words.getWantedCount() > 0;
-    search.setDepth(limit == 0 ? 0 : Math.max(offset + limit, hybrid ? FUSION_DEPTH : 0));
+    search.setDepth(
+        limit == 0 ? 0 : Math.max(offset + limit, hybrid ? SearchRequest.FUSION_DEPTH : 0));
 
     search.setCount(body.flag("count"));
     List<FacetRequest> facets =

@@ -26,6 +26,8 @@ public record SearchRequest(
     Fence waitFor,
     Duration timeout,
     boolean partial) {
+  /** So many hits of each ranking of a hybrid search are fused, whatever page is asked for. */
+  public static final int FUSION_DEPTH = 100;
 
   /**
    * @param size how many keywords to show

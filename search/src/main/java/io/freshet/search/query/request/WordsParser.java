@@ -1,6 +1,5 @@
 package io.freshet.search.query.request;
 
-import com.google.common.collect.Lists;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
@@ -40,8 +39,7 @@ final class WordsParser {
     words.setAny(body.optional("match").map(WordsParser::matchesAny).orElse(false));
     boolean prefix = body.flag("prefix");
     boolean typos = body.flag("typos");
-    body.optional("q")
-        .ifPresent(q -> words.addAllWanted(loosen(clauses(q, words), q, prefix, typos)));
+    body.optional("q").ifPresent(q -> words.addAllWanted(wanted(q, words, prefix, typos)));
     body.optional("without").ifPresent(without -> words.addAllUnwanted(unwanted(without, words)));
     int lookups =
         words.getFieldsCount()
@@ -125,66 +123,59 @@ final class WordsParser {
   }
 
   private static List<Clause> unwanted(Input without, WordsOrBuilder words) {
-    return clauses(without, words).stream().map(Typed::clause).distinct().toList();
+    List<Clause> clauses = new ArrayList<>();
+    for (Stretch stretch : stretches(without, words)) {
+      if (stretch.quoted()) {
+        clauses.add(stretch.text().phrase());
+      } else {
+        clauses.addAll(stretch.text().exactly());
+      }
+    }
+    return clauses.stream().distinct().toList();
   }
 
   /**
-   * @param open whether the text ends inside this word, so that more letters may follow
+   * Text inside quotes, or outside them.
+   *
+   * @param last whether more letters may follow it
    */
-  private record Typed(Clause clause, boolean quoted, boolean open) {}
+  private record Stretch(TypedText text, boolean quoted, boolean last) {}
 
-  private static List<Typed> clauses(Input input, WordsOrBuilder words) {
+  private static List<Stretch> stretches(Input input, WordsOrBuilder words) {
     String[] parts = input.text(Limits.QUERY_CHARS).split("\"", -1);
-    List<Typed> clauses = new ArrayList<>();
+    List<Stretch> stretches = new ArrayList<>();
     int terms = 0;
     for (int i = 0; i < parts.length; i++) {
       boolean last = i == parts.length - 1;
-      List<Token> tokens = Token.longestOf(parts[i]);
-      terms += tokens.size();
-      if (i % 2 == 0 || last) {
-        for (Token token : tokens) {
-          boolean open = last && token.end() == parts[i].length();
-          clauses.add(new Typed(withStems(List.of(token), parts[i], words), false, open));
-        }
-      } else if (!tokens.isEmpty()) {
-        if (tokens.size() > 1 && words.getFieldsList().stream().noneMatch(TextField::getPhrases)) {
-          throw input.refuse("a phrase needs a searched field that has phrases: true");
-        }
-        clauses.add(new Typed(withStems(tokens, parts[i], words), true, false));
+      boolean quoted = i % 2 == 1 && !last;
+      TypedText text = new TypedText(parts[i], words.getFieldsList());
+      terms += text.size();
+      if (quoted
+          && text.size() > 1
+          && words.getFieldsList().stream().noneMatch(TextField::getPhrases)) {
+        throw input.refuse("a phrase needs a searched field that has phrases: true");
+      }
+      if (text.size() > 0) {
+        stretches.add(new Stretch(text, quoted, last));
       }
     }
     if (terms > Limits.TERMS) {
       throw input.refuse("at most " + Limits.TERMS + " words are allowed, not " + terms);
     }
-    return clauses;
+    return stretches;
   }
 
-  private static Clause withStems(List<Token> tokens, String text, WordsOrBuilder words) {
-    Clause.Builder clause = clause(tokens).toBuilder();
-    words.getFieldsList().stream()
-        .map(TextField::getLanguage)
-        .filter(language -> !language.isEmpty())
-        .distinct()
-        .forEach(language ->
-            clause.addStemmed(
-                clause(Lists.transform(tokens, word -> word.stemmed(text, language)))));
-    return clause.build();
-  }
-
-  private static Clause clause(List<Token> tokens) {
-    Clause.Builder clause = Clause.newBuilder();
-    for (Token token : tokens) {
-      clause.addTerms(token.term()).addPositions(token.position() - tokens.getFirst().position());
-    }
-    return clause.build();
-  }
-
-  private static Set<Clause> loosen(List<Typed> typed, Input q, boolean prefix, boolean typos) {
+  private static Set<Clause> wanted(Input q, WordsOrBuilder words, boolean prefix, boolean typos) {
     Set<Clause> clauses = new LinkedHashSet<>();
-    for (Typed word : typed) {
-      int allowed = typos && !word.quoted() ? allowedTypos(word.clause().getTerms(0)) : 0;
-      clauses.add(
-          word.clause().toBuilder().setPrefix(prefix && word.open()).setTypos(allowed).build());
+    for (Stretch stretch : stretches(q, words)) {
+      if (stretch.quoted()) {
+        clauses.add(stretch.text().phrase());
+      } else {
+        for (Clause word : stretch.text().words(prefix && stretch.last())) {
+          clauses.add(
+              word.toBuilder().setTypos(typos ? allowedTypos(word.getTerms(0)) : 0).build());
+        }
+      }
     }
     if (clauses.stream().filter(clause -> clause.getTypos() > 0).count() > Limits.LOOSE_WORDS) {
       throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");

@@ -1,0 +1,34 @@
+package io.freshet.search.index.text;
+
+import com.ibm.icu.text.FilteredNormalizer2;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
+
+/** Takes out of a word what does not tell it from another: case, width, accents and skin tones. */
+final class Folding {
+  /**
+   * ICU takes voicing, tone, length and vowel marks for accents, though in these scripts they make
+   * another word. Nuktas, which writers often leave out, and digits are still folded.
+   */
+  private static final UnicodeSet KEPT =
+      new UnicodeSet(
+          "[[[:Hira:][:Kana:]\\u3099\\u309A\\u30FC[:Thai:][:Laoo:][:Khmr:][:Mymr:][:Tibt:][:Deva:]"
+              + "[:Beng:][:Guru:][:Gujr:][:Orya:][:Taml:][:Telu:][:Knda:][:Mlym:][:Sinh:]йїў]"
+              + "-[[:Nd:][:InSC=Nukta:]]]");
+
+  private static final Normalizer2 ACCENTS =
+      new FilteredNormalizer2(
+          ICUFoldingFilter.NORMALIZER, new UnicodeSet(KEPT).complement().freeze());
+  private static final UnicodeSet SKIN_TONES = new UnicodeSet("[:Emoji_Modifier:]").freeze();
+
+  private Folding() {}
+
+  static String fold(String word) {
+    // Composing comes first, so that a kept letter is kept however it was typed.
+    String folded = ACCENTS.normalize(Normalizer2.getNFKCCasefoldInstance().normalize(word));
+    return SKIN_TONES.containsSome(folded) && !SKIN_TONES.containsAll(folded)
+        ? SKIN_TONES.stripFrom(folded, /* matches= */ true)
+        : folded;
+  }
+}

@@ -1,0 +1,221 @@
+package io.freshet.search.index.text;
+
+import com.google.common.base.CharMatcher;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.cjk.CJKBigramFilter;
+import org.apache.lucene.analysis.cjk.CJKWidthFilter;
+import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
+import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+
+/**
+ * Finds the terms of one run of text between spaces.
+ *
+ * <p>ICU finds words by Unicode's rules, with dictionaries for Thai, Lao, Khmer and Burmese. Those
+ * rules keep {@code node.js} whole and drop the signs of {@code C++}, so its words are cut at
+ * punctuation here, and each is given in the other forms that {@link TermKind} lists.
+ */
+final class RunAnalyzer {
+  /** Longer words are left out. */
+  static final int MAX_WORD_CHARS = 255;
+
+  private static final Analyzer ICU =
+      new Analyzer() {
+        // Or a kana and its voicing mark, as some systems store them, would be two characters.
+        @Override
+        protected Reader initReader(String fieldName, Reader text) {
+          return new ICUNormalizer2CharFilter(text, Normalizer2.getNFCInstance());
+        }
+
+        @Override
+        protected TokenStreamComponents createComponents(String fieldName) {
+          Tokenizer words =
+              new ICUTokenizer(
+                  new DefaultICUTokenizerConfig(
+                      /* cjkAsWords= */ false, /* myanmarAsWords= */ true));
+          int scripts =
+              CJKBigramFilter.HAN
+                  | CJKBigramFilter.HIRAGANA
+                  | CJKBigramFilter.KATAKANA
+                  | CJKBigramFilter.HANGUL;
+          return new TokenStreamComponents(
+              words,
+              new CJKBigramFilter(new CJKWidthFilter(words), scripts, /* outputUnigrams= */ true));
+        }
+      };
+
+  private static final CharMatcher APOSTROPHE = CharMatcher.anyOf("'’‘ʼ＇");
+  private static final CharMatcher JOINER = CharMatcher.anyOf("-‐‑–_.:/&·＿．：／－").or(APOSTROPHE);
+  private static final CharMatcher LEADING_SYMBOL = CharMatcher.anyOf(".#@$");
+  private static final UnicodeSet PUNCTUATION = new UnicodeSet("[[:P:][:Z:]]").freeze();
+  private static final Pattern TRAILING_SYMBOL =
+      Pattern.compile("[+＋]{2}(?![\\p{L}+])|[+#＋＃♯](?![\\p{L}\\p{N}+#])");
+  private static final int MOST_ELIDED_LETTERS = 2;
+  private static final int LEAST_LETTERS_AFTER_ELISION = 3;
+
+  /** A term, and the characters [start, end) of the run that gave it. */
+  record Term(String text, TermKind kind, int start, int end) {}
+
+  private final String run;
+  private final List<Term> terms = new ArrayList<>();
+
+  /** The latest words, while single joiners lie between them. Their text is folded. */
+  private final List<Term> chain = new ArrayList<>();
+
+  private RunAnalyzer(String run) {
+    this.run = run;
+  }
+
+  /** In the order of their positions. */
+  static List<Term> termsOf(String run) {
+    RunAnalyzer analyzer = new RunAnalyzer(run);
+    try (TokenStream tokens = ICU.tokenStream("", run)) {
+      CharTermAttribute text = tokens.getAttribute(CharTermAttribute.class);
+      OffsetAttribute place = tokens.getAttribute(OffsetAttribute.class);
+      TypeAttribute type = tokens.getAttribute(TypeAttribute.class);
+      tokens.reset();
+      while (tokens.incrementToken()) {
+        if (type.type().equals(DefaultICUTokenizerConfig.WORD_LETTER)
+            || type.type().equals(DefaultICUTokenizerConfig.WORD_NUMBER)) {
+          analyzer.cut(place.startOffset(), place.endOffset());
+        } else {
+          analyzer.endChain();
+          boolean isPair = type.type().equals(CJKBigramFilter.DOUBLE_TYPE);
+          analyzer.add(
+              Folding.fold(text.toString()),
+              isPair ? TermKind.PAIR : TermKind.WORD,
+              place.startOffset(),
+              place.endOffset());
+        }
+      }
+      tokens.end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    analyzer.endChain();
+    return analyzer.terms;
+  }
+
+  private void cut(int start, int end) {
+    int from = start;
+    for (int at = start; at <= end; at++) {
+      if (at == end || separates(at)) {
+        addToChain(from, at);
+        from = at + 1;
+      }
+    }
+  }
+
+  /** A number such as 3.14 stays whole. */
+  private boolean separates(int at) {
+    char next = run.charAt(at);
+    return PUNCTUATION.contains(next)
+        && !APOSTROPHE.matches(next)
+        && (next == '_' || !isDigit(at - 1) || !isDigit(at + 1));
+  }
+
+  private void addToChain(int start, int end) {
+    String word = folded(start, end);
+    if (word.isEmpty() || word.length() > MAX_WORD_CHARS) {
+      return;
+    }
+    boolean isJoined =
+        !chain.isEmpty()
+            && chain.getLast().end() == start - 1
+            && JOINER.matches(run.charAt(start - 1))
+            && !(isDigit(start - 2) && isDigit(start));
+    if (!isJoined) {
+      endChain();
+    }
+    chain.add(new Term(word, TermKind.WORD, start, end));
+  }
+
+  /** Adds the chain's words, each joined to the next, and all of them joined. */
+  private void endChain() {
+    for (int i = 0; i < chain.size(); i++) {
+      addWord(chain.get(i));
+      if (i == 0 && chain.size() > 2) {
+        addJoined(chain);
+      }
+      if (i + 1 < chain.size()) {
+        addJoined(chain.subList(i, i + 2));
+      }
+    }
+    chain.clear();
+  }
+
+  private void addJoined(List<Term> words) {
+    StringBuilder joined = new StringBuilder();
+    words.forEach(word -> joined.append(word.text()));
+    add(joined.toString(), TermKind.JOINED, words.getFirst().start(), words.getLast().end());
+  }
+
+  private void addWord(Term word) {
+    int start = word.start() - (hasLeadingSymbol(word.start()) ? 1 : 0);
+    Matcher trailing = TRAILING_SYMBOL.matcher(run).region(word.end(), run.length());
+    int end = trailing.lookingAt() ? trailing.end() : word.end();
+    String marked =
+        end - start == word.end() - word.start()
+            ? word.text()
+            : folded(start, end).replace('♯', '#');
+    if (marked.equals(word.text()) || marked.length() > MAX_WORD_CHARS) {
+      terms.add(word);
+    } else {
+      add(marked, TermKind.WORD, start, end);
+      add(word.text(), TermKind.BARE, start, end);
+    }
+    add(withoutClitic(word.start(), word.end()), TermKind.BARE, start, end);
+  }
+
+  private boolean hasLeadingSymbol(int start) {
+    return start > 0
+        && LEADING_SYMBOL.matches(run.charAt(start - 1))
+        && (start == 1 || "([\"“".indexOf(run.charAt(start - 2)) >= 0);
+  }
+
+  /** Nora of Nora's, and école of l'école; empty for other words. */
+  private String withoutClitic(int start, int end) {
+    String word = run.substring(start, end);
+    int last = APOSTROPHE.lastIndexIn(word);
+    if (last > 0 && word.substring(last + 1).equalsIgnoreCase("s")) {
+      return folded(start, start + last);
+    }
+    int first = APOSTROPHE.indexIn(word);
+    boolean isElided =
+        first > 0
+            && first <= MOST_ELIDED_LETTERS
+            && word.length() - first > LEAST_LETTERS_AFTER_ELISION;
+    return isElided ? folded(start + first + 1, end) : "";
+  }
+
+  private void add(String text, TermKind kind, int start, int end) {
+    // Only a word can open a position.
+    if (!text.isEmpty()
+        && text.length() <= MAX_WORD_CHARS
+        && (kind == TermKind.WORD || !terms.isEmpty())) {
+      terms.add(new Term(text, kind, start, end));
+    }
+  }
+
+  private String folded(int start, int end) {
+    return Folding.fold(APOSTROPHE.removeFrom(run.substring(start, end)));
+  }
+
+  private boolean isDigit(int at) {
+    return at >= 0 && at < run.length() && Character.isDigit(run.charAt(at));
+  }
+}

@@ -1,0 +1,34 @@
+package io.freshet.search.index.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.model.config.Language;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A term as the index holds it, and the characters [start, end) of the text that gave it. */
+public record Token(String term, TermKind kind, int position, int start, int end) {
+  public static List<Token> allOf(String text) {
+    List<Token> tokens = new ArrayList<>();
+    new WordSplitter()
+        .split(
+            ByteBuffer.wrap(text.getBytes(UTF_8)),
+            (term, from, to, kind, start, end) -> {
+              int position = (tokens.isEmpty() ? -1 : tokens.getLast().position) + kind.step();
+              tokens.add(
+                  new Token(new String(term, from, to - from, UTF_8), kind, position, start, end));
+            });
+    return tokens;
+  }
+
+  /** The stem of this word of the text. */
+  public Token stemmed(String text, String language) {
+    Stemmer stemmer = Stemmer.of(Language.valueOf(language));
+    return new Token(stemmer.stem(text.substring(start, end)), TermKind.STEM, position, start, end);
+  }
+
+  public boolean covers(Token other) {
+    return start <= other.start && other.end <= end;
+  }
+}

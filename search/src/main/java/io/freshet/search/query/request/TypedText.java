@@ -1,0 +1,138 @@
+package io.freshet.search.query.request;
+
+import com.google.common.collect.Lists;
+import io.freshet.search.index.text.TermKind;
+import io.freshet.search.index.text.Token;
+import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.TextField;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Text without quotes, as clauses that find it however an item writes it. */
+final class TypedText {
+  private final String text;
+  private final List<String> languages = new ArrayList<>();
+
+  /** Without the single characters of unspaced scripts, wherever a pair implies them. */
+  private final List<Token> words = new ArrayList<>();
+
+  /** Bare and joined forms. Of joined ones that start together, the longest is first. */
+  private final List<Token> variants = new ArrayList<>();
+
+  TypedText(String text, List<TextField> fields) {
+    this.text = text;
+    for (TextField field : fields) {
+      if (!field.getLanguage().isEmpty() && !languages.contains(field.getLanguage())) {
+        languages.add(field.getLanguage());
+      }
+    }
+    for (Token token : Token.allOf(text)) {
+      if (token.kind() == TermKind.BARE || token.kind() == TermKind.JOINED) {
+        variants.add(token);
+      } else if (words.isEmpty() || !words.getLast().covers(token)) {
+        if (!words.isEmpty() && token.covers(words.getLast())) {
+          words.removeLast();
+        }
+        words.add(token);
+      }
+    }
+  }
+
+  int size() {
+    return words.size();
+  }
+
+  /**
+   * One clause for each word. A joined form meets the clause of each word that it holds.
+   *
+   * @param prefix whether a word that ends the text may go on
+   */
+  List<Clause> words(boolean prefix) {
+    List<Clause> clauses = new ArrayList<>();
+    for (Token word : words) {
+      Clause.Builder clause = stemmed(List.of(word)).setPrefix(prefix && endsText(word));
+      for (Token variant : variants) {
+        if (variant.kind() == TermKind.BARE && variant.position() == word.position()) {
+          clause.addVariants(plain(List.of(variant)));
+        } else if (variant.kind() == TermKind.JOINED && overlap(variant, word)) {
+          clause.addVariants(stemmed(List.of(variant)).setPrefix(prefix && endsText(variant)));
+        }
+      }
+      clauses.add(clause.build());
+    }
+    return clauses;
+  }
+
+  /** One clause for each word, or for each group of joined words, which its parts do not meet. */
+  List<Clause> exactly() {
+    return joined().stream().map(word -> stemmed(List.of(word)).build()).toList();
+  }
+
+  Clause phrase() {
+    Clause.Builder phrase = stemmed(words);
+    List<Token> joined = joined();
+    if (!joined.equals(words)) {
+      phrase.addVariants(stemmed(joined));
+    }
+    List<Token> bare = Lists.transform(words, this::bare);
+    if (!bare.equals(words)) {
+      phrase.addVariants(plain(bare));
+    }
+    return phrase.build();
+  }
+
+  /** The words as they would be, had those that punctuation joins been written as one. */
+  private List<Token> joined() {
+    List<Token> joined = new ArrayList<>();
+    int saved = 0;
+    for (Token word : words) {
+      if (!joined.isEmpty()
+          && joined.getLast().kind() == TermKind.JOINED
+          && overlap(joined.getLast(), word)) {
+        saved++;
+      } else {
+        Token whole = variantAt(word, TermKind.JOINED);
+        joined.add(
+            new Token(
+                whole.term(), whole.kind(), whole.position() - saved, whole.start(), whole.end()));
+      }
+    }
+    return joined;
+  }
+
+  private Token bare(Token word) {
+    return variantAt(word, TermKind.BARE);
+  }
+
+  /** Or the word itself. */
+  private Token variantAt(Token word, TermKind kind) {
+    return variants.stream()
+        .filter(variant -> variant.kind() == kind && variant.position() == word.position())
+        .findFirst()
+        .orElse(word);
+  }
+
+  private static boolean overlap(Token one, Token other) {
+    return one.start() < other.end() && other.start() < one.end();
+  }
+
+  private boolean endsText(Token token) {
+    return token.end() == text.length();
+  }
+
+  private Clause.Builder stemmed(List<Token> tokens) {
+    Clause.Builder clause = plain(tokens);
+    for (String language : languages) {
+      clause.addStemmed(plain(Lists.transform(tokens, word -> word.stemmed(text, language))));
+    }
+    return clause;
+  }
+
+  private static Clause.Builder plain(List<Token> tokens) {
+    Clause.Builder clause = Clause.newBuilder();
+    for (Token token : tokens) {
+      clause.addTerms(token.term()).addPositions(token.position() - tokens.getFirst().position());
+    }
+    return clause;
+  }
+}

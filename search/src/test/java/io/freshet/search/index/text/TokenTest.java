@@ -1,0 +1,56 @@
+package io.freshet.search.index.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TokenTest {
+  @Test
+  void caseAccentsAndWidthAreFoldedAway() {
+    assertThat(terms("Crème BRÛLÉE, Straße\tΣΟΦΌΣ\nＡＢＣ１ ёж ﾊﾞ १२"))
+        .containsExactly("creme", "brulee", "strasse", "σοφοσ", "abc1", "еж", "バ", "12");
+  }
+
+  @Test
+  void unspacedScriptsAreSplit() {
+    assertThat(terms("東京都")).containsExactly("東", "東京", "京", "京都", "都");
+    assertThat(terms("ภาษาไทย")).containsExactly("ภาษา", "ไทย");
+  }
+
+  @Test
+  void punctuationPartsWordsButNotNumbers() {
+    assertThat(terms("q3_plan.pdf"))
+        .containsExactly("q3", "q3planpdf", "q3plan", "plan", "planpdf", "pdf");
+    assertThat(terms("3.14 1,000 7-11 wait...what a+b"))
+        .containsExactly("3.14", "1,000", "7", "11", "wait", "what", "a", "b");
+  }
+
+  @Test
+  void anOverlongWordIsLeftOut() {
+    String longest = "x".repeat(RunAnalyzer.MAX_WORD_CHARS);
+    assertThat(terms(longest + " " + longest + "x end")).containsExactly(longest, "end");
+    assertThat(terms(longest + "++ " + longest + "-y")).containsExactly(longest, longest, "y");
+  }
+
+  @Test
+  void theShortcutsGiveWhatTheFullAnalysisGives() {
+    int[] alphabet =
+        "aaZZ09@[`{/:\u0010\u0019.,'-_+#éß東京カナーไทยд😀🏽\u0301\u200d".codePoints().toArray();
+    Random random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      int letters = 1 + random.nextInt(alphabet.length);
+      int[] run = random.ints(1 + random.nextInt(6), 0, letters).map(at -> alphabet[at]).toArray();
+      String text = new String(run, 0, run.length);
+      List<Token> tokens = Token.allOf(" é\r\n" + text);
+      assertThat(tokens.subList(1, tokens.size()))
+          .map(at -> new RunAnalyzer.Term(at.term(), at.kind(), at.start() - 4, at.end() - 4))
+          .isEqualTo(RunAnalyzer.termsOf(text));
+    }
+  }
+
+  private static List<String> terms(String text) {
+    return Token.allOf(text).stream().map(Token::term).toList();
+  }
+}

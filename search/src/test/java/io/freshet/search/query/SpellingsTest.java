@@ -1,0 +1,103 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.json.Json;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A word is found however it is written, and is not taken for another. Each title is its id. */
+class SpellingsTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(1, folder, 1, 1, 1);
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void aWordIsFoundWithItsHyphenOrWithout() {
+    titles("E-Mail tips", "email rules", "mail order", "an e-mail-only offer");
+    for (String q : List.of("email", "e-mail", "E‑MAIL")) {
+      assertThat(found(q)).containsOnly("E-Mail tips", "email rules", "an e-mail-only offer");
+    }
+    assertThat(found("\"e-mail rules\"")).containsExactly("email rules");
+    assertThat(found("\"e mail tips\"")).containsExactly("E-Mail tips");
+    assertThat(ids(cluster.search("{'q':'e-ma','prefix':true}"))).hasSize(3);
+    assertThat(ids(cluster.search("{'without':'e-mail'}"))).containsExactly("mail order");
+  }
+
+  @Test
+  void aWordIsFoundWithItsApostropheOrWithout() {
+    titles("Can’t stop", "cant wait", "Ada's engine", "Ada Lovelace", "d'Artagnan", "the 90's");
+    assertThat(found("cant")).containsOnly("Can’t stop", "cant wait");
+    assertThat(found("can't")).containsOnly("Can’t stop", "cant wait");
+    assertThat(found("\"cant stop\"")).containsExactly("Can’t stop");
+    assertThat(found("ada")).containsOnly("Ada's engine", "Ada Lovelace");
+    assertThat(found("ada’s")).containsExactly("Ada's engine", "Ada Lovelace");
+    assertThat(found("\"ada engine\"")).containsExactly("Ada's engine");
+    assertThat(found("dartagnan artagnan")).containsExactly("d'Artagnan");
+    assertThat(found("90s")).containsExactly("the 90's");
+  }
+
+  @Test
+  void wordsBetweenPunctuationAreFound() {
+    titles("tax_return_final.pdf", "Vue.js basics", "Howto:Knit", "js in vue");
+    assertThat(found("return")).containsExactly("tax_return_final.pdf");
+    assertThat(found("knit")).containsExactly("Howto:Knit");
+    assertThat(found("vuejs")).containsExactly("Vue.js basics");
+    assertThat(found("vue.js")).containsExactly("Vue.js basics", "js in vue");
+    assertThat(
+            cluster.search("{'q':'return','highlight':'catalog.title'}").findValuesAsString("text"))
+        .containsExactly("tax_", "return", "_final.pdf");
+  }
+
+  @Test
+  void aSymbolThatMakesAnotherNameRanksThatFirst() {
+    titles("F# for the busy", "F++ for the busy", "grade F", ".NET for the busy", "net gains");
+    assertThat(found("f#")).hasSize(3).startsWith("F# for the busy");
+    assertThat(found("f++")).hasSize(3).startsWith("F++ for the busy");
+    assertThat(found(".net")).containsExactly(".NET for the busy", "net gains");
+    assertThat(found("f")).hasSize(3);
+  }
+
+  @Test
+  void anEmojiIsFoundInAnySkinTone() {
+    titles("hello 👋🏿", "bye 👋", "👩🏻‍🚀 crew");
+    assertThat(found("👋")).containsOnly("hello 👋🏿", "bye 👋");
+    assertThat(found("👋🏼")).containsOnly("hello 👋🏿", "bye 👋");
+    assertThat(found("👩‍🚀")).containsExactly("👩🏻‍🚀 crew");
+  }
+
+  @Test
+  void marksThatMakeAnotherWordCount() {
+    String[] words = {"かき", "かぎ", "ビル", "ビール", "ピル", "ไม่", "ไม้", "कर्म", "करम", "мой", "мои"};
+    titles(words);
+    for (String word : words) {
+      assertThat(found(word)).containsExactly(word);
+    }
+    assertThat(found("かき\u3099")).containsExactly("かぎ");
+    assertThat(found("ﾋﾟﾙ")).containsExactly("ピル");
+  }
+
+  private void titles(String... titles) {
+    cluster.commit(Stream.of(titles).map(title -> cluster.titled(title, title)).toList());
+  }
+
+  private List<String> found(String q) {
+    JsonNode request = Json.MAPPER.createObjectNode().put("q", q);
+    return ids(cluster.search(cluster.gateway(), request));
+  }
+}
