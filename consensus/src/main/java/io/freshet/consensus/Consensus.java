@@ -3,6 +3,7 @@ package io.freshet.consensus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Joiner;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.GroupState;
 import io.freshet.consensus.wire.Standing;
@@ -70,7 +71,7 @@ public final class Consensus {
     }
     serve();
     services.check().advance(peers());
-    services.links().showStamp(peers());
+    log.sync().thenRun(this::showStamp);
     this.ticker = env.loop().repeat(Limits.TICK, this::tick);
   }
 
@@ -206,11 +207,35 @@ public final class Consensus {
   }
 
   /**
-   * The peers that this node waits for, to confirm that its disk is not an old copy, before any
-   * replica here runs. Empty once that has happened.
+   * The peers that this node waits for: to confirm that its disk is not an old copy, before any
+   * replica here runs, and then to lead where their log is the longer. Empty once that has
+   * happened.
    */
   public List<NodeId> awaitedWitnesses() {
-    return services.check().awaited();
+    return services.check().awaited(this::isLeaderless);
+  }
+
+  private boolean isLeaderless(String group) {
+    GroupReplica<?, ?> replica = replicas.get(group);
+    return replica != null && !replica.hearsLeader();
+  }
+
+  /** For an operator: whom this node and its peers wait for, and the cure. */
+  public List<String> problems() {
+    SortedMap<NodeId, List<NodeId>> waiting = services.links().waitingPeers();
+    waiting.put(env.self(), awaitedWitnesses());
+    waiting.values().removeIf(List::isEmpty);
+    return waiting.entrySet().stream()
+        .map(wait -> describe(wait.getKey(), wait.getValue()))
+        .toList();
+  }
+
+  private static String describe(NodeId node, List<NodeId> awaited) {
+    String names = Joiner.on(" and ").join(awaited);
+    return ("node %s waits for %s, to be sure that its disk is no old copy: start %s. If that cannot"
+            + " be done and you know that the disk is current, run `freshet vouch --disk-is-current`"
+            + " with the --url of %s")
+        .formatted(node, names, names, node);
   }
 
   /** The open replicas, by group. */
@@ -223,7 +248,7 @@ public final class Consensus {
    * for good. If the disk is in fact an old copy, acknowledged writes may be lost.
    */
   public void vouchForDisk() {
-    if (!services.check().hasPassed()) {
+    if (services.check().wantsVerdicts()) {
       LOG.warn("Taking this disk as current without the word of {}", awaitedWitnesses());
       services.check().waive();
     }
@@ -247,7 +272,7 @@ public final class Consensus {
     if (ticks % 2 == 0) {
       services.check().advance(peers());
     } else {
-      services.links().showStamp(peers());
+      showStamp();
     }
     if (ticks % 5 == 0 && services.check().hasPassed()) {
       for (StoredGroup due : log.shorten()) {
@@ -257,12 +282,14 @@ public final class Consensus {
         }
       }
     }
-    if (ticks % 100 == 0 && !services.check().hasPassed()) {
-      LOG.warn(
-          "Waiting for {} to confirm that this disk is current. If they are gone for good and it is, run 'freshet vouch' against this node",
-          awaitedWitnesses());
+    if (ticks % 100 == 0) {
+      problems().forEach(LOG::warn);
     }
     services.copySource().tick();
+  }
+
+  private void showStamp() {
+    services.links().showStamp(peers(), awaitedWitnesses());
   }
 
   /** A copy, since a replica's callers may open and remove groups when it calls back. */

@@ -84,6 +84,13 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     return leader == null ? null : leader.node();
   }
 
+  /** Whether it leads, or has heard a leader lately. */
+  boolean hearsLeader() {
+    return running != null
+        && (isLeader()
+            || (leader() != null && running.raft().silentTicks() < RaftScheduler.TIMEOUT_TICKS));
+  }
+
   @Override
   public CompletableFuture<R> propose(ByteString entry) {
     if (entry.size() > Limits.MAX_ENTRY_BYTES) {

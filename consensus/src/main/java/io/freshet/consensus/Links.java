@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import com.google.common.collect.Maps;
 import io.freshet.consensus.wire.Envelope;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.Verdict;
@@ -11,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Carries the messages of all groups, one envelope to a peer for each turn of the loop. Envelopes
@@ -37,12 +40,18 @@ final class Links {
     boolean due;
   }
 
+  private record Wait(List<NodeId> awaited, long heardAt) {}
+
+  private static final long WAIT_LAPSES_NANOS = Limits.TICK.multipliedBy(6).toNanos();
+
   private final Environment env;
   private final SharedLog log;
   private final DiskCheck check;
   private final Map<NodeId, Outgoing> outgoing = new LinkedHashMap<>();
 
   private final Set<NodeId> full = new HashSet<>();
+  private final Set<NodeId> confirming = new HashSet<>();
+  private final Map<NodeId, Wait> waits = new TreeMap<>();
   private boolean flushDue;
 
   Links(Environment env, SharedLog log, DiskCheck check) {
@@ -67,23 +76,54 @@ final class Links {
   }
 
   private void receive(NodeId from, Envelope envelope, Receiver receiver) {
-    Verdict verdict = check.witness(from, envelope.getStamp());
-    if (verdict.getOld() || envelope.getChecking()) {
+    if (check.isOld(from, envelope.getStamp())) {
       env.rpc()
-          .send(from, VERDICT, verdict.toBuilder().addAllEnds(check.endsSharedWith(from)).build());
-    }
-    if (verdict.getOld() || !check.hasPassed()) {
+          .send(
+              from,
+              VERDICT,
+              Verdict.newBuilder().setRun(envelope.getStamp().getRun()).setOld(true).build());
       return;
     }
-    check.confirm(from, envelope.getWitnessed());
+    if (envelope.getChecking()) {
+      confirm(from, envelope);
+    }
+    if (!check.hasPassed()) {
+      return;
+    }
     if (envelope.getDiskFull()) {
       full.add(from);
     } else {
       full.remove(from);
     }
     for (GroupMessage message : envelope.getMessagesList()) {
-      receiver.deliver(from, message);
+      if (check.admits(message)) {
+        receiver.deliver(from, message);
+      }
     }
+  }
+
+  private void confirm(NodeId peer, Envelope envelope) {
+    waits.put(
+        peer,
+        new Wait(
+            envelope.getAwaitedList().stream().map(NodeId::new).toList(), env.loop().nanoTime()));
+    if (confirming.add(peer)) {
+      check
+          .confirm(peer, envelope.getStamp())
+          .thenAccept(verdict -> {
+            confirming.remove(peer);
+            env.rpc().send(peer, VERDICT, verdict);
+          });
+    }
+  }
+
+  /** For each peer that has lately said that it waits, whom it waits for. */
+  SortedMap<NodeId, List<NodeId>> waitingPeers() {
+    long now = env.loop().nanoTime();
+    waits
+        .values()
+        .removeIf(wait -> wait.awaited().isEmpty() || now - wait.heardAt() > WAIT_LAPSES_NANOS);
+    return new TreeMap<>(Maps.transformValues(waits, Wait::awaited));
   }
 
   /** Whether a node last said that its disk has no room for writes. */
@@ -105,9 +145,19 @@ final class Links {
     outgoing.computeIfAbsent(to, _ -> new Outgoing()).envelope.addMessages(message);
   }
 
-  /** Sends each peer an envelope, even an empty one. */
-  void showStamp(Set<NodeId> peers) {
-    peers.forEach(this::due);
+  /**
+   * Sends each peer an envelope, even an empty one.
+   *
+   * @param awaited the peers that keep this node from running
+   */
+  void showStamp(Set<NodeId> peers, List<NodeId> awaited) {
+    for (NodeId peer : peers) {
+      due(peer)
+          .envelope
+          .setChecking(check.wantsVerdicts())
+          .clearAwaited()
+          .addAllAwaited(awaited.stream().map(NodeId::address).toList());
+    }
     List.copyOf(outgoing.keySet()).forEach(this::due);
   }
 
@@ -124,12 +174,8 @@ final class Links {
   private void flush() {
     flushDue = false;
     outgoing.forEach((to, next) -> {
-      if (next.due) {
-        next.envelope
-            .setStamp(check.stamp())
-            .setChecking(!check.hasPassed())
-            .setWitnessed(check.witnessed(to))
-            .setDiskFull(log.isNearlyFull());
+      if (next.due && check.mayShowStamp()) {
+        next.envelope.setStamp(check.stamp()).setDiskFull(log.isNearlyFull());
         env.rpc().send(to, ENVELOPE, next.envelope.build());
       }
     });

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +65,7 @@ final class SharedLog {
   private long writtenPosition;
 
   private final TreeMap<Long, List<Runnable>> waiters = new TreeMap<>();
+  private LongConsumer onDurable = _ -> {};
   private boolean writing;
   private boolean failing;
   private long freeBytes;
@@ -233,6 +235,7 @@ final class SharedLog {
     notePosition(frame);
     fsyncs.increment();
     durable = batch;
+    onDurable.accept(batch);
     freeBytes = free;
     failing = false;
     writing = false;
@@ -240,6 +243,11 @@ final class SharedLog {
     while (!waiters.isEmpty() && waiters.firstKey() <= batch) {
       waiters.pollFirstEntry().getValue().forEach(Runnable::run);
     }
+  }
+
+  /** Tells of each fsynced batch, before anything that depends on it runs. */
+  void onDurable(LongConsumer listener) {
+    onDurable = listener;
   }
 
   boolean isDurable(long batch) {

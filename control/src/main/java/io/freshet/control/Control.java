@@ -53,7 +53,13 @@ public final class Control {
     new ControlServer(env, seat, cluster, () -> heads.get()).start();
     heartbeats =
         new Heartbeats(
-            env, local, link, node, cluster.configuration(), new KeeperService(env).incarnation());
+            env,
+            local,
+            link,
+            node,
+            cluster.configuration(),
+            new KeeperService(env).incarnation(),
+            consensus::problems);
     cuts = new QuorumCuts(env);
     cuts.follow(local.latest().epochs());
     local.onChange(() -> cuts.follow(local.latest().epochs()));

@@ -21,6 +21,18 @@ public interface Disk {
     void close();
   }
 
+  /**
+   * A few bytes outside the data folder, which outlast a process but not its machine. No copy of a
+   * disk includes them. Calls neither block nor fail, and a machine may keep no notes at all.
+   */
+  interface Note {
+    /** What was last written on this machine since it booted; empty if nothing was. */
+    byte[] read();
+
+    /** Every content of one note must have the same length. */
+    void write(byte[] content);
+  }
+
   /** Creates an empty file, in place of any of that name. */
   AppendFile create(String name);
 
@@ -44,6 +56,6 @@ public interface Disk {
 
   long freeBytes();
 
-  /** Stays the same across restarts, but is another in a copy that was made file by file. */
-  long birthmark();
+  /** The note of this name in the machine's memory. Call it once for a name. */
+  Note note(String name);
 }

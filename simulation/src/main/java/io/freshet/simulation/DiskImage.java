@@ -9,14 +9,11 @@ public final class DiskImage {
   final NavigableMap<String, FileContent> files = new TreeMap<>();
   final NavigableMap<String, StoreContent> stores = new TreeMap<>();
 
-  long birthmark;
-
   DiskImage() {}
 
   /** A separate image that holds what a power cut would leave of this one. */
   DiskImage afterPowerLoss(RandomGenerator random) {
     DiskImage left = new DiskImage();
-    left.birthmark = birthmark;
     files.forEach((name, file) -> left.files.compute(name, (_, _) -> file.afterPowerLoss(random)));
     stores.forEach((name, store) -> left.stores.put(name, store.afterCrash(random)));
     return left;

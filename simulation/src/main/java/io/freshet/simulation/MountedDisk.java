@@ -123,8 +123,20 @@ final class MountedDisk implements Disk {
   }
 
   @Override
-  public long birthmark() {
-    return image.birthmark;
+  public Note note(String name) {
+    return new Note() {
+      @Override
+      public byte[] read() {
+        return device.notes().getOrDefault(name, new byte[0]);
+      }
+
+      @Override
+      public void write(byte[] content) {
+        if (mounted) {
+          device.notes().put(name, content);
+        }
+      }
+    };
   }
 
   void unmount() {

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Disk;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public final class SimulatedDisk {
 
   private final RandomGenerator random;
   private final Runnable cutPower;
+  private final Map<String, byte[]> notes = new HashMap<>();
   private DiskImage image = new DiskImage();
   private @Nullable MountedDisk mounted;
   private Duration latency = HEALTHY_LATENCY;
@@ -65,10 +68,11 @@ public final class SimulatedDisk {
     image = copy.afterPowerLoss(random);
   }
 
-  /** As {@link #restore}, but file by file, which gives the disk another birthmark. */
+  /** As {@link #restore}, but file by file on a machine that stays up, and so keeps its notes. */
   public void restoreFiles(DiskImage copy) {
+    Map<String, byte[]> kept = Map.copyOf(notes);
     restore(copy);
-    image.birthmark = random.nextLong();
+    notes.putAll(kept);
   }
 
   /** Crashes the node, and swaps its disk for an empty one. */
@@ -109,8 +113,13 @@ public final class SimulatedDisk {
     return mounted;
   }
 
+  Map<String, byte[]> notes() {
+    return notes;
+  }
+
   void losePower() {
     unmount();
+    notes.clear();
     image = image.afterPowerLoss(random);
   }
 

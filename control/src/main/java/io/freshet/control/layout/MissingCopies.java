@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Names the copies that are placed on live nodes, but cannot do their work yet. */
+/**
+ * Names the copies that are placed on live nodes, but cannot do their work yet, after the reasons
+ * that the nodes give.
+ */
 public final class MissingCopies {
   private static final int MAX_LINES = 50;
 
@@ -28,6 +31,7 @@ public final class MissingCopies {
     Map<Integer, GroupMembers> led = new HashMap<>();
     new TreeMap<>(heartbeats).values().forEach(beat -> led.putAll(beat.getLedMap()));
     List<String> missing = new ArrayList<>();
+    new TreeMap<>(heartbeats).values().forEach(beat -> missing.addAll(beat.getProblemsList()));
     for (String node : layout.controllers().getWantedList()) {
       if (layout.isAlive(node) && !controllers.getVotersList().contains(node)) {
         missing.add("the control group's copy on " + node + " has not caught up");
@@ -56,7 +60,7 @@ public final class MissingCopies {
         }
       }
     }
-    return missing.stream().limit(MAX_LINES).toList();
+    return missing.stream().distinct().limit(MAX_LINES).toList();
   }
 
   private static Heartbeat last(Map<String, Heartbeat> heartbeats, String node) {

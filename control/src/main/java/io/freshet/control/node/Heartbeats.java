@@ -14,12 +14,14 @@ import io.freshet.control.wire.ShardReport;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ public final class Heartbeats {
   private final Member self;
   private final ByteString firstConfiguration;
   private final long incarnation;
+  private final Supplier<List<String>> problems;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
   private final Map<Integer, ShardReport> reports = new TreeMap<>();
   private final Set<Integer> searchReady = new TreeSet<>();
@@ -48,7 +51,9 @@ public final class Heartbeats {
       LeaderLink link,
       NodeSettings settings,
       @Nullable Configuration first,
-      long incarnation) {
+      long incarnation,
+      Supplier<List<String>> problems) {
+    this.problems = problems;
     this.incarnation = incarnation;
     this.env = env;
     this.local = local;
@@ -142,6 +147,7 @@ public final class Heartbeats {
                 .putAllShardReports(reports)
                 .addAllSearchReady(searchReady)
                 .addAllStagingReady(stagingReady)
+                .addAllProblems(problems.get())
                 .setLeaving(local.hasLeft())
                 .setIncarnation(incarnation)
                 .setFirstConfiguration(

@@ -13,10 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A data folder on a real file system. Names that start with a dot are its own. */
@@ -26,6 +25,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path root;
   private final FolderClaim claim;
   private final RocksStores stores;
+  private final List<MemoryNote> notes = new CopyOnWriteArrayList<>();
 
   private FileDisk(Path root, FolderClaim claim, RocksStores stores) {
     this.root = root;
@@ -151,18 +151,18 @@ public final class FileDisk implements Disk, AutoCloseable {
     return root.toFile().getUsableSpace();
   }
 
-  /** When the format file, which is written once, last changed. No copying tool can set that. */
   @Override
-  public long birthmark() {
-    Path file = root.resolve(FolderClaim.FORMAT_FILE);
-    return Io.call("inspect", file, () -> (FileTime) Files.getAttribute(file, "unix:ctime"))
-        .to(TimeUnit.NANOSECONDS);
+  public Note note(String name) {
+    MemoryNote note = MemoryNote.open(name);
+    notes.add(note);
+    return note;
   }
 
   /** Closes the stores that are still open, and frees the folder for another node. */
   @Override
   public void close() {
     stores.close();
+    notes.forEach(MemoryNote::close);
     Io.run("unlock", root, claim::close);
   }
 

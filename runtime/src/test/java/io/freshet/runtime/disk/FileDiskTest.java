@@ -11,15 +11,15 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -47,22 +47,15 @@ class FileDiskTest {
   }
 
   @Test
-  void birthmarkOutlivesTheNodeButNotACopy(@TempDir Path other) throws IOException {
-    long birthmark = disk.birthmark();
+  @EnabledOnOs(OS.LINUX)
+  void noteOutlivesTheNodeAndIsNoPartOfItsFolder(@TempDir Path other) {
+    Disk.Note note = disk.note("FileDiskTest");
+    note.write(bytes(1));
+    note.write(bytes(2));
     close();
-    open();
-    assertThat(disk.birthmark()).isEqualTo(birthmark);
-    // A file system's clock moves in steps, so the copy is made until one has passed.
-    Path format = other.resolve(FolderClaim.FORMAT_FILE);
-    do {
-      Files.copy(
-          folder.resolve(FolderClaim.FORMAT_FILE),
-          format,
-          StandardCopyOption.COPY_ATTRIBUTES,
-          StandardCopyOption.REPLACE_EXISTING);
-    } while (Files.getLastModifiedTime(other).to(TimeUnit.NANOSECONDS) <= birthmark);
-    try (FileDisk copy = FileDisk.open(other, MEMORY)) {
-      assertThat(copy.birthmark()).isNotEqualTo(birthmark);
+    try (FileDisk another = FileDisk.open(other, MEMORY)) {
+      assertThat(another.note("FileDiskTest").read()).containsExactly(2);
+      assertThat(another.note("never written").read()).isEmpty();
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The parts of a node that routes call. */
 public record Backend(
@@ -73,6 +74,12 @@ public record Backend(
         map.shards().stream()
             .map(placement -> attempt(staging.status(placement.shard())))
             .toList());
+  }
+
+  /** Reads this node's consensus on its loop, as an {@link #attempt}. Any thread may call. */
+  public <T> CompletableFuture<Optional<T>> askConsensus(Function<Consensus, T> question) {
+    return attempt(
+        CompletableFuture.supplyAsync(() -> question.apply(consensus), environment.loop()));
   }
 
   /** The result, or nothing if the future fails or takes over two seconds. */

@@ -75,13 +75,14 @@ record ClusterStatus(
    */
   record Freshness(long unservedMs, long owed, long owedMs) {}
 
-  static ClusterStatus notJoined(NodeRoutes.Usage self, ControlStatus control) {
+  static ClusterStatus notJoined(
+      NodeRoutes.Usage self, ControlStatus control, List<String> ownProblems) {
     String why =
         control.problem() == null ? "this node has not joined its cluster yet" : control.problem();
     return new ClusterStatus(
         false,
         true,
-        List.of(why),
+        Stream.concat(ownProblems.stream(), Stream.of(why)).toList(),
         "",
         0,
         0,
@@ -100,6 +101,7 @@ record ClusterStatus(
       ClusterMap map,
       ControlStatus control,
       Splitting splitting,
+      List<String> ownProblems,
       List<String> missingCopies,
       List<Optional<Staging.ShardStatus>> statuses,
       @Nullable List<SourceStatus> sources,
@@ -118,6 +120,7 @@ record ClusterStatus(
             .toList();
     List<String> problems =
         Stream.of(
+                ownProblems,
                 Stream.ofNullable(control.problem()).toList(),
                 placementProblems(map, shards),
                 answered.stream()
@@ -129,6 +132,7 @@ record ClusterStatus(
                 sourceProblems(sources),
                 missingCopies)
             .flatMap(List::stream)
+            .distinct()
             .limit(MAX_PROBLEMS)
             .toList();
     return new ClusterStatus(

@@ -1,7 +1,6 @@
 package io.freshet.server.routes.status;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.server.http.Call;
@@ -32,8 +31,13 @@ public final class StatusRoutes {
     ClusterMap map = backend.view().map();
     NodeRoutes.Usage self = NodeRoutes.Usage.of(backend.environment());
     ControlStatus control = backend.admin().status();
+    var own =
+        backend
+            .askConsensus(Consensus::problems)
+            .thenApply(found -> found.orElse(List.of("node " + self.id() + " is stalled")));
     if (map == null) {
-      return completedFuture(Reply.value(ClusterStatus.notJoined(self, control)));
+      return own.thenApply(
+          problems -> Reply.value(ClusterStatus.notJoined(self, control, problems)));
     }
     var shards = backend.shardStatuses(map);
     var splitting = Splitting.of(backend, map, control, shards);
@@ -48,7 +52,7 @@ public final class StatusRoutes {
                 backend.audits().problems(),
                 (missing, damaged) ->
                     Stream.of(warmUp.problems(), missing, damaged).flatMap(List::stream).toList());
-    return CompletableFuture.allOf(splitting, copies, shards, sources, audits)
+    return CompletableFuture.allOf(own, splitting, copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->
                 Reply.value(
@@ -57,6 +61,7 @@ public final class StatusRoutes {
                         map,
                         control,
                         splitting.join(),
+                        own.join(),
                         copies.join(),
                         shards.join(),
                         sources.join().orElse(null),

@@ -1,0 +1,35 @@
+package io.freshet.consensus;
+
+import io.freshet.consensus.wire.DiskState;
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.Environment;
+import java.nio.ByteBuffer;
+
+/**
+ * Lets a process that has merely restarted prove that its disk is the one that last ran on this
+ * machine, and has lost nothing since. The machine's memory holds the disk's identity, its tenure,
+ * and the number of the last batch of the log on which anything may depend.
+ */
+final class DiskProof {
+  private static final int BYTES = 3 * Long.BYTES;
+
+  private final Disk.Note note;
+
+  DiskProof(Environment env) {
+    this.note = env.disk().note("disk-proof-v1 " + env.self().address());
+  }
+
+  /** Whether a log that has just been recovered is current. */
+  boolean holdsFor(SharedLog log) {
+    DiskState disk = log.disk();
+    ByteBuffer noted = ByteBuffer.wrap(note.read());
+    return noted.remaining() == BYTES
+        && noted.getLong() == disk.getDisk()
+        && noted.getLong() == disk.getTenure()
+        && log.isDurable(noted.getLong());
+  }
+
+  void renew(long disk, long tenure, long batch) {
+    note.write(ByteBuffer.allocate(BYTES).putLong(disk).putLong(tenure).putLong(batch).array());
+  }
+}

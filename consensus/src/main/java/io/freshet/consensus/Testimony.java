@@ -1,0 +1,100 @@
+package io.freshet.consensus;
+
+import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.consensus.wire.LogEnd;
+import io.freshet.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What the witnesses that confirmed this disk said of their own logs.
+ *
+ * <p>A witness that crashed may have forgotten the last stamps that it saw, but not the entries
+ * that came with them. So until a replica's log has reached a witness's, it acts as if it held that
+ * log: it backs no candidate with a shorter one, and follows no leader from before its last entry.
+ */
+final class Testimony {
+  private static final Comparator<LogEnd> BY_REACH =
+      Comparator.comparingInt(LogEnd::getTerm).thenComparingLong(LogEnd::getIndex);
+
+  private final SharedLog log;
+
+  /** For each witness that has answered, the ends that this node's logs have yet to reach. */
+  private final Map<NodeId, List<LogEnd>> unreached = new TreeMap<>();
+
+  Testimony(SharedLog log) {
+    this.log = log;
+  }
+
+  boolean isFrom(NodeId witness) {
+    return unreached.containsKey(witness);
+  }
+
+  void add(NodeId witness, List<LogEnd> ends) {
+    unreached.put(witness, new ArrayList<>(ends));
+    review();
+  }
+
+  /**
+   * Takes a witness's later word where it asks for less. Both logs hold all that was committed, and
+   * the earlier one may have ended in entries that nobody has any longer.
+   */
+  void amend(NodeId witness, List<LogEnd> ends) {
+    List<LogEnd> lower = new ArrayList<>();
+    for (LogEnd earlier : unreached.getOrDefault(witness, List.of())) {
+      ends.stream()
+          .filter(end -> end.getGroup().equals(earlier.getGroup()))
+          .forEach(end -> lower.add(BY_REACH.compare(end, earlier) < 0 ? end : earlier));
+    }
+    add(witness, lower);
+  }
+
+  /** Drops the ends that have been reached, and binds the groups to the rest. */
+  void review() {
+    unreached.values().forEach(ends -> ends.removeIf(this::isReached));
+    log.groups().forEach(StoredGroup::forgetWitnessedEnd);
+    ends().forEach(end -> log.group(end.getGroup()).witnessed(end));
+  }
+
+  private boolean isReached(LogEnd end) {
+    return log.groups().stream()
+        .map(StoredGroup::end)
+        .noneMatch(own ->
+            own.getGroup().equals(end.getGroup())
+                && own.getHistory() == end.getHistory()
+                && BY_REACH.compare(own, end) < 0);
+  }
+
+  void clear() {
+    unreached.clear();
+    review();
+  }
+
+  boolean isSettled() {
+    return ends().findAny().isEmpty();
+  }
+
+  /** Whether a message is a leader's, from a term that a witness has seen to be over. */
+  boolean outdates(GroupMessage message) {
+    return (message.hasAppend() || message.hasPing())
+        && ends()
+            .anyMatch(end ->
+                end.getGroup().equals(message.getGroup()) && end.getTerm() > message.getTerm());
+  }
+
+  /** The witnesses whose log is ahead of this node's in one of these groups. */
+  Stream<NodeId> ahead(Predicate<String> groups) {
+    return unreached.entrySet().stream()
+        .filter(said -> said.getValue().stream().map(LogEnd::getGroup).anyMatch(groups))
+        .map(Map.Entry::getKey);
+  }
+
+  private Stream<LogEnd> ends() {
+    return unreached.values().stream().flatMap(List::stream);
+  }
+}
