@@ -16,12 +16,18 @@ import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's part in the cluster. Make one for each node, and make and use it on the loop. */
 public final class Control {
+  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
+  private static final Duration COMPLAINT_PERIOD = Duration.ofSeconds(10);
+
   private final Environment env;
   private final Consensus consensus;
   private final LocalLayout local;
@@ -65,6 +71,15 @@ public final class Control {
     local.onChange(() -> cuts.follow(local.latest().epochs()));
     metadata = new MetadataClient(env, link);
     admin = new AdminClient(env, local, link, seat, validator);
+    env.loop().repeat(COMPLAINT_PERIOD, this::complainUntilJoined);
+  }
+
+  /** Until then the node can check no API key, so its log is the only place to say why. */
+  private void complainUntilJoined() {
+    String problem = local.latest().exists() ? null : admin.status().problem();
+    if (problem != null) {
+      LOG.warn("This node has not joined a cluster: {}", problem);
+    }
   }
 
   public ClusterView view() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -141,6 +142,33 @@ class HealingTest {
         .allSatisfy(node -> assertThat(node.shards().local()).hasSize(3));
     cluster.assertReplicasMatchPlacement();
     assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+
+  @Test
+  void aDrainOutlastsRestartsUntilItIsTakenBack() {
+    TestCluster cluster = TestCluster.of(1, 4);
+    NodeId drained = new NodeId("n3");
+    Admin admin = cluster.control("n0").admin();
+    cluster.world.await(admin.drain(drained));
+    cluster.settle();
+
+    for (boolean wiped : List.of(false, true)) {
+      cluster.world.node(drained).kill();
+      cluster.world.runUntil(() -> !cluster.map().nodes().containsKey(drained));
+      if (wiped) {
+        cluster.world.node(drained).disk().wipe();
+      }
+      cluster.restart("n3");
+      cluster.world.runFor(Duration.ofSeconds(30));
+      assertThat(cluster.map().nodes().get(drained).draining()).isTrue();
+      assertThat(holders(cluster.map())).doesNotContain("n3");
+    }
+
+    cluster.world.node(drained).kill();
+    cluster.world.runUntil(() -> !cluster.map().nodes().containsKey(drained));
+    cluster.world.await(admin.undrain(drained));
+    cluster.restart("n3");
+    cluster.world.runUntil(() -> holders(cluster.map()).contains("n3"));
   }
 
   @Test

@@ -123,10 +123,7 @@ final class Roster {
         return;
       }
       Member member =
-          described.toBuilder()
-              .setAlive(contact.alive)
-              .setDraining(known != null && known.getDraining())
-              .build();
+          described.toBuilder().setAlive(contact.alive).setDraining(layout.isDrained(node)).build();
       if (!member.equals(known)) {
         news.addMembers(member);
       }
@@ -136,7 +133,10 @@ final class Roster {
         news.setConfiguration(contact.last.getFirstConfiguration());
       }
     });
-    return news.addAllForgotten(forgettable(layout)).build();
+    news.addAllForgotten(forgettable(layout));
+    return layout
+        .retire(news, news.getMembersList().stream().map(Member::getAddress).toList())
+        .build();
   }
 
   /** Dead members that hold nothing, and were drained or have been away for very long. */

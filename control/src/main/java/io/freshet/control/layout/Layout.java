@@ -12,6 +12,7 @@ import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Policy;
+import io.freshet.control.wire.Retired;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Split;
 import io.freshet.control.wire.StoredLayout;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 0 for a node that has not joined
  * @param configuration encoded; empty until the first is applied
+ * @param retired the nodes that were forgotten while drained
  * @param shards empty until the first placement
  * @param epochs who keeps the cut, by range of shards
  */
@@ -43,6 +45,7 @@ public record Layout(
     ByteString configuration,
     Connectors connectors,
     NavigableMap<String, Member> members,
+    Retired retired,
     List<Shard> shards,
     List<Epoch> epochs) {
   public static final Layout NONE =
@@ -54,8 +57,10 @@ public record Layout(
           ByteString.EMPTY,
           Connectors.getDefaultInstance(),
           Collections.emptyNavigableMap(),
+          Retired.getDefaultInstance(),
           List.of(),
           List.of());
+  private static final int MAX_RETIRED = 2000;
   private static final int FORMAT = 1;
 
   /** Release 0.1.0 would send items to the wrong shards, so it must not read such a layout. */
@@ -88,6 +93,7 @@ public record Layout(
         delta.hasConfiguration() ? delta.getConfiguration() : base.configuration,
         delta.hasConnectors() ? delta.getConnectors() : base.connectors,
         base.membersWith(delta),
+        delta.hasRetired() ? delta.getRetired() : base.retired,
         replaced(base.shards, delta.getShardsList(), Shard::getNumber, shard -> shard),
         replaced(base.epochs, delta.getEpochsList(), Epoch::getRange, epoch -> epoch));
   }
@@ -129,6 +135,7 @@ public record Layout(
         .setConfiguration(configuration)
         .setConnectors(connectors)
         .addAllMembers(members.values())
+        .setRetired(retired)
         .addAllShards(shards)
         .addAllEpochs(epochs)
         .build();
@@ -152,6 +159,24 @@ public record Layout(
   public boolean isAlive(String node) {
     Member member = members.get(node);
     return member != null && member.getAlive();
+  }
+
+  /** Whether a node has been drained, be it a member or forgotten since. */
+  public boolean isDrained(String node) {
+    Member member = members.get(node);
+    return member == null ? retired.getNodesList().contains(node) : member.getDraining();
+  }
+
+  /** Makes a delta retire the drained nodes that it forgets, and strike off those that return. */
+  public Delta.Builder retire(Delta.Builder delta, Collection<String> returned) {
+    List<String> nodes = new ArrayList<>(retired.getNodesList());
+    nodes.removeAll(returned);
+    delta.getForgottenList().stream().filter(this::isDrained).forEach(nodes::add);
+    return nodes.equals(retired.getNodesList())
+        ? delta
+        : delta.setRetired(
+            Retired.newBuilder()
+                .addAllNodes(nodes.subList(Math.max(0, nodes.size() - MAX_RETIRED), nodes.size())));
   }
 
   /** The live members that can be given work of this kind, by address. */

@@ -184,6 +184,9 @@ public final class AdminClient implements Admin {
 
   private static Delta.Builder draining(Layout layout, NodeId node, boolean draining) {
     Member member = layout.members().get(node.address());
+    if (member == null && layout.isDrained(node.address())) {
+      return draining ? layout.change() : layout.retire(layout.change(), List.of(node.address()));
+    }
     if (member == null) {
       throw new InvalidInputException(
           Names.unknown("node", node.address(), layout.members().keySet()));
