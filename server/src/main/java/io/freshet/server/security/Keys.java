@@ -26,7 +26,8 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A request is checked against a copy at most {@link #MAX_AGE} old, so a revocation takes no
  * longer. A busy node refreshes its copy ahead of that, and an idle one now and then. While the
- * control group cannot be reached, the last copy stands, also after a restart.
+ * control group cannot be reached, the last copy stands, also after a restart. A node that has
+ * never read them accepts none: even the first admin key may have been revoked.
  */
 public final class Keys {
   public static final int MAX_KEYS = 1000;
@@ -42,6 +43,8 @@ public final class Keys {
 
   /** Longer than a read takes to fail, so that a busy node's requests do not wait for each. */
   private static final Duration MAX_AGE_IN_OUTAGE = Duration.ofSeconds(30);
+
+  private static final Duration RETRY = Duration.ofMillis(250);
 
   private static final String PREFIX = "keys/v1/";
 
@@ -63,13 +66,23 @@ public final class Keys {
         new Stored(
             new Grant(FIRST_ADMIN, Set.of(Permission.ADMIN), Set.of()), firstAdminDigest, false);
     saved = new SavedKeys(environment, firstAdminDigest);
-    copy =
-        new Copy(
-            saved.read().orElse(Map.of(firstAdminDigest, firstAdmin.grant())),
-            loop.nanoTime() - MAX_AGE.toNanos(),
-            true);
+    copy = new Copy(saved.read(firstAdmin.grant()), loop.nanoTime() - MAX_AGE.toNanos(), true);
     refresh = completedFuture(copy);
-    loop.execute(() -> loop.repeat(IDLE_REFRESH, this::refresh));
+    loop.execute(() -> {
+      // So that an outage soon after the first start finds keys saved.
+      loop.schedule(MAX_AGE, this::refresh);
+      loop.repeat(IDLE_REFRESH, this::refresh);
+      loop.repeat(RETRY, this::retry);
+    });
+  }
+
+  /**
+   * Ends the use of a doubtful copy as soon as the control group answers, with no request's help.
+   */
+  private void retry() {
+    if (!copy.reachable()) {
+      refresh();
+    }
   }
 
   /** What the key may do; empty if it is unknown or revoked. Fails if that cannot be told. */

@@ -5,7 +5,6 @@ import io.freshet.runtime.Disk;
 import io.freshet.runtime.Environment;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,16 +34,23 @@ final class SavedKeys {
     this.firstAdminDigest = firstAdminDigest;
   }
 
-  /** The keys by digest; empty if none were saved under the present credentials. It blocks. */
-  Optional<Map<String, Grant>> read() {
+  /**
+   * The keys by digest, or none for a new folder. Whoever changes a node's credentials gets only
+   * their first admin key, which is the way back in when every key is lost. It blocks.
+   */
+  Map<String, Grant> read(Grant firstAdmin) {
+    byte[] json = disk.read(FILE);
+    if (json == null) {
+      return Map.of();
+    }
     try {
-      return Optional.ofNullable(disk.read(FILE))
-          .map(json -> Json.MAPPER.readValue(json, Content.class))
-          .filter(content -> firstAdminDigest.equals(content.firstAdminDigest()))
-          .map(Content::byDigest);
+      Content content = Json.MAPPER.readValue(json, Content.class);
+      return firstAdminDigest.equals(content.firstAdminDigest())
+          ? content.byDigest()
+          : Map.of(firstAdminDigest, firstAdmin);
     } catch (JacksonException e) {
       LOG.warn("{} is damaged, so no key works until the control group has been reached", FILE);
-      return Optional.of(Map.of());
+      return Map.of();
     }
   }
 

@@ -137,6 +137,33 @@ class KeysTest {
     assertThat(restarted.check(renewed).join()).isPresent();
   }
 
+  @Test
+  void nodeWithANewFolderAcceptsNoKeyUntilItHasReadThem() {
+    String secret = here.create(OPERATOR).join();
+    here.revoke("admin").join();
+    metadata.down = true;
+    Keys fresh = start("fresh", ADMIN);
+    assertThatThrownBy(() -> fresh.check(ADMIN).join())
+        .hasCauseInstanceOf(UnavailableException.class);
+    metadata.down = false;
+    world.runFor(Duration.ofMillis(100));
+    assertThat(world.await(fresh.check(ADMIN))).isEmpty();
+    assertThat(world.await(fresh.check(secret))).contains(OPERATOR);
+  }
+
+  @Test
+  void idleNodeDropsARevokedKeyAsSoonAsAnOutageEnds() {
+    String secret = here.create(READER).join();
+    elsewhere.check(secret).join();
+    metadata.down = true;
+    world.runFor(Keys.MAX_AGE);
+    elsewhere.check(secret).join();
+    metadata.down = false;
+    here.revoke("site").join();
+    world.runFor(Duration.ofMillis(500));
+    assertThat(world.await(elsewhere.check(secret))).isEmpty();
+  }
+
   private Keys start(String node, String firstAdminKey) {
     return new Keys(world.node(node).restart(), metadata, Secrets.digest(firstAdminKey));
   }
