@@ -171,8 +171,8 @@ final class StoredGroup {
   }
 
   /**
-   * Whether these nodes could have acknowledged an entry among themselves. The library commits with
-   * half of an even number of voters, unless there are two.
+   * Whether these nodes could have acknowledged an entry among themselves. Half of four or more
+   * voters could: they are a majority of the group without one of the others, and may commit that.
    */
   boolean isQuorum(Predicate<NodeId> among) {
     List<Endpoint> voters = latestMembership().getVotersList();

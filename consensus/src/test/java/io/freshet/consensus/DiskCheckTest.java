@@ -196,11 +196,12 @@ class DiskCheckTest {
   }
 
   @Test
-  void restartedNodeAndOneOtherAreAMajorityWhileTheThirdStaysDown() {
+  void restartedProcessAndOneOtherAreAMajorityWhileTheThirdStaysDown() {
     cluster.node(a).crash();
     for (NodeId restarted : List.of(b, c, b)) {
       cluster.write(1);
       cluster.world.runFor(ofSeconds(2));
+      cluster.node(restarted).kill();
       cluster.start(restarted);
     }
     cluster.write(1);
