@@ -8,6 +8,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
@@ -34,18 +35,19 @@ public final class RecordBuilder {
    */
   public ItemRecord build(ItemId id, Row row) {
     if (row.isDeleted()) {
-      return new ItemRecord(id, Visibility.DELETED, row);
+      return new ItemRecord(id, Visibility.DELETED, row.bare());
     }
     Row converted = converted(row);
     Row served = converted;
     for (Cell cell : row.owedCells()) {
       // A value older than the one announced never leaves the assembler.
       GroupSpec group = configuration.group(cell.group());
-      if (group == null || !group.serveStale()) {
-        served =
-            served.with(
-                new Cell(cell.group(), cell.changedAt(), null, cell.owed(), false, 0, null));
-      }
+      Version pending = cell.highestShown();
+      served =
+          served.with(
+              group != null && group.serveStale()
+                  ? converted.cell(cell.group()).withOwed(pending)
+                  : new Cell(cell.group(), cell.changedAt(), null, pending, false, 0, null));
     }
     return new ItemRecord(
         id,
@@ -73,6 +75,9 @@ public final class RecordBuilder {
   private @Nullable String whyConvertedIsHidden(Row row) {
     for (GroupSpec group : deciding) {
       Cell cell = row.cell(group.id());
+      if (cell.isWithdrawn() && group.id() == configuration.owner()) {
+        return "it is withdrawn: the source of " + group.name() + " was found to lack it";
+      }
       if (cell.version() == null && isNeeded(group)) {
         return "it has no value for " + group.name() + " yet";
       }

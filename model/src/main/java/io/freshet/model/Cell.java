@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
  * What a row holds for one group.
  *
  * @param changedAt the sequence of the cell's last change of any kind
- * @param version the stored value's version, or null if there is no value yet
- * @param owed a version that was announced and is not stored yet; always above {@code version}
+ * @param version the version at which the value is served, or null if there is no value. It rises
+ *     whenever the value changes, so it may be above {@link #sourceVersion}
+ * @param owed a version that was announced and is not stored yet; always above {@link
+ *     #sourceVersion}
  * @param bulk whether a bulk job wrote the stored value, or bulk work made the cell owed
  * @param precedence for a group numbered by staging, the lowest as-of fence that may replace the
- *     value; for a linked one, the sequence of its parent's change
+ *     value; for a linked one, the sequence of its parent's change; for any other, 0 or the lowest
+ *     fence of a correction that may replace it
  * @param fields the value; null if there is none, or if it is large and was left out
  */
 public record Cell(
@@ -21,7 +24,8 @@ public record Cell(
     @Nullable Version owed,
     boolean bulk,
     long precedence,
-    @Nullable Fields fields) {
+    @Nullable Fields fields,
+    Marks marks) {
   /** Values above this size are stored apart from their row, and travel only when they change. */
   public static final int MAX_INLINE_BYTES = 40;
 
@@ -31,6 +35,18 @@ public record Cell(
   static final int HAS_PRECEDENCE = 8;
   static final int HAS_FIELDS = 16;
   static final int HAS_LARGE_FIELDS = 32;
+  static final int HAS_MARKS = 64;
+
+  public Cell(
+      int group,
+      long changedAt,
+      @Nullable Version version,
+      @Nullable Version owed,
+      boolean bulk,
+      long precedence,
+      @Nullable Fields fields) {
+    this(group, changedAt, version, owed, bulk, precedence, fields, Marks.NONE);
+  }
 
   /** The cell of a group that was never written. */
   public static Cell absent(int group) {
@@ -42,9 +58,24 @@ public record Cell(
     return version != null && fields == null;
   }
 
-  /** The owed version if there is one, else the stored one. */
+  /** The version that the source gave the value: the one to compare with the source's own. */
+  public @Nullable Version sourceVersion() {
+    return version != null && marks.given() != null ? marks.given() : version;
+  }
+
+  /** The owed version if there is one, else the source's version of the value. */
   public @Nullable Version latest() {
-    return owed != null ? owed : version;
+    return owed != null ? owed : sourceVersion();
+  }
+
+  /** The highest version that a query may have seen, of this item or a deleted one with its id. */
+  public @Nullable Version highestShown() {
+    return Version.max(Version.max(version, owed), marks.shown());
+  }
+
+  /** Whether the source was found to lack the row. In the owner's cell, this hides the item. */
+  public boolean isWithdrawn() {
+    return marks.withdrawnAt() != 0;
   }
 
   /**
@@ -59,7 +90,20 @@ public record Cell(
   }
 
   public Cell withFields(@Nullable Fields value) {
-    return new Cell(group, changedAt, version, owed, bulk, precedence, value);
+    return new Cell(group, changedAt, version, owed, bulk, precedence, value, marks);
+  }
+
+  public Cell withOwed(@Nullable Version debt) {
+    return new Cell(group, changedAt, version, debt, bulk, precedence, fields, marks);
+  }
+
+  public Cell withMarks(Marks other) {
+    return new Cell(group, changedAt, version, owed, bulk, precedence, fields, other);
+  }
+
+  /** The same cell, as changed at a sequence. */
+  public Cell at(long sequence) {
+    return new Cell(group, sequence, version, owed, bulk, precedence, fields, marks);
   }
 
   /** Writes the cell without its group. {@link Row} peeks at the first two values. */
@@ -71,7 +115,8 @@ public record Cell(
             | (bulk ? BULK : 0)
             | (precedence != 0 ? HAS_PRECEDENCE : 0)
             | (fields != null ? HAS_FIELDS : 0)
-            | (carriesLargeValue() ? HAS_LARGE_FIELDS : 0));
+            | (carriesLargeValue() ? HAS_LARGE_FIELDS : 0)
+            | (marks.isEmpty() ? 0 : HAS_MARKS));
     if (version != null) {
       version.writeTo(out);
     }
@@ -80,6 +125,9 @@ public record Cell(
     }
     if (precedence != 0) {
       out.varint(precedence);
+    }
+    if (!marks.isEmpty()) {
+      marks.writeTo(out);
     }
     if (fields != null) {
       out.sized(fields.bytes());
@@ -93,6 +141,7 @@ public record Cell(
         + (version == null ? 0 : version.encodedBytes())
         + (owed == null ? 0 : owed.encodedBytes())
         + (precedence == 0 ? 0 : ByteWriter.varintBytes(precedence))
+        + (marks.isEmpty() ? 0 : marks.encodedBytes())
         + (fields == null
             ? 0
             : ByteWriter.varintBytes(fields.bytes().length) + fields.bytes().length);
@@ -109,13 +158,12 @@ public record Cell(
   private static Cell read(int group, ByteReader in, int ignoredFlags) {
     long changedAt = in.varint();
     int flags = in.varint32() & ~ignoredFlags;
+    Version version = (flags & HAS_VERSION) != 0 ? Version.readFrom(in) : null;
+    Version owed = (flags & HAS_OWED) != 0 ? Version.readFrom(in) : null;
+    long precedence = (flags & HAS_PRECEDENCE) != 0 ? in.varint() : 0;
+    Marks marks = (flags & HAS_MARKS) != 0 ? Marks.readFrom(in) : Marks.NONE;
+    Fields fields = (flags & HAS_FIELDS) != 0 ? Fields.wrap(in.sized()) : null;
     return new Cell(
-        group,
-        changedAt,
-        (flags & HAS_VERSION) != 0 ? Version.readFrom(in) : null,
-        (flags & HAS_OWED) != 0 ? Version.readFrom(in) : null,
-        (flags & BULK) != 0,
-        (flags & HAS_PRECEDENCE) != 0 ? in.varint() : 0,
-        (flags & HAS_FIELDS) != 0 ? Fields.wrap(in.sized()) : null);
+        group, changedAt, version, owed, (flags & BULK) != 0, precedence, fields, marks);
   }
 }

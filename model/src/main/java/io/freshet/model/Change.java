@@ -12,17 +12,100 @@ public sealed interface Change {
   /** Names one write of one writer, so that a resend is applied once. */
   record WriterSeq(String writer, long seq) {}
 
+  /** A change that names a version of its group's source. */
+  sealed interface Versioned extends Change {
+    Version version();
+  }
+
+  /** A source's value at one of its versions. */
+  sealed interface Valued extends Versioned {
+    Fields fields();
+  }
+
   /** Replaces a group numbered by its source, or answers a derived group's owed version. */
-  record Put(ItemId id, int group, Version version, Fields fields) implements Change {}
+  record Put(ItemId id, int group, Version version, Fields fields) implements Valued {}
+
+  /**
+   * A put of the owner group that the source states to be a creation. Above a tombstone's version
+   * it starts a new item. Anywhere else, and as a bulk row, it is a plain put.
+   *
+   * @param over the version of a tombstone that an operator overrules, even if it is the higher
+   */
+  record Create(ItemId id, int group, Version version, Fields fields, @Nullable Version over)
+      implements Valued {
+    public Create(ItemId id, int group, Version version, Fields fields) {
+      this(id, group, version, fields, null);
+    }
+  }
+
+  /**
+   * A put of what a read of the source has just found. It also ends an earlier withdrawal at an
+   * equal version.
+   *
+   * @param readAfter a sequence that the item's shard had reached before the read began: that of a
+   *     fence, or of the item's row
+   */
+  record Found(ItemId id, int group, Version version, Fields fields, long readAfter)
+      implements Valued {}
+
+  /**
+   * A put that also replaces a wrong value whose version is the same or higher. As a bulk row it
+   * replaces only a bulk row's value.
+   *
+   * @param fence a sequence of the item's shard; a value written after it is not replaced
+   * @param replaces the source's version of the wrong value; null for any
+   */
+  record Correct(
+      ItemId id, int group, Version version, Fields fields, long fence, @Nullable Version replaces)
+      implements Valued {}
+
+  /**
+   * Says that the source was found to lack the row, though it stated no delete. In the owner group
+   * this hides the item. Any other group is emptied, unless its value hides the item.
+   *
+   * @param examined the {@link Cell#version} that was read before the source was; the change
+   *     applies only if the cell still has it
+   * @param absentAt the source's version at which it lacks the row, if that is known. It settles a
+   *     debt up to that version, and only a higher one serves the row again
+   */
+  record Withdraw(ItemId id, int group, @Nullable Version examined, @Nullable Version absentAt)
+      implements Change {}
+
+  /**
+   * Makes a group owed because an event could not be used, until its source sends a version above
+   * {@code version}, or the event is replayed or released.
+   *
+   * @param stamp names the event's dead letter; positive, and higher for a later one
+   */
+  record Withhold(ItemId id, int group, Version version, long stamp) implements Versioned {}
+
+  /**
+   * A dead letter's change, which an operator sends again. It ends the hold of its own letter and
+   * of no other, and while the group is withheld it wins a tie.
+   */
+  record Replay(Versioned change, long stamp) implements Change {
+    @Override
+    public ItemId id() {
+      return change.id();
+    }
+
+    @Override
+    public int group() {
+      return change.group();
+    }
+  }
+
+  /** Ends the hold of a dead letter that an operator has dropped. */
+  record Release(ItemId id, int group, long stamp) implements Change {}
 
   /**
    * A put in which some values are {@link Fields.Marker#KEEP}. It is a {@code conflict} if the
    * group has no value to keep them from.
    */
-  record Amend(ItemId id, int group, Version version, Fields fields) implements Change {}
+  record Amend(ItemId id, int group, Version version, Fields fields) implements Valued {}
 
   /** Says that the source holds {@code version}, without its value. The group becomes owed. */
-  record Announce(ItemId id, int group, Version version) implements Change {}
+  record Announce(ItemId id, int group, Version version) implements Versioned {}
 
   /** Replaces a group numbered by staging, if it is at {@code expected} (null: never written). */
   record Expect(
@@ -35,8 +118,8 @@ public sealed interface Change {
   /** Sets some fields, removes those that are {@link Fields.Marker#CLEAR}, and keeps the rest. */
   record Patch(ItemId id, int group, Fields fields, WriterSeq once) implements Change {}
 
-  /** Deletes the item for good. */
-  record Delete(ItemId id, int group, Version version) implements Change {}
+  /** Deletes the item for good. Only a source that stated a delete may send one. */
+  record Delete(ItemId id, int group, Version version) implements Versioned {}
 
   /**
    * A bulk row for a group numbered by staging.

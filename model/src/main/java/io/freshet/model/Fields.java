@@ -85,6 +85,30 @@ public final class Fields {
     return toArray(field + 1)[field];
   }
 
+  /** One more than the highest id of a field that has a value. */
+  public int width() {
+    int width = 0;
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      int header = in.varint32();
+      width = (header >>> TAG_BITS) + 1;
+      skip(in, header & ((1 << TAG_BITS) - 1));
+    }
+    return width;
+  }
+
+  private static void skip(ByteReader in, int tag) {
+    switch (tag) {
+      case STRING, VECTOR -> in.skip(in.varint32());
+      case STRINGS -> {
+        for (int left = in.varint32(); left > 0; left--) {
+          in.skip(in.varint32());
+        }
+      }
+      case DOUBLE -> in.fixed64();
+      default -> in.varint();
+    }
+  }
+
   private static void write(ByteWriter out, long field, Object value) {
     switch (value) {
       case String string -> out.varint(field | STRING).string(string);
@@ -169,16 +193,7 @@ public final class Fields {
         }
         places[at] = header & ((1 << TAG_BITS) - 1);
         places[at + 1] = in.position();
-        switch (places[at]) {
-          case STRING, VECTOR -> in.skip(in.varint32());
-          case STRINGS -> {
-            for (int left = in.varint32(); left > 0; left--) {
-              in.skip(in.varint32());
-            }
-          }
-          case DOUBLE -> in.fixed64();
-          default -> in.varint();
-        }
+        skip(in, places[at]);
         places[at + 2] = in.position();
       }
     }

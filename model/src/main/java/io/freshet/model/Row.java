@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * One item's cells, or its tombstone. A row stays encoded, and decodes only the cells asked for.
  *
  * <p>The encoding is the same in memory, on disk and on the wire: the sequence of the last change,
- * whether it is a tombstone, then the delete's version or each cell as (group, length, cell), in
- * the order of the groups.
+ * whether it is a tombstone and if so the delete's version, then each cell as (group, length,
+ * cell), in the order of the groups.
+ *
+ * <p>A tombstone's cells are what binds a new item under its id: floors, and the values of groups
+ * that can hide. They are never served.
  */
 public final class Row {
   /** The row of an item that was never written. */
@@ -32,6 +35,21 @@ public final class Row {
     ByteWriter out = new ByteWriter(32).varint(sequence).varint(1);
     version.writeTo(out);
     return new Row(out.toByteArray());
+  }
+
+  /** The same cells, in a tombstone of this version or, with null, in a living row. */
+  public Row withDeletedAt(@Nullable Version version, long sequence) {
+    ByteWriter out = new ByteWriter(bytes.length + 16).varint(sequence);
+    out.varint(version == null ? 0 : 1);
+    if (version != null) {
+      version.writeTo(out);
+    }
+    return new Row(out.raw(bytes, new Cursor().end, bytes.length).toByteArray());
+  }
+
+  /** This row without its cells. */
+  public Row bare() {
+    return new Row(Arrays.copyOf(bytes, new Cursor().end));
   }
 
   /** The encoding's own array, which the caller must not change. */
@@ -109,7 +127,7 @@ public final class Row {
   /** This row with the cell in place of its group's. */
   public Row with(Cell cell) {
     Cursor at = new Cursor();
-    int firstCell = at.end;
+    int pastSequence = ByteReader.pastVarint(bytes, 0);
     int from = bytes.length;
     int to = bytes.length;
     while (at.next()) {
@@ -123,13 +141,12 @@ public final class Row {
     int cellBytes = cell.encodedBytes();
     int size =
         ByteWriter.varintBytes(sequence)
-            + 1
-            + (from - firstCell)
+            + (from - pastSequence)
             + ByteWriter.varintBytes(cell.group())
             + ByteWriter.varintBytes(cellBytes)
             + cellBytes
             + (bytes.length - to);
-    ByteWriter out = new ByteWriter(size).varint(sequence).varint(0).raw(bytes, firstCell, from);
+    ByteWriter out = new ByteWriter(size).varint(sequence).raw(bytes, pastSequence, from);
     cell.writeTo(out.varint(cell.group()).varint(cellBytes));
     return new Row(out.raw(bytes, to, bytes.length).finish());
   }
@@ -177,7 +194,7 @@ public final class Row {
 
   @Override
   public String toString() {
-    return isDeleted() ? "deleted at " + deletedAt() : cells().toString();
+    return (isDeleted() ? "deleted at " + deletedAt() + " " : "") + cells();
   }
 
   /** Steps over the encoded cells without decoding them. */
@@ -189,7 +206,13 @@ public final class Row {
 
     Cursor() {
       int tombstone = ByteReader.pastVarint(bytes, 0);
-      end = bytes[tombstone] == 1 ? bytes.length : tombstone + 1;
+      end = bytes[tombstone] == 1 ? pastVersion(tombstone + 1) : tombstone + 1;
+    }
+
+    private int pastVersion(int offset) {
+      ByteReader in = new ByteReader(bytes, offset);
+      Version.readFrom(in);
+      return in.position();
     }
 
     boolean next() {

@@ -77,6 +77,11 @@ public final class Version implements Comparable<Version> {
     return new Version(changed);
   }
 
+  /** The higher of the two; the first if they are equal. */
+  public static @Nullable Version max(@Nullable Version one, @Nullable Version other) {
+    return other != null && other.isAfter(one) ? other : one;
+  }
+
   /** Whether this is higher than {@code other}. Every version is higher than none. */
   public boolean isAfter(@Nullable Version other) {
     return other == null || compareTo(other) > 0;

@@ -29,6 +29,7 @@ final class ChangeLine {
     PATCH,
     ANNOUNCE,
     DELETE,
+    CREATE,
     RESTORE,
     WRITER,
     SEQ;
@@ -56,6 +57,7 @@ final class ChangeLine {
   @Nullable Fields fields;
   String writer = "";
   long seq;
+  boolean creates;
   boolean fromBackup;
 
   /** Notes that the line has this key. */
@@ -79,6 +81,9 @@ final class ChangeLine {
       GroupSpec target = take(Key.GROUP, group);
       change =
           target.numberedByStaging() ? unversioned(item, target, asOf) : versioned(item, target);
+      if (change instanceof Change.Put put && unused.remove(Key.CREATE) && creates) {
+        change = create(put, target, configuration);
+      }
     }
     if (!unused.isEmpty()) {
       throw new InvalidInputException(
@@ -99,6 +104,14 @@ final class ChangeLine {
     }
     return new Change.Delete(
         item, configuration.owner(), VersionJson.fromSource(take(Key.VERSION, version)));
+  }
+
+  private static Change create(Change.Put put, GroupSpec target, Configuration configuration) {
+    if (target.id() != configuration.owner()) {
+      throw new InvalidInputException(
+          "only a write to the owner group creates an item, not one to " + target.name());
+    }
+    return new Change.Create(put.id(), put.group(), put.version(), put.fields());
   }
 
   private Change versioned(ItemId item, GroupSpec target) {

@@ -107,6 +107,7 @@ public final class ChangeReader {
             line.version = in.hasToken(JsonToken.VALUE_NULL) ? null : VersionJson.read(in);
         case WRITER -> line.writer = ValueReader.string(in, "a writer's name", MAX_WRITER_BYTES);
         case SEQ -> line.seq = ValueReader.integer(in);
+        case CREATE -> line.creates = ValueReader.flag(in);
         case DELETE -> {
           if (!ValueReader.flag(in)) {
             throw Json.expected("true", in);

@@ -46,12 +46,23 @@ public final class RecordWriter {
     writeGroups(
         out,
         configuration,
-        row,
+        row.isDeleted() ? row.bare() : row,
         (group, cell) -> {
           writeValue(out, group, cell);
+          writeMarks(out, cell);
           writeVersion(out, "owed", cell.owed());
         });
     out.writeEndObject();
+  }
+
+  /** Writes what a source must know of a cell that is out of the ordinary. */
+  public static void writeMarks(JsonGenerator out, Cell cell) {
+    if (cell.version() != null) {
+      writeVersion(out, "source_version", cell.marks().given());
+    }
+    if (cell.isWithdrawn()) {
+      out.writeBooleanProperty("withdrawn", true);
+    }
   }
 
   /** Writes the fields that have a value, as one object. */

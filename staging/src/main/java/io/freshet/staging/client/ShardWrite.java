@@ -288,9 +288,8 @@ final class ShardWrite {
         || (group != null
             && group.canHide()
             && switch (change) {
-              case Change.Announce _ -> true;
-              case Change.Put put -> group.hides(put.fields());
-              case Change.Amend amend -> group.hides(amend.fields());
+              case Change.Announce _, Change.Withhold _ -> true;
+              case Change.Valued valued -> group.hides(valued.fields());
               case Change.Expect expect -> group.hides(expect.fields());
               case Change.Patch patch -> group.hides(patch.fields());
               default -> false;

@@ -129,6 +129,7 @@ public final class Room {
   private static boolean mayHide(Configuration configuration, Change change) {
     GroupSpec group = configuration.group(change.group());
     return change instanceof Change.Delete
+        || change instanceof Change.Withdraw
         || (group != null && group.canHide() && group.id() != configuration.owner());
   }
 
@@ -137,7 +138,7 @@ public final class Room {
       Shard shard, Configuration configuration, Change change, boolean bulk) {
     Row row = shard.rows().get(change.id()).row;
     if (row.isDeleted()) {
-      return false;
+      return change instanceof Change.Create;
     }
     return (bulk || change.group() == configuration.owner())
         ? row.cell(change.group()).latest() == null

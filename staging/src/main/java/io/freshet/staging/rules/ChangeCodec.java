@@ -26,6 +26,13 @@ public final class ChangeCodec {
   private static final int AS_OF = 7;
   private static final int REDERIVE = 8;
   private static final int RESTORE = 9;
+  private static final int CREATE = 10;
+  private static final int FOUND = 11;
+  private static final int CORRECT = 12;
+  private static final int WITHDRAW = 13;
+  private static final int WITHHOLD = 14;
+  private static final int REPLAY = 15;
+  private static final int RELEASE = 16;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -34,9 +41,25 @@ public final class ChangeCodec {
   public static void write(ByteWriter out, Change change) {
     out.sized(change.id().utf8()).varint(change.group());
     switch (change) {
-      case Change.Put put -> put.version().writeTo(out.varint(PUT).sized(put.fields().bytes()));
-      case Change.Amend amend ->
-          amend.version().writeTo(out.varint(AMEND).sized(amend.fields().bytes()));
+      case Change.Put put -> writeValue(out.varint(PUT), put);
+      case Change.Amend amend -> writeValue(out.varint(AMEND), amend);
+      case Change.Create create ->
+          writeOptional(writeValue(out.varint(CREATE), create), create.over());
+      case Change.Found found -> writeValue(out.varint(FOUND), found).varint(found.readAfter());
+      case Change.Correct correct ->
+          writeOptional(
+              writeValue(out.varint(CORRECT), correct).varint(correct.fence()), correct.replaces());
+      case Change.Withdraw withdraw -> {
+        writeOptional(out.varint(WITHDRAW), withdraw.examined());
+        writeOptional(out, withdraw.absentAt());
+      }
+      case Change.Withhold withhold -> {
+        withhold.version().writeTo(out.varint(WITHHOLD));
+        out.varint(withhold.stamp());
+      }
+      case Change.Replay replay ->
+          write(out.varint(REPLAY).varint(replay.stamp()), replay.change());
+      case Change.Release release -> out.varint(RELEASE).varint(release.stamp());
       case Change.Announce announce -> announce.version().writeTo(out.varint(ANNOUNCE));
       case Change.Delete delete -> delete.version().writeTo(out.varint(DELETE));
       case Change.Expect expect -> {
@@ -61,13 +84,25 @@ public final class ChangeCodec {
     int group = in.varint32();
     int kind = in.varint32();
     return switch (kind) {
-      case PUT, AMEND -> {
+      case PUT, AMEND, CREATE, FOUND, CORRECT -> {
         Fields fields = fields(in);
         Version version = Version.readFrom(in);
-        yield kind == PUT
-            ? new Change.Put(id, group, version, fields)
-            : new Change.Amend(id, group, version, fields);
+        yield switch (kind) {
+          case PUT -> new Change.Put(id, group, version, fields);
+          case AMEND -> new Change.Amend(id, group, version, fields);
+          case CREATE -> new Change.Create(id, group, version, fields, optionalVersion(in));
+          case FOUND -> new Change.Found(id, group, version, fields, in.varint());
+          default ->
+              new Change.Correct(id, group, version, fields, in.varint(), optionalVersion(in));
+        };
       }
+      case WITHDRAW -> new Change.Withdraw(id, group, optionalVersion(in), optionalVersion(in));
+      case WITHHOLD -> new Change.Withhold(id, group, Version.readFrom(in), in.varint());
+      case REPLAY -> {
+        long stamp = in.varint();
+        yield new Change.Replay((Change.Versioned) read(in), stamp);
+      }
+      case RELEASE -> new Change.Release(id, group, in.varint());
       case ANNOUNCE -> new Change.Announce(id, group, Version.readFrom(in));
       case DELETE -> new Change.Delete(id, group, Version.readFrom(in));
       case EXPECT ->
@@ -102,6 +137,11 @@ public final class ChangeCodec {
     Fields current = outcome.isFailure() && in.varint() == 1 ? fields(in) : null;
     long reflecting = outcome == Outcome.THROTTLED ? 0 : sequence;
     return new WriteResult(outcome, version, shard, reflecting, current, reason);
+  }
+
+  private static ByteWriter writeValue(ByteWriter out, Change.Valued change) {
+    change.version().writeTo(out.sized(change.fields().bytes()));
+    return out;
   }
 
   private static void write(ByteWriter out, Change.WriterSeq once) {

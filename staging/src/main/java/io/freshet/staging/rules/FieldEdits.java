@@ -2,6 +2,8 @@ package io.freshet.staging.rules;
 
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that build on a group's stored value. */
@@ -65,5 +67,16 @@ final class FieldEdits {
       return amount;
     }
     throw new InvalidInputException("cannot add " + amount + " to " + held);
+  }
+
+  /**
+   * Whether one value is the other with more fields, whose ids are all {@code firstOpen} or more.
+   */
+  static boolean onlyAdds(Fields lesser, Fields greater, int firstOpen) {
+    @Nullable Object[] more = greater.toArray(lesser.width());
+    @Nullable Object[] fewer = lesser.toArray(more.length);
+    return IntStream.range(0, more.length)
+        .allMatch(id ->
+            Objects.deepEquals(fewer[id], more[id]) || (fewer[id] == null && id >= firstOpen));
   }
 }

@@ -53,7 +53,7 @@ public final class LinkRules {
    */
   public static @Nullable Cell spread(Row row, GroupSpec linked, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
-    if (parent.sequence() <= cell.precedence()) {
+    if (row.isDeleted() || parent.sequence() <= cell.precedence()) {
       return null;
     }
     // This value may be older than the link, so it cannot answer a debt. It only rules older
@@ -100,7 +100,7 @@ public final class LinkRules {
    * the cell's.
    */
   private static Version above(Cell cell, Version wanted) {
-    Version known = cell.latest();
+    Version known = cell.highestShown();
     return known == null || wanted.isAfter(known) ? wanted : known.append(Version.of(1));
   }
 }

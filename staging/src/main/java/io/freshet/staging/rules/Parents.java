@@ -8,6 +8,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import java.util.Arrays;
@@ -48,6 +49,9 @@ public final class Parents {
 
   /** The parent that a row names for a linked group, or null. Of a list, the first entry counts. */
   public static @Nullable ItemId of(Row row, GroupSpec linked, IntFunction<Fields> largeValues) {
+    if (row.isDeleted()) {
+      return null;
+    }
     FieldRef link = requireNonNull(linked.link());
     Object value = row.cell(link.group()).valueOrEmpty(largeValues).get(link.field());
     Object name = value instanceof List<?> list ? list.stream().findFirst().orElse(null) : value;
@@ -63,6 +67,26 @@ public final class Parents {
           new Change.Amend(parent, amend.group(), amend.version(), amend.fields());
       case Change.Announce announce ->
           new Change.Announce(parent, announce.group(), announce.version());
+      case Change.Create create ->
+          new Change.Put(parent, create.group(), create.version(), create.fields());
+      case Change.Found found ->
+          new Change.Found(
+              parent, found.group(), found.version(), found.fields(), found.readAfter());
+      case Change.Correct(
+              _,
+              int group,
+              Version version,
+              Fields fields,
+              long fence,
+              Version replaces) ->
+          new Change.Correct(parent, group, version, fields, fence, replaces);
+      case Change.Withdraw withdraw ->
+          new Change.Withdraw(parent, withdraw.group(), withdraw.examined(), withdraw.absentAt());
+      case Change.Withhold withhold ->
+          new Change.Withhold(parent, withhold.group(), withhold.version(), withhold.stamp());
+      case Change.Replay replay ->
+          new Change.Replay((Change.Versioned) address(replay.change()), replay.stamp());
+      case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
       default -> change;
     };
   }

@@ -20,6 +20,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,6 +187,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     LogEntry entry = ShardFormat.entryOf(encoded);
     long now = env.loop().nanoTime();
     long budget = cacheBytes.getAsLong();
+    Edition edition =
+        entry.getFormat() >= ShardFormat.FIRST_WITH_MARKS ? Edition.CURRENT : Edition.WITHOUT_MARKS;
     if (!entry.getConfiguration().isEmpty()) {
       configure(Configuration.decode(entry.getConfiguration()), now);
     }
@@ -205,7 +209,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         }
         rows.warm(next);
         for (Change change : next) {
-          ChangeCodec.write(out, apply(change, batch.getBulk(), now));
+          ChangeCodec.write(out, apply(change, batch.getBulk(), edition, now));
         }
         rows.shrinkTo(budget);
       }
@@ -259,7 +263,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     linkedGroups = next.groups().stream().filter(group -> group.link() != null).toList();
   }
 
-  private Decision apply(Change change, boolean bulk, long now) {
+  private Decision apply(Change change, boolean bulk, Edition edition, long now) {
     Configuration current =
         requireNonNull(configuration, "a leader logs the configuration before any change");
     Rows.Held held = rows.get(change.id());
@@ -281,7 +285,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
         bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
             ? row.with(Cell.absent(change.group()))
             : row;
-    Decision decision = new WriteRules(current, seen, held, bulk, sequence() + 1).decide(change);
+    Decision decision =
+        new WriteRules(current, seen, held, bulk, sequence() + 1, edition).decide(change);
     Row changed = decision.row();
     if (changed != null) {
       indexLinks(held, changed);
@@ -289,7 +294,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
           held,
           changed,
           decision.touched(),
-          change.group(),
+          changed.isDeleted() ? current.owner() : change.group(),
           requireNonNull(decision.version()),
           now);
       if (once != null) {
@@ -306,13 +311,22 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private void commit(
       Rows.Held before, Row after, List<Cell> touched, int group, Version version, long now) {
-    if (after.isDeleted()) {
-      before.row.cells().forEach(cell -> index(before.id, cell, Cell.absent(cell.group()), now));
-    }
-    for (Cell cell : touched) {
-      index(before.id, before.row.cell(cell.group()), cell, now);
+    if (after.isDeleted() || before.row.isDeleted()) {
+      Stream.concat(before.row.cells().stream(), after.cells().stream())
+          .map(Cell::group)
+          .distinct()
+          .forEach(id -> index(before.id, indexed(before.row, id), indexed(after, id), now));
+    } else {
+      for (Cell cell : touched) {
+        index(before.id, before.row.cell(cell.group()), cell, now);
+      }
     }
     rows.set(before, after, touched, group, version, now);
+  }
+
+  /** Nobody works off a tombstone's debts, until a new item inherits them. */
+  private static Cell indexed(Row row, int group) {
+    return row.isDeleted() ? row.cell(group).withOwed(null) : row.cell(group);
   }
 
   private void indexLinks(Rows.Held before, Row after) {
@@ -341,8 +355,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
       sideKeys.remove(RowKeys.largeValue(id, group));
     }
     if (group == current.owner()) {
-      items += (is.version() == null ? 0 : 1) - (was.version() == null ? 0 : 1);
+      items += (makesAnItem(is) ? 1 : 0) - (makesAnItem(was) ? 1 : 0);
     }
+  }
+
+  private static boolean makesAnItem(Cell owner) {
+    return owner.version() != null && !owner.isWithdrawn();
   }
 
   private static boolean isLarge(Cell cell) {
@@ -370,7 +388,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       state.setConfiguration(configuration.encode());
     }
     if (splits.lineage().getSerializedSize() > 0) {
-      state.setFormat(ShardFormat.VERSION_WITH_LINEAGE).setLineage(splits.lineage());
+      state.setLineage(splits.lineage());
     }
     // Side keys come first: a large value that was removed and then written again must end up
     // stored.

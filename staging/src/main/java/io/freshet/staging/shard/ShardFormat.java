@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
 public final class ShardFormat {
   /** The version of the log's entries and of the store's keys. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 3;
 
-  /** That of the store of a shard that took part in a split. */
-  static final int VERSION_WITH_LINEAGE = 2;
+  /**
+   * The first whose entries are decided by today's rules. One replica may have applied an earlier
+   * entry before an upgrade and another after it, so both must decide it by the rules of its day.
+   */
+  static final int FIRST_WITH_MARKS = 3;
 
   static final byte[] STATE_KEY = {'s'};
 
@@ -43,12 +46,12 @@ public final class ShardFormat {
   }
 
   private static void requireKnown(int format) {
-    if (format != VERSION && format != VERSION_WITH_LINEAGE) {
+    if (format < 1 || format > VERSION) {
       throw new IllegalStateException(
           "this shard is in format "
               + format
               + ", and this Freshet reads at most format "
-              + VERSION_WITH_LINEAGE);
+              + VERSION);
     }
   }
 }

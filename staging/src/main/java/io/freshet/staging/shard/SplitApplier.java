@@ -85,27 +85,19 @@ final class SplitApplier {
   /** Takes the cells that changed in the parent after a sequence, as one change of this shard. */
   private void adopt(ItemId id, Row moved, long after) {
     Rows.Held held = shard.rows.get(id);
-    if (held.row.isDeleted()) {
-      return;
-    }
     long sequence = shard.sequence() + 1;
     Version deletedAt = moved.deletedAt();
-    Row row = deletedAt == null ? held.row : Row.tombstone(sequence, deletedAt);
-    for (Cell cell : moved.cellsChangedAfter(after)) {
-      row =
-          row.with(
-              new Cell(
-                  cell.group(),
-                  sequence,
-                  cell.version(),
-                  cell.owed(),
-                  cell.bulk(),
-                  cell.precedence(),
-                  cell.fields()));
+    List<Cell> cells = moved.cellsChangedAfter(after);
+    // A tombstone with no cells was made before they had any, and keeps nothing.
+    boolean keepsNothing = deletedAt != null && moved.cells().isEmpty();
+    if (keepsNothing ? held.row.isDeleted() : cells.isEmpty()) {
+      return;
     }
-    if (row.sequence() == sequence) {
-      replace(held, row);
+    Row row = (keepsNothing ? Row.EMPTY : held.row).withDeletedAt(deletedAt, sequence);
+    for (Cell cell : cells) {
+      row = row.with(cell.at(sequence));
     }
+    replace(held, row);
   }
 
   private void open(Fill fill) {

@@ -135,9 +135,9 @@ final class ChildWork {
         byte[] id = in.sized();
         Row row = Row.wrap(in.sized());
         for (Row part :
-            row.isDeleted()
+            row.cells().isEmpty()
                 ? List.of(row)
-                : row.cellsChangedAfter(moved.getAfter()).stream().map(Row.EMPTY::with).toList()) {
+                : row.cellsChangedAfter(moved.getAfter()).stream().map(row.bare()::with).toList()) {
           if (out.size() > MOST_ENTRY_BYTES) {
             pieces.add(partOf(fill, moved, out));
             out = new ByteWriter(1024);

@@ -9,6 +9,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.ItemLookup;
 import java.time.Instant;
 import java.util.Locale;
@@ -56,6 +57,7 @@ record Explanation(
     Cell cell = staged.cell(group.id());
     writeVersion(out, "announced", cell.latest());
     writeVersion(out, "staged", cell.version());
+    RecordWriter.writeMarks(out, cell);
     writeVersion(out, "served", servedRow.cell(group.id()).version());
     if (cell.latest() != null) {
       out.writeStringProperty("arrived", cell.bulk() ? "bulk" : "live");

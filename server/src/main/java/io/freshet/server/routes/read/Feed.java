@@ -97,6 +97,7 @@ final class Feed {
       Version deletedAt = item.row().deletedAt();
       if (deletedAt != null) {
         notices.add(new Notice(item.row().sequence(), item.id(), configuration.owner(), deletedAt));
+        continue;
       }
       for (Cell cell : item.row().cellsChangedAfter(page.scannedAfter())) {
         Version newest = cell.owed() != null ? cell.owed() : cell.version();

@@ -144,6 +144,10 @@ final class ChangeBatch {
     if (change instanceof Change.Restore && !(bulk && grant.isAdmin())) {
       throw new InvalidInputException("\"restore\" is for `freshet restore`, with an admin key");
     }
+    if (bulk && change instanceof Change.Create) {
+      throw new InvalidInputException(
+          "a bulk row cannot have \"create\", since an old export would bring deleted items back");
+    }
     if (bulk
         && (change instanceof Change.Expect
             || change instanceof Change.Add

@@ -1,0 +1,253 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules for one cell of a group that its source numbers.
+ *
+ * <p>Writes are ordered by the source's versions, and reads by the served ones. The two are the
+ * same unless a value was replaced without a higher version. It is then served at one with a
+ * further part, so that no read goes back.
+ */
+record SourceRules(Step step, Cell cell) {
+  /** A served version grows no longer, so that a link can still join two. */
+  private static final int MOST_SERVED_PARTS = 7;
+
+  /** The source's version that a write must pass: the value's, a floor, or a withdrawal's. */
+  @Nullable Version bar() {
+    Marks marks = cell.marks();
+    return Version.max(marks.given() != null ? marks.given() : cell.version(), marks.absentAt());
+  }
+
+  Decision put(Version version, Fields fields) {
+    Version bar = bar();
+    if (version.isAfter(bar)) {
+      return replace(version, fields);
+    }
+    if (!version.equals(bar) || cell.version() == null || cell.isWithdrawn()) {
+      return lose(version, bar);
+    }
+    if (cell.bulk() && !step.bulk()) {
+      return replace(version, fields);
+    }
+    return tie(version, fields, firstNewField());
+  }
+
+  /** Fields from this id on were added to the group after its value was written. */
+  private int firstNewField() {
+    if (!step.keepsMarks()) {
+      return Integer.MAX_VALUE;
+    }
+    int width = cell.marks().width();
+    return width != 0 ? width : cell.valueOrEmpty(step.largeValues()).width();
+  }
+
+  /** Two values at one version may differ only in that one lacks fields from an id on. */
+  private Decision tie(Version version, Fields fields, int firstOpen) {
+    Fields stored = step.valueOf(cell);
+    Fields sent = step.asConfigured(cell.group(), fields);
+    if (sent.equals(stored) || FieldEdits.onlyAdds(sent, stored, firstOpen)) {
+      boolean losesToStream = step.bulk() && !cell.bulk();
+      return Decision.unchanged(losesToStream ? Outcome.SUPERSEDED : Outcome.DUPLICATE, version);
+    }
+    if (FieldEdits.onlyAdds(stored, sent, firstOpen)) {
+      Marks marks = cell.marks().withWidth(Math.max(1, Math.min(firstOpen, firstNewField())));
+      return step.store(valued(version, fields, cell.owed(), cell.bulk(), 0, marks));
+    }
+    return step.bulk()
+        ? Decision.unchanged(Outcome.SUPERSEDED, version)
+        : step.conflict(cell, "version " + version + " is stored with other content");
+  }
+
+  /** A stream's version is remembered even if it loses to a bulk row, which may prove wrong. */
+  private Decision lose(Version version, @Nullable Version to) {
+    Marks marks = cell.marks();
+    boolean isNews =
+        step.keepsMarks() && cell.bulk() && !step.bulk() && version.isAfter(marks.streamed());
+    return isNews
+        ? step.set(
+            Outcome.SUPERSEDED,
+            requireNonNull(to),
+            touched().withMarks(marks.withStreamed(version)))
+        : Decision.unchanged(Outcome.SUPERSEDED, to);
+  }
+
+  /** Stores a value, whatever the cell holds. A higher debt stays. */
+  Decision replace(Version version, Fields fields) {
+    return step.store(
+        valued(version, fields, debtAbove(version), step.bulk(), 0, marksFor(fields)));
+  }
+
+  private @Nullable Version debtAbove(@Nullable Version version) {
+    Version owed = cell.owed();
+    return owed != null && owed.isAfter(version) ? owed : null;
+  }
+
+  private Marks marksFor(Fields fields) {
+    if (!step.keepsMarks()) {
+      return Marks.NONE;
+    }
+    int slots = step.groupOf(cell).fieldSlots();
+    Marks marks = fields.width() < slots ? Marks.NONE.withWidth(slots) : Marks.NONE;
+    return step.bulk() ? marks.withStreamed(highestStreamed()) : marks;
+  }
+
+  private @Nullable Version highestStreamed() {
+    return Version.max(cell.bulk() ? cell.marks().streamed() : bar(), cell.owed());
+  }
+
+  /** The cell with a new value, served at the source's version if no read would then go back. */
+  Cell valued(
+      Version version,
+      @Nullable Fields fields,
+      @Nullable Version owed,
+      boolean bulk,
+      long precedence,
+      Marks marks) {
+    Version served = servedVersion(version, owed);
+    return new Cell(
+        cell.group(),
+        step.sequence(),
+        served,
+        owed,
+        bulk,
+        precedence,
+        fields,
+        marks.withVersions(served.equals(version) ? null : version, null));
+  }
+
+  private Version servedVersion(Version version, @Nullable Version stillOwed) {
+    Version debt = cell.owed();
+    boolean forgiven = debt != null && debt.isAfter(version) && debt.isAfter(stillOwed);
+    Version shown =
+        forgiven ? cell.highestShown() : Version.max(cell.version(), cell.marks().shown());
+    boolean isOurs = cell.marks().given() != null && Objects.equals(shown, cell.version());
+    // In a plain cell, the stream takes over a bulk row's version as it is.
+    boolean takesOver =
+        version.equals(shown)
+            && cell.bulk()
+            && !step.bulk()
+            && !isOurs
+            && version.equals(cell.version())
+            && !cell.isWithdrawn();
+    if (shown == null || version.isAfter(shown) || takesOver) {
+      return version;
+    }
+    return isOurs || shown.size() >= MOST_SERVED_PARTS
+        ? shown.withPart(
+            Math.max(1, shown.size() - 1), shown.part(Math.max(1, shown.size() - 1)) + 1)
+        : shown.append(Version.of(1));
+  }
+
+  /** The cell as changed now, in anything but its value. */
+  Cell touched() {
+    return new Cell(
+        cell.group(),
+        step.sequence(),
+        cell.version(),
+        cell.owed(),
+        cell.bulk(),
+        step.keepsMarks() ? writtenAt() : 0,
+        cell.fields(),
+        cell.marks());
+  }
+
+  private long writtenAt() {
+    return cell.precedence() != 0 ? cell.precedence() : cell.changedAt();
+  }
+
+  Decision amend(Change.Amend amend) {
+    boolean emptied = cell.isWithdrawn() && cell.group() != step.configuration().owner();
+    boolean lacksBase = cell.version() == null || cell.owed() != null || emptied;
+    return lacksBase && amend.version().isAfter(bar())
+        ? step.conflict(cell, "the group has no current value to keep unchanged fields from")
+        : put(amend.version(), FieldEdits.amend(step.valueOf(cell), amend.fields()));
+  }
+
+  Decision announce(Version version) {
+    Version known = Version.max(bar(), cell.owed());
+    return version.isAfter(known) ? step.owe(touched().withOwed(version)) : lose(version, known);
+  }
+
+  Decision found(Change.Found found) {
+    boolean endsWithdrawal =
+        cell.isWithdrawn()
+            && cell.marks().withdrawnAt() <= found.readAfter()
+            && found.readAfter() < step.sequence()
+            && found.version().equals(bar());
+    return endsWithdrawal
+        ? replace(found.version(), found.fields())
+        : put(found.version(), found.fields());
+  }
+
+  Decision withdraw(Change.Withdraw withdraw) {
+    Version bar = bar();
+    Version absentAt = withdraw.absentAt();
+    Version answer = Version.max(absentAt, bar);
+    if (!Objects.equals(withdraw.examined(), cell.version())
+        || answer == null
+        || cell.latest() == null
+        || (absentAt != null && !absentAt.equals(answer))) {
+      return Decision.unchanged(Outcome.SUPERSEDED, bar);
+    }
+    if (cell.isWithdrawn() && answer.equals(bar)) {
+      return Decision.unchanged(Outcome.DUPLICATE, bar);
+    }
+    Marks marks = cell.marks().withdrawn(step.sequence(), absentAt);
+    Version owed = debtAbove(absentAt);
+    GroupSpec group = step.groupOf(cell);
+    if (group.id() == step.configuration().owner()) {
+      Version shown = owed == null && cell.owed() != null ? cell.owed() : null;
+      Marks settled = marks.withVersions(marks.given(), Version.max(marks.shown(), shown));
+      return step.set(Outcome.APPLIED, answer, touched().withOwed(owed).withMarks(settled));
+    }
+    // Nothing inferred lifts a takedown.
+    Fields value = step.valueOf(cell);
+    return step.store(
+        valued(answer, group.hides(value) ? value : Fields.EMPTY, owed, false, 0, marks));
+  }
+
+  Decision correct(Change.Correct correct) {
+    if (correct.fence() >= step.sequence()) {
+      return Decision.invalid("the fence is ahead of this cluster, so it was taken on another");
+    }
+    Version version = correct.version();
+    Version wrong = step.bulk() ? cell.sourceVersion() : cell.latest();
+    // A live correction also drops a debt, so that must be older than the fence too.
+    long wrongSince = step.bulk() || cell.owed() == null ? writtenAt() : cell.changedAt();
+    if (wrong == null
+        || version.isAfter(wrong)
+        || cell.isWithdrawn()
+        || wrongSince > correct.fence()
+        || !wrong.equals(requireNonNullElse(correct.replaces(), wrong))) {
+      return put(version, correct.fields());
+    }
+    if (step.bulk() && !cell.bulk()) {
+      // It changes nothing that the stream has said, but may fill any field left empty.
+      return version.equals(wrong) ? tie(version, correct.fields(), 0) : lose(version, wrong);
+    }
+    if (version.equals(cell.latest())
+        && cell.owed() == null
+        && step.asConfigured(cell.group(), correct.fields()).equals(step.valueOf(cell))) {
+      return Decision.unchanged(Outcome.DUPLICATE, version);
+    }
+    // What the wrong value kept out is gone, so the group owes it rather than serve an older one.
+    Version streamed = step.bulk() ? highestStreamed() : null;
+    Version owed = streamed != null && streamed.isAfter(version) ? streamed : null;
+    Marks marks = marksFor(correct.fields());
+    return step.store(
+        valued(version, correct.fields(), owed, step.bulk(), correct.fence() + 1, marks));
+  }
+}

@@ -1,0 +1,162 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change's view of its row, and the ways in which every rule changes a row.
+ *
+ * @param largeValues gives, by group, a value that the row left out
+ * @param bulk whether the change comes from a bulk job
+ * @param sequence the one that the change takes if it applies
+ */
+record Step(
+    Configuration configuration,
+    Row row,
+    IntFunction<Fields> largeValues,
+    boolean bulk,
+    long sequence,
+    Edition edition) {
+
+  /** The same step, on a row that it has begun to change. */
+  Step on(Row changed) {
+    return new Step(configuration, changed, largeValues, bulk, sequence, edition);
+  }
+
+  boolean keepsMarks() {
+    return edition == Edition.CURRENT;
+  }
+
+  GroupSpec groupOf(Cell cell) {
+    return requireNonNull(configuration.group(cell.group()));
+  }
+
+  /** Puts a new value in the row, with all that follows from it. */
+  Decision store(Cell after) {
+    String misfit = misfit(after);
+    if (misfit != null) {
+      return Decision.invalid(misfit);
+    }
+    Version version = requireNonNull(after.version());
+    Row stored = row.with(after);
+    Row changed = row.isDeleted() ? stored : withDependentsOwed(stored, after);
+    return changed.equals(stored)
+        ? new Decision(Outcome.APPLIED, version, stored, List.of(after), null, null)
+        : changed(Outcome.APPLIED, version, changed);
+  }
+
+  /** Makes every group owed that is derived from, or linked by, what a cell changes in this row. */
+  Row withDependentsOwed(Row stored, Cell after) {
+    Row changed = stored;
+    for (GroupSpec group : configuration.groups()) {
+      GroupSpec.Derivation derivation = group.derive();
+      if (derivation != null
+          && derivation.inputGroup() == after.group()
+          && differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after))) {
+        changed =
+            changed.with(
+                owingDerived(stored.cell(group.id()), requireNonNull(after.version()), derivation));
+      }
+      FieldRef link = group.link();
+      if (link != null && link.group() == after.group()) {
+        ItemId parent = Parents.of(changed, group, largeValues);
+        if (!Objects.equals(parent, Parents.of(row, group, largeValues))
+            || (parent != null && row.cell(group.id()).latest() == null)) {
+          changed =
+              changed.with(LinkRules.relinked(changed, group, parent != null, bulk, sequence));
+        }
+      }
+    }
+    return changed;
+  }
+
+  private static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
+    return inputs.stream()
+        .anyMatch(
+            input -> !Objects.deepEquals(before.get(input.field()), after.get(input.field())));
+  }
+
+  /** A derived version is (input version, model). */
+  Cell owingDerived(Cell cell, Version input, GroupSpec.Derivation derivation) {
+    Version model = Version.of(derivation.model());
+    Version known = cell.highestShown();
+    Version owed = input.append(model);
+    if (known != null && !owed.isAfter(known)) {
+      // The input changed without a higher version (a tie with a bulk row), or changed its number
+      // of parts.
+      owed = known.append(Version.of(1)).append(model);
+    }
+    // A live debt stays live, so that bulk work cannot push it to the back.
+    boolean asBulk = bulk && (cell.owed() == null || cell.bulk());
+    return new Cell(
+        cell.group(), sequence, cell.version(), owed, asBulk, 0, cell.fields(), Marks.NONE);
+  }
+
+  Fields valueOf(Cell cell) {
+    return asConfigured(cell.group(), cell.valueOrEmpty(largeValues));
+  }
+
+  /** A stored value, or a slow sender's, may have been checked under an earlier configuration. */
+  Fields asConfigured(int groupId, Fields value) {
+    return configuration.indexing().reshaped().contains(groupId)
+        ? Conversions.convert(requireNonNull(configuration.group(groupId)), value)
+        : value;
+  }
+
+  /** Why some index that is kept current could not take the cell's value; null if all can. */
+  private @Nullable String misfit(Cell cell) {
+    for (Configuration index : configuration.indexes()) {
+      GroupSpec group =
+          index.indexing().reshaped().contains(cell.group()) ? index.group(cell.group()) : null;
+      String misfit =
+          group == null ? null : Conversions.misfit(group, requireNonNull(cell.fields()));
+      if (misfit != null) {
+        return configuration.transition().second() == null
+            ? misfit
+            : misfit
+                + "; while the configuration changes, a value must fit both the old and the new";
+      }
+    }
+    return null;
+  }
+
+  Decision owe(Cell owing) {
+    return set(Outcome.APPLIED, requireNonNull(owing.owed()), owing);
+  }
+
+  /** Changes a cell in anything but its value. */
+  Decision set(Outcome outcome, Version version, Cell cell) {
+    return new Decision(outcome, version, row.with(cell), List.of(cell), null, null);
+  }
+
+  Decision changed(Outcome outcome, Version version, Row changed) {
+    return new Decision(
+        outcome, version, changed, changed.cellsChangedAfter(sequence - 1), null, null);
+  }
+
+  Decision conflict(Cell cell, String reason) {
+    return new Decision(
+        Outcome.CONFLICT,
+        cell.sourceVersion(),
+        null,
+        List.of(),
+        cell.version() == null ? null : valueOf(cell),
+        reason);
+  }
+}

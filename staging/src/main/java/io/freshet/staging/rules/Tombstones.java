@@ -1,0 +1,117 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an item ends, and how a new one starts under its id. A tombstone keeps the values of groups
+ * that can hide, and of every other group only a floor. Both steps touch every cell, so that
+ * whoever follows a row by its changed cells keeps nothing of the old item, even if it misses one
+ * step.
+ */
+record Tombstones(Step step) {
+  /** Whether a group's value outlives its item. Copies and derived values are made anew. */
+  boolean outlives(@Nullable GroupSpec group) {
+    return group != null
+        && group.canHide()
+        && group.id() != step.configuration().owner()
+        && group.derive() == null
+        && group.link() == null;
+  }
+
+  Decision delete(Cell owner, Version version) {
+    Version stored = owner.sourceVersion();
+    if (!version.isAfter(stored)) {
+      return Decision.unchanged(Outcome.SUPERSEDED, stored);
+    }
+    Row tombstone = Row.tombstone(step.sequence(), version);
+    if (step.keepsMarks()) {
+      for (Cell cell : step.row().with(owner).cells()) {
+        GroupSpec group = step.configuration().group(cell.group());
+        // A rollback may bring back a removed group, and with it a takedown.
+        boolean kept = group == null || outlives(group);
+        tombstone = tombstone.with(kept ? cell.at(step.sequence()) : floor(cell));
+      }
+    }
+    return step.changed(Outcome.APPLIED, version, tombstone);
+  }
+
+  /** A later delete raises the tombstone, so that a creation between the two stays dead. */
+  Decision deleteAgain(Version version, Version deletedAt) {
+    if (step.keepsMarks() && version.isAfter(deletedAt)) {
+      Row raised = withFloors().withDeletedAt(version, step.sequence());
+      Cell owner = raised.cell(step.configuration().owner());
+      return step.changed(Outcome.DELETED, version, raised.with(owner.at(step.sequence())));
+    }
+    return Decision.unchanged(
+        version.equals(deletedAt) ? Outcome.DUPLICATE : Outcome.DELETED, deletedAt);
+  }
+
+  Decision create(Change.Create create, Version deletedAt) {
+    if (step.bulk() || !(create.version().isAfter(deletedAt) || deletedAt.equals(create.over()))) {
+      return Decision.unchanged(Outcome.DELETED, deletedAt);
+    }
+    Row blank = Row.EMPTY;
+    for (Cell cell : withFloors().cells()) {
+      blank = blank.with(floor(cell));
+    }
+    Step fresh = step.on(blank);
+    Row row = blank;
+    for (Cell cell : step.row().cells()) {
+      if (cell.latest() != null) {
+        row = row.with(cell.at(step.sequence()));
+      }
+    }
+    for (Cell cell : row.cells()) {
+      row = cell.version() == null ? row : fresh.withDependentsOwed(row, cell);
+    }
+    Cell owner = row.cell(create.group());
+    Marks past = Marks.NONE.withVersions(null, shownBefore(owner, create.version(), deletedAt));
+    Decision created =
+        new SourceRules(step.on(row), owner.withMarks(past))
+            .replace(create.version(), create.fields());
+    return created.row() == null
+        ? created
+        : step.changed(Outcome.APPLIED, requireNonNull(created.version()), created.row());
+  }
+
+  private static @Nullable Version shownBefore(Cell owner, Version created, Version deletedAt) {
+    // The old item may have shown this very creation as pending.
+    Version shown = created.equals(owner.highestShown()) ? null : owner.highestShown();
+    return Version.max(shown, deletedAt);
+  }
+
+  /**
+   * The tombstone, with floors if it was made before they were kept. Staging cannot have counted
+   * more versions than sequences, and nothing is known of a source's.
+   */
+  Row withFloors() {
+    Row row = step.row();
+    boolean keptNone = row.cells().isEmpty();
+    for (GroupSpec group : step.configuration().groups()) {
+      if (row.cell(group.id()).changedAt() == 0) {
+        Version counted =
+            keptNone && group.numberedByStaging() ? Version.of(step.row().sequence()) : null;
+        Cell none = Cell.absent(group.id()).withMarks(Marks.NONE.withVersions(counted, counted));
+        row = row.with(none.at(step.sequence()));
+      }
+    }
+    return row;
+  }
+
+  /** An export from before this step is of the old item, so the cell takes precedence over it. */
+  private Cell floor(Cell cell) {
+    Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
+    Marks floor = Marks.NONE.withVersions(source, cell.highestShown());
+    return new Cell(cell.group(), step.sequence(), null, null, false, step.sequence(), null, floor);
+  }
+}
