@@ -9,8 +9,16 @@ public sealed interface Change {
   /** The id of the group that is written. For a delete it is the owner group. */
   int group();
 
+  /** Whether the change states that its item is deleted. */
+  default boolean deletes() {
+    return this instanceof Delete || this instanceof DeleteLatest;
+  }
+
   /** Names one write of one writer, so that a resend is applied once. */
   record WriterSeq(String writer, long seq) {}
+
+  /** An event's offset in an ordered stream, such as one partition of a topic. */
+  record Place(long stream, long offset) {}
 
   /** A change that names a version of its group's source. */
   sealed interface Versioned extends Change {
@@ -38,6 +46,10 @@ public sealed interface Change {
     }
   }
 
+  /** As {@link Create}, with no value: the new item owes its owner group. */
+  record AnnounceCreation(ItemId id, int group, Version version, @Nullable Version over)
+      implements Versioned {}
+
   /**
    * A put of what a read of the source has just found. It also ends an earlier withdrawal at an
    * equal version.
@@ -64,7 +76,7 @@ public sealed interface Change {
    * this hides the item. Any other group is emptied, unless its value hides the item.
    *
    * @param examined the {@link Cell#version} that was read before the source was; the change
-   *     applies only if the cell still has it
+   *     applies only if the cell still has it. It may be the owed version, which settles that debt
    * @param absentAt the source's version at which it lacks the row, if that is known. It settles a
    *     debt up to that version, and only a higher one serves the row again
    */
@@ -120,6 +132,12 @@ public sealed interface Change {
 
   /** Deletes the item for good. Only a source that stated a delete may send one. */
   record Delete(ItemId id, int group, Version version) implements Versioned {}
+
+  /**
+   * A stated delete that names no version, and so takes one just above the owner group's. Its place
+   * keeps a resend from deleting a later item with the same id.
+   */
+  record DeleteLatest(ItemId id, int group, Place place) implements Change {}
 
   /**
    * A bulk row for a group numbered by staging.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param withdrawnAt the sequence at which the source was found to lack the row; 0 if it was not
  * @param absentAt the source's version at which it lacked the row, if it named one
  * @param replayed whether the value came from a dead letter, and so out of its stream's order
+ * @param lastDelete in the owner's cell, where the last delete with no version stood in its stream
  */
 public record Marks(
     @Nullable Version given,
@@ -21,8 +22,9 @@ public record Marks(
     int width,
     long withdrawnAt,
     @Nullable Version absentAt,
-    boolean replayed) {
-  public static final Marks NONE = new Marks(null, null, null, 0, 0, null, false);
+    boolean replayed,
+    Change.@Nullable Place lastDelete) {
+  public static final Marks NONE = new Marks(null, null, null, 0, 0, null, false, null);
 
   private static final int HAS_GIVEN = 1;
   private static final int HAS_SHOWN = 2;
@@ -31,25 +33,36 @@ public record Marks(
   private static final int WITHDRAWN = 16;
   private static final int HAS_ABSENT_AT = 32;
   private static final int REPLAYED = 64;
+  private static final int HAS_LAST_DELETE = 128;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
-    return new Marks(newGiven, newShown, streamed, width, withdrawnAt, absentAt, replayed);
+    return new Marks(
+        newGiven, newShown, streamed, width, withdrawnAt, absentAt, replayed, lastDelete);
   }
 
   public Marks withStreamed(@Nullable Version version) {
-    return new Marks(given, shown, version, width, withdrawnAt, absentAt, replayed);
+    return new Marks(given, shown, version, width, withdrawnAt, absentAt, replayed, lastDelete);
   }
 
   public Marks withWidth(int fields) {
-    return new Marks(given, shown, streamed, fields, withdrawnAt, absentAt, replayed);
+    return new Marks(given, shown, streamed, fields, withdrawnAt, absentAt, replayed, lastDelete);
   }
 
   public Marks withdrawn(long sequence, @Nullable Version version) {
-    return new Marks(given, shown, streamed, width, sequence, version, replayed);
+    return new Marks(given, shown, streamed, width, sequence, version, replayed, lastDelete);
   }
 
   public Marks asReplayed() {
-    return new Marks(given, shown, streamed, width, withdrawnAt, absentAt, true);
+    return new Marks(given, shown, streamed, width, withdrawnAt, absentAt, true, lastDelete);
+  }
+
+  public Marks withLastDelete(Change.@Nullable Place place) {
+    return new Marks(given, shown, streamed, width, withdrawnAt, absentAt, replayed, place);
+  }
+
+  /** Only those that outlast the cell's value, and its item. */
+  public Marks lasting() {
+    return lastDelete == null ? NONE : NONE.withLastDelete(lastDelete);
   }
 
   public boolean isEmpty() {
@@ -63,7 +76,8 @@ public record Marks(
         | (width != 0 ? HAS_WIDTH : 0)
         | (withdrawnAt != 0 ? WITHDRAWN : 0)
         | (absentAt != null ? HAS_ABSENT_AT : 0)
-        | (replayed ? REPLAYED : 0);
+        | (replayed ? REPLAYED : 0)
+        | (lastDelete != null ? HAS_LAST_DELETE : 0);
   }
 
   public void writeTo(ByteWriter out) {
@@ -78,6 +92,9 @@ public record Marks(
     }
     if (withdrawnAt != 0) {
       out.varint(withdrawnAt);
+    }
+    if (lastDelete != null) {
+      out.varint(lastDelete.stream()).varint(lastDelete.offset());
     }
   }
 
@@ -96,6 +113,14 @@ public record Marks(
     Version absentAt = (flags & HAS_ABSENT_AT) != 0 ? Version.readFrom(in) : null;
     int width = (flags & HAS_WIDTH) != 0 ? in.varint32() : 0;
     long withdrawnAt = (flags & WITHDRAWN) != 0 ? in.varint() : 0;
-    return new Marks(given, shown, streamed, width, withdrawnAt, absentAt, (flags & REPLAYED) != 0);
+    return new Marks(
+        given,
+        shown,
+        streamed,
+        width,
+        withdrawnAt,
+        absentAt,
+        (flags & REPLAYED) != 0,
+        (flags & HAS_LAST_DELETE) != 0 ? new Change.Place(in.varint(), in.varint()) : null);
   }
 }

@@ -209,7 +209,7 @@ final class ShardWrite {
   }
 
   private boolean isDelete(int place) {
-    return whole.changes().get(place) instanceof Change.Delete;
+    return whole.changes().get(place).deletes();
   }
 
   /** Gives the refusal, if the part as a whole was refused. */
@@ -284,7 +284,7 @@ final class ShardWrite {
 
   private boolean isUrgent(Change change) {
     GroupSpec group = whole.configuration().group(change.group());
-    return change instanceof Change.Delete
+    return change.deletes()
         || (group != null
             && group.canHide()
             && switch (change) {

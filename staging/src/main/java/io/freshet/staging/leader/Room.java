@@ -128,7 +128,7 @@ public final class Room {
 
   private static boolean mayHide(Configuration configuration, Change change) {
     GroupSpec group = configuration.group(change.group());
-    return change instanceof Change.Delete
+    return change.deletes()
         || change instanceof Change.Withdraw
         || (group != null && group.canHide() && group.id() != configuration.owner());
   }
@@ -138,7 +138,7 @@ public final class Room {
       Shard shard, Configuration configuration, Change change, boolean bulk) {
     Row row = shard.rows().get(change.id()).row;
     if (row.isDeleted()) {
-      return change instanceof Change.Create;
+      return change instanceof Change.Create || change instanceof Change.AnnounceCreation;
     }
     return (bulk || change.group() == configuration.owner())
         ? row.cell(change.group()).latest() == null

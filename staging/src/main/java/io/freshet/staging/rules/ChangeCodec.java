@@ -33,6 +33,8 @@ public final class ChangeCodec {
   private static final int WITHHOLD = 14;
   private static final int REPLAY = 15;
   private static final int RELEASE = 16;
+  private static final int ANNOUNCE_CREATION = 17;
+  private static final int DELETE_LATEST = 18;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -59,6 +61,12 @@ public final class ChangeCodec {
       }
       case Change.Replay replay ->
           write(out.varint(REPLAY).varint(replay.stamp()), replay.change());
+      case Change.AnnounceCreation creation -> {
+        creation.version().writeTo(out.varint(ANNOUNCE_CREATION));
+        writeOptional(out, creation.over());
+      }
+      case Change.DeleteLatest(_, _, Change.Place place) ->
+          out.varint(DELETE_LATEST).varint(place.stream()).varint(place.offset());
       case Change.Release release -> out.varint(RELEASE).varint(release.stamp());
       case Change.Announce announce -> announce.version().writeTo(out.varint(ANNOUNCE));
       case Change.Delete delete -> delete.version().writeTo(out.varint(DELETE));
@@ -102,6 +110,10 @@ public final class ChangeCodec {
         long stamp = in.varint();
         yield new Change.Replay((Change.Versioned) read(in), stamp);
       }
+      case ANNOUNCE_CREATION ->
+          new Change.AnnounceCreation(id, group, Version.readFrom(in), optionalVersion(in));
+      case DELETE_LATEST ->
+          new Change.DeleteLatest(id, group, new Change.Place(in.varint(), in.varint()));
       case RELEASE -> new Change.Release(id, group, in.varint());
       case ANNOUNCE -> new Change.Announce(id, group, Version.readFrom(in));
       case DELETE -> new Change.Delete(id, group, Version.readFrom(in));

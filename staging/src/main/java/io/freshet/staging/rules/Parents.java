@@ -69,6 +69,8 @@ public final class Parents {
           new Change.Announce(parent, announce.group(), announce.version());
       case Change.Create create ->
           new Change.Put(parent, create.group(), create.version(), create.fields());
+      case Change.AnnounceCreation creation ->
+          new Change.Announce(parent, creation.group(), creation.version());
       case Change.Found found ->
           new Change.Found(
               parent, found.group(), found.version(), found.fields(), found.readAfter());

@@ -27,8 +27,12 @@ record SourceRules(Step step, Cell cell) {
 
   /** The source's version that a write must pass: the value's, a floor, or a withdrawal's. */
   @Nullable Version bar() {
-    Marks marks = cell.marks();
-    return Version.max(marks.given() != null ? marks.given() : cell.version(), marks.absentAt());
+    return Version.max(stated(), cell.marks().absentAt());
+  }
+
+  /** The source's version of the value or, if there is none, the floor. */
+  @Nullable Version stated() {
+    return cell.marks().given() != null ? cell.marks().given() : cell.version();
   }
 
   Decision put(Version version, Fields fields) {
@@ -39,10 +43,25 @@ record SourceRules(Step step, Cell cell) {
     if (!version.equals(bar) || cell.version() == null || cell.isWithdrawn()) {
       return lose(version, bar);
     }
-    if (cell.bulk() && !step.bulk()) {
-      return replace(version, fields);
-    }
-    return tie(version, fields, firstNewField());
+    return cell.bulk() && !step.bulk()
+        ? takeOver(version, fields)
+        : tie(version, fields, firstNewField());
+  }
+
+  /** The stream wins a tie with a bulk row, at the same served version if that is the source's. */
+  private Decision takeOver(Version version, Fields fields) {
+    return cell.marks().given() != null || cell.marks().shown() != null
+        ? replace(version, fields)
+        : step.store(
+            new Cell(
+                cell.group(),
+                step.sequence(),
+                version,
+                cell.owed(),
+                false,
+                0,
+                fields,
+                marksFor(fields)));
   }
 
   /** Fields from this id on were added to the group after its value was written. */
@@ -66,7 +85,7 @@ record SourceRules(Step step, Cell cell) {
       Marks marks = cell.marks().withWidth(Math.max(1, Math.min(firstOpen, firstNewField())));
       return step.store(valued(version, fields, cell.owed(), cell.bulk(), 0, marks));
     }
-    return step.bulk()
+    return step.bulk() && !(cell.bulk() && step.keepsMarks())
         ? Decision.unchanged(Outcome.SUPERSEDED, version)
         : step.conflict(cell, "version " + version + " is stored with other content");
   }
@@ -100,7 +119,8 @@ record SourceRules(Step step, Cell cell) {
       return Marks.NONE;
     }
     int slots = step.groupOf(cell).fieldSlots();
-    Marks marks = fields.width() < slots ? Marks.NONE.withWidth(slots) : Marks.NONE;
+    Marks lasting = cell.marks().lasting();
+    Marks marks = fields.width() < slots ? lasting.withWidth(slots) : lasting;
     return step.bulk() ? marks.withStreamed(highestStreamed()) : marks;
   }
 
@@ -134,20 +154,12 @@ record SourceRules(Step step, Cell cell) {
     Version shown =
         forgiven ? cell.highestShown() : Version.max(cell.version(), cell.marks().shown());
     boolean isOurs = cell.marks().given() != null && Objects.equals(shown, cell.version());
-    // In a plain cell, the stream takes over a bulk row's version as it is.
-    boolean takesOver =
-        version.equals(shown)
-            && cell.bulk()
-            && !step.bulk()
-            && !isOurs
-            && version.equals(cell.version())
-            && !cell.isWithdrawn();
-    if (shown == null || version.isAfter(shown) || takesOver) {
+    if (shown == null || version.isAfter(shown)) {
       return version;
     }
+    int last = Math.max(1, shown.size() - 1);
     return isOurs || shown.size() >= MOST_SERVED_PARTS
-        ? shown.withPart(
-            Math.max(1, shown.size() - 1), shown.part(Math.max(1, shown.size() - 1)) + 1)
+        ? shown.withPart(last, shown.part(last) + 1)
         : shown.append(Version.of(1));
   }
 
@@ -194,9 +206,10 @@ record SourceRules(Step step, Cell cell) {
 
   Decision withdraw(Change.Withdraw withdraw) {
     Version bar = bar();
-    Version absentAt = withdraw.absentAt();
+    boolean examinedDebt = cell.owed() != null && cell.owed().equals(withdraw.examined());
+    Version absentAt = Version.max(withdraw.absentAt(), examinedDebt ? cell.owed() : null);
     Version answer = Version.max(absentAt, bar);
-    if (!Objects.equals(withdraw.examined(), cell.version())
+    if (!(examinedDebt || Objects.equals(withdraw.examined(), cell.version()))
         || answer == null
         || cell.latest() == null
         || (absentAt != null && !absentAt.equals(answer))) {

@@ -1,6 +1,7 @@
 package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -9,6 +10,7 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.VersionJson;
 import io.freshet.staging.rules.WriteRules.Decision;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,7 @@ record Tombstones(Step step) {
   }
 
   Decision delete(Cell owner, Version version) {
-    Version stored = owner.sourceVersion();
+    Version stored = new SourceRules(step, owner).stated();
     if (!version.isAfter(stored)) {
       return Decision.unchanged(Outcome.SUPERSEDED, stored);
     }
@@ -45,6 +47,27 @@ record Tombstones(Step step) {
     return step.changed(Outcome.APPLIED, version, tombstone);
   }
 
+  Decision deleteLatest(Change.DeleteLatest delete) {
+    Cell owner = step.row().cell(delete.group());
+    Change.Place last = owner.marks().lastDelete();
+    Version deletedAt = step.row().deletedAt();
+    if (last != null
+        && last.stream() == delete.place().stream()
+        && last.offset() >= delete.place().offset()) {
+      return Decision.unchanged(Outcome.DUPLICATE, deletedAt != null ? deletedAt : owner.latest());
+    }
+    Cell marked = owner.withMarks(owner.marks().withLastDelete(delete.place()));
+    if (deletedAt != null) {
+      return step.changed(
+          Outcome.DUPLICATE, deletedAt, withFloors().with(marked.at(step.sequence())));
+    }
+    Version latest =
+        requireNonNullElse(
+            Version.max(new SourceRules(step, owner).stated(), owner.owed()), Version.of(0));
+    int further = VersionJson.MAX_SOURCE_PARTS;
+    return delete(marked, latest.withPart(further, latest.part(further) + 1));
+  }
+
   /** A later delete raises the tombstone, so that a creation between the two stays dead. */
   Decision deleteAgain(Version version, Version deletedAt) {
     if (step.keepsMarks() && version.isAfter(deletedAt)) {
@@ -56,8 +79,12 @@ record Tombstones(Step step) {
         version.equals(deletedAt) ? Outcome.DUPLICATE : Outcome.DELETED, deletedAt);
   }
 
-  Decision create(Change.Create create, Version deletedAt) {
-    if (step.bulk() || !(create.version().isAfter(deletedAt) || deletedAt.equals(create.over()))) {
+  /**
+   * @param over the version of a tombstone that an operator overrules
+   */
+  Decision create(Change.Versioned create, @Nullable Version over, Version deletedAt) {
+    boolean isAbove = create.version().isAfter(deletedAt);
+    if (step.bulk() || !(isAbove || deletedAt.equals(over))) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
     Row blank = Row.EMPTY;
@@ -75,10 +102,13 @@ record Tombstones(Step step) {
       row = cell.version() == null ? row : fresh.withDependentsOwed(row, cell);
     }
     Cell owner = row.cell(create.group());
-    Marks past = Marks.NONE.withVersions(null, shownBefore(owner, create.version(), deletedAt));
+    Version shown = shownBefore(owner, create.version(), deletedAt);
+    Marks past = owner.marks().withVersions(isAbove ? deletedAt : null, shown);
+    SourceRules rules = new SourceRules(step.on(row), owner.withMarks(past));
     Decision created =
-        new SourceRules(step.on(row), owner.withMarks(past))
-            .replace(create.version(), create.fields());
+        create instanceof Change.Valued value
+            ? rules.replace(value.version(), value.fields())
+            : rules.announce(create.version());
     return created.row() == null
         ? created
         : step.changed(Outcome.APPLIED, requireNonNull(created.version()), created.row());
@@ -111,7 +141,7 @@ record Tombstones(Step step) {
   /** An export from before this step is of the old item, so the cell takes precedence over it. */
   private Cell floor(Cell cell) {
     Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
-    Marks floor = Marks.NONE.withVersions(source, cell.highestShown());
+    Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
     return new Cell(cell.group(), step.sequence(), null, null, false, step.sequence(), null, floor);
   }
 }

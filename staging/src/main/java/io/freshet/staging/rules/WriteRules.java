@@ -90,7 +90,13 @@ public final class WriteRules {
       return tombstones.deleteAgain(delete.version(), deletedAt);
     }
     if (toOwner && change instanceof Change.Create create) {
-      return tombstones.create(create, deletedAt);
+      return tombstones.create(create, create.over(), deletedAt);
+    }
+    if (toOwner && change instanceof Change.AnnounceCreation create) {
+      return tombstones.create(create, create.over(), deletedAt);
+    }
+    if (toOwner && change instanceof Change.DeleteLatest delete) {
+      return tombstones.deleteLatest(delete);
     }
     if (toOwner && change instanceof Change.Replay replay) {
       return decideForTombstone(replay.change(), deletedAt);
@@ -123,6 +129,8 @@ public final class WriteRules {
       case Change.Correct correct -> source.correct(correct);
       case Change.Amend amend -> source.amend(amend);
       case Change.Announce announce -> source.announce(announce.version());
+      case Change.AnnounceCreation creation -> source.announce(creation.version());
+      case Change.DeleteLatest delete -> new Tombstones(step).deleteLatest(delete);
       case Change.Withdraw withdraw -> source.withdraw(withdraw);
       case Change.Withhold withhold -> new Holds(step, cell).withhold(withhold);
       case Change.Replay replay -> new Holds(step, cell).replay(replay);
@@ -145,7 +153,7 @@ public final class WriteRules {
   private @Nullable String wrongKind(GroupSpec group, Change change) {
     boolean derived = group.derive() != null;
     return switch (change) {
-      case Change.Delete _ ->
+      case Change.Delete _, Change.DeleteLatest _ ->
           group.id() == step.configuration().owner()
               ? null
               : "does not own items, so it cannot delete one";

@@ -201,7 +201,8 @@ class ShardTest {
       assertThat(listed)
           .containsExactlyInAnyOrderElementsOf(
               model.keySet().stream()
-                  .filter(id -> model.get(id).cell(group).owed() != null)
+                  .filter(
+                      id -> !model.get(id).isDeleted() && model.get(id).cell(group).owed() != null)
                   .toList());
       assertThat(shard.debts.owed(group)).isEqualTo(listed.size());
     }
