@@ -135,6 +135,7 @@ public final class WordSplitter {
     return answer.terms;
   }
 
+  @SuppressWarnings("EnumOrdinal") // the answers never leave this process
   private static byte[] analyze(String run) {
     ByteWriter terms = new ByteWriter(32).varint(run.length());
     for (RunAnalyzer.Term term : RunAnalyzer.termsOf(run)) {
