@@ -107,6 +107,7 @@ final class IndexLinks {
         .setThrough(reply.getThrough())
         .setAsOf(reply.getAsOf())
         .setConfiguration(reply.getConfiguration())
+        .putAllMarks(reply.getMarksMap())
         .setRecords(records.encoded());
   }
 

@@ -94,6 +94,10 @@ final class ColumnarIndex implements ShardIndex {
       }
       records.open(description);
       fields.open(description, records::value);
+      // Up to 0.2.0, the description ends here.
+      if (description != null && description.hasMore()) {
+        progress = new Progress(progress.oldest(), progress.newest(), description.fixed64());
+      }
       fields.extendTo(configuration);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(this::closeParts);
@@ -186,6 +190,7 @@ final class ColumnarIndex implements ShardIndex {
     ByteWriter parts = new ByteWriter(1024).varint(progress.oldest()).varint(progress.newest());
     IORunnable saveRecords = records.checkpoint(parts);
     fields.checkpoint(parts);
+    parts.fixed64(progress.logHash());
     IOConsumer<DataOutput> saveColumns = ColumnFormat.saver(columns, snapshot);
     byte[] vectorRuns = vectors.checkpoint();
     return Job.start(

@@ -11,6 +11,7 @@ import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,7 @@ final class SearchReplica {
   // Only the worker touches these.
   private @Nullable ShardIndex index;
   private long incarnation;
+  private boolean forked;
   private long closedUntilNanos;
 
   SearchReplica(
@@ -87,6 +89,7 @@ final class SearchReplica {
       // With a generation waiting, the cut has moved on without this replica, and a view would be
       // wasted.
       if (progress.isExact()
+          && !forked
           && waitingGenerations.get() == 0
           && progress.oldest() >= publication.getCut()
           && (gotFaster || !views.holds(progress.oldest()))) {
@@ -116,15 +119,47 @@ final class SearchReplica {
         || (scanPage && generation.getIncarnation() != incarnation)) {
       return false;
     }
+    long shared = Math.min(held.newest(), generation.getAsOf());
+    long theirs = logHashAt(generation, shared);
+    if (held.logHash() != Progress.UNKNOWN
+        && theirs != Progress.UNKNOWN
+        && theirs != held.logHash()) {
+      // An older generation may just be from before the last change of leader.
+      if (shared == held.newest()) {
+        stopOnFork(shared);
+      }
+      return false;
+    }
     if (scanPage || generation.getThrough() > held.oldest()) {
       open.apply(
           configuration,
           RecordBatch.decode(generation.getRecords()),
           new Progress(
               Math.max(held.oldest(), generation.getThrough()),
-              Math.max(held.newest(), generation.getAsOf())));
+              Math.max(held.newest(), generation.getAsOf()),
+              generation.getAsOf() < held.newest()
+                  ? held.logHash()
+                  : logHashAt(generation, generation.getAsOf())));
     }
     return true;
+  }
+
+  private static long logHashAt(Generation generation, long sequence) {
+    return generation.getMarksMap().entrySet().stream()
+        .filter(mark -> mark.getKey() <= sequence)
+        .max(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .orElse(Progress.UNKNOWN);
+  }
+
+  /** The index stays on disk, so that a restart does not quietly take the other history. */
+  private void stopOnFork(long sequence) {
+    forked = true;
+    views.clear();
+    loop.fail(
+        new IllegalStateException(
+            "the log of shard %d has forked: staging reached sequence %d by other writes than this node has indexed. See 'A fork' in docs/replication.md"
+                .formatted(shard, sequence)));
   }
 
   private void closeIndex() {

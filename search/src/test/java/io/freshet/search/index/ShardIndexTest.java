@@ -103,7 +103,7 @@ class ShardIndexTest {
     ModelShard shard = new ModelShard(new Random(4), 400);
     ModelShard.State first = shard.change(2000);
     ModelShard.State second = shard.change(500);
-    Progress mixed = new Progress(first.sequence(), second.sequence());
+    Progress mixed = new Progress(first.sequence(), second.sequence(), -77);
     try (ShardIndexes indexes = indexes()) {
       try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
         index.apply(ModelShard.CONFIGURATION, second.changedAfter(0).subList(0, 200), mixed);

@@ -58,7 +58,7 @@ final class StoreIndex implements ShardIndex {
     byte[] stored = store.get(STATE_KEY);
     if (stored != null) {
       ByteBuffer state = ByteBuffer.wrap(stored);
-      progress = new Progress(state.getLong(), state.getLong());
+      progress = new Progress(state.getLong(), state.getLong(), state.getLong());
       digest = state.getLong();
     }
   }
@@ -107,8 +107,8 @@ final class StoreIndex implements ShardIndex {
     List<Write> batch = new ArrayList<>();
     newer.forEach((id, record) -> batch.add(new Write(id.utf8(), encode(record))));
     ByteBuffer state =
-        ByteBuffer.allocate(3 * Long.BYTES).putLong(next.oldest()).putLong(next.newest());
-    batch.add(new Write(STATE_KEY, state.putLong(digest).array()));
+        ByteBuffer.allocate(4 * Long.BYTES).putLong(next.oldest()).putLong(next.newest());
+    batch.add(new Write(STATE_KEY, state.putLong(next.logHash()).putLong(digest).array()));
     store.write(batch);
     progress = next;
     observer.applied(records.size());
