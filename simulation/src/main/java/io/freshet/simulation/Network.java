@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** The links between the nodes, and their faults. */
 public final class Network {
   /** A message as it is sent, whether or not it will arrive. */
-  public record Message(NodeId from, NodeId to, Lane lane, Header header, int bytes) {}
+  public record Message(NodeId from, NodeId to, Lane lane, Header header, MessageLite body) {
+    public int bytes() {
+      return body.getSerializedSize();
+    }
+  }
 
   private record Direction(NodeId from, NodeId to) {}
 
@@ -55,14 +59,15 @@ public final class Network {
     blocked.add(new Direction(from, to));
   }
 
+  /** Silently loses what one side sends to another, but not what comes back. */
+  public void block(Collection<NodeId> from, Collection<NodeId> to) {
+    from.forEach(sender -> to.forEach(receiver -> block(sender, receiver)));
+  }
+
   /** Silently loses everything between two sides, both ways. It adds to earlier faults. */
   public void partition(Collection<NodeId> side, Collection<NodeId> otherSide) {
-    for (NodeId one : side) {
-      for (NodeId other : otherSide) {
-        block(one, other);
-        block(other, one);
-      }
-    }
+    block(side, otherSide);
+    block(otherSide, side);
   }
 
   /** Cuts a node off from all others. */
@@ -164,7 +169,7 @@ public final class Network {
       if (!loop.isAlive()) {
         return;
       }
-      Message message = new Message(self, to, lane, header, body.getSerializedSize());
+      Message message = new Message(self, to, lane, header, body);
       observers.forEach(observer -> observer.accept(message));
       if (isCut(self, to) || isFiltered(message) || happens(conditions.loss())) {
         return;

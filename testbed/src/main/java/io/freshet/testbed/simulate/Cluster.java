@@ -16,6 +16,7 @@ import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ final class Cluster {
   private final List<SimulatedNode> machines;
   private final Map<SimulatedNode, Node> nodes = new HashMap<>();
   private final Set<SimulatedNode> destroyed = new HashSet<>();
+  private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
   private int founders;
 
   /** The newest map that any node ever held. After a power cut, they may all hold older ones. */
@@ -154,11 +156,17 @@ final class Cluster {
         .execute(() -> {
           Node node = new Node(env, settings, cluster, _ -> {}, indexes);
           nodes.put(machine, node);
-          node.control().view().watch(this::saw);
+          node.control().view().watch(map -> saw(machine.id(), map));
         });
   }
 
-  private void saw(ClusterMap map) {
+  /** Shows the watcher each map as a node learns it. */
+  void watchMaps(BiConsumer<NodeId, ClusterMap> watcher) {
+    mapWatchers.add(watcher);
+  }
+
+  private void saw(NodeId node, ClusterMap map) {
+    mapWatchers.forEach(watcher -> watcher.accept(node, map));
     latestSeen = latestSeen == null || map.version() > latestSeen.version() ? map : latestSeen;
   }
 

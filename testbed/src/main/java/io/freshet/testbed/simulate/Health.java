@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks inside the nodes to tell whether the cluster has all its copies back. */
 final class Health {
-  private static final String CONTROL_GROUP = "control";
+  static final String CONTROL_GROUP = "control";
 
   private final World world;
   private final Cluster cluster;
@@ -42,6 +42,11 @@ final class Health {
     return map == null
         ? Optional.empty()
         : leaderOf(groupOf(map, shard), machines(map.placement(shard).staging()));
+  }
+
+  List<NodeId> votersKnownTo(NodeId node, String group) {
+    Replica<?, ?> replica = replica(world.node(node), group);
+    return replica == null ? List.of() : replica.members().voters();
   }
 
   /** The first thing that is missing, if anything is. */

@@ -58,6 +58,7 @@ final class Nemesis {
   private final Health health;
   private final Operator operator;
   private final RandomGenerator random;
+  private final Ambush ambush;
   private final Map<SimulatedNode, DiskImage> copies = new HashMap<>();
   private final List<Loop.Timer> planned = new ArrayList<>();
   private boolean diskLost;
@@ -70,10 +71,12 @@ final class Nemesis {
     this.cluster = cluster;
     this.health = health;
     this.random = world.random();
+    this.ambush = new Ambush(world, referee, cluster, health, this::strikeProcess);
   }
 
   /**
    * Strikes until {@link #heal}. A round uses only some kinds, so that those come thick and fast.
+   * One round in three strikes only at random times, and one only on events.
    */
   void start() {
     List<Fault> kinds = Stream.of(Fault.values()).filter(_ -> random.nextInt(3) == 0).toList();
@@ -81,8 +84,26 @@ final class Nemesis {
     cluster
         .machines()
         .forEach(machine -> later(3000, () -> copies.put(machine, machine.disk().copy())));
-    strikeRepeatedly(
-        kinds.isEmpty() ? List.of(Fault.CRASH) : kinds, random.nextInt(300, MAX_GAP_MILLIS));
+    int manner = random.nextInt(3);
+    if (manner != 0) {
+      ambush();
+    }
+    if (manner != 1) {
+      strikeRepeatedly(
+          kinds.isEmpty() ? List.of(Fault.CRASH) : kinds, random.nextInt(300, MAX_GAP_MILLIS));
+    }
+  }
+
+  /** Strikes on events until {@link #heal}, and moves replicas so that there are some. */
+  void ambush() {
+    ambush.arm();
+    strikeRepeatedly(List.of(Fault.DRAIN, Fault.DRAIN, Fault.DRAIN, Fault.OTHER_COPIES), 3000);
+  }
+
+  private void strikeProcess(SimulatedNode victim) {
+    List<Fault> kinds = List.of(Fault.CRASH, Fault.KILL, Fault.CRASH_IN_A_WRITE, Fault.PAUSE);
+    Fault fault = kinds.get(random.nextInt(kinds.size()));
+    referee.tell(Trial.label(fault) + " " + strike(fault, victim));
   }
 
   /** Causes one fault of any kind that concerns a single node. */
@@ -113,6 +134,7 @@ final class Nemesis {
 
   /** Ends every fault. Machines that are down stay so. */
   void heal() {
+    ambush.disarm();
     planned.forEach(Loop.Timer::cancel);
     planned.clear();
     world.network().heal();
@@ -246,7 +268,7 @@ final class Nemesis {
     Runnable cut =
         bothWays
             ? () -> world.network().partition(inside, outside)
-            : () -> inside.forEach(from -> outside.forEach(to -> world.network().block(from, to)));
+            : () -> world.network().block(inside, outside);
     return forAWhile(abbreviate(side), cut, this::healLinks);
   }
 

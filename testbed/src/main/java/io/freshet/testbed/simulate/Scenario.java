@@ -6,6 +6,8 @@ import java.util.random.RandomGenerator;
 public enum Scenario {
   /** Rounds of random faults, on a cluster of a random shape. */
   RANDOM(1),
+  /** Replicas move, and faults strike only on events. */
+  AMBUSH(3),
   /** An old copy of a disk comes back, and can reach only a replica that missed the same writes. */
   OLD_DISK(3),
   /** A replica falls far behind, and either end fails while the snapshot travels. */
@@ -42,7 +44,7 @@ public enum Scenario {
   Shape shape(int nodes, RandomGenerator random) {
     return switch (this) {
       case GROW -> Shape.growing(nodes);
-      case RANDOM, REBUILD, SPLIT -> Shape.draw(nodes, random);
+      case RANDOM, AMBUSH, REBUILD, SPLIT -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
@@ -54,6 +56,7 @@ public enum Scenario {
     Scripts scripts = new Scripts(simulation);
     switch (this) {
       case RANDOM -> scripts.randomFaults();
+      case AMBUSH -> scripts.ambushes();
       case OLD_DISK -> scripts.oldDisk();
       case SNAPSHOT -> scripts.snapshotUnderFire();
       case ONE_DOWN -> scripts.oneDown();

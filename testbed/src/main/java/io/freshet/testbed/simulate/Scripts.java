@@ -61,6 +61,13 @@ final class Scripts {
     }
   }
 
+  void ambushes() {
+    simulation.boot();
+    simulation.nemesis.ambush();
+    world.runFor(ROUND.multipliedBy(3));
+    simulation.heal();
+  }
+
   void powerCuts() {
     simulation.boot();
     for (int round = 0; round < POWER_CUTS; round++) {
