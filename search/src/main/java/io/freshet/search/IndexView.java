@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface IndexView {
   long sequence();
 
-  /** The record with every value, also if it is hidden or deleted; null if there is none. */
+  /**
+   * The record with every value, also if it is hidden; null if there is none, as after a delete.
+   */
   @Nullable ItemRecord get(ItemId id);
 
   /** Takes a reference, unless the last one is gone. A new view has one. */

@@ -19,6 +19,11 @@ public interface ShardIndex extends AutoCloseable {
 
     /** The numbers of the indexes that the disk holds of a shard. */
     List<Long> stored(int shard);
+
+    /** The heap that the open indexes need for the items that they hold. Any thread may call. */
+    default long heldBytes() {
+      return 0;
+    }
   }
 
   /** What the last apply gave; after a restart, what was last made durable. */
@@ -26,7 +31,8 @@ public interface ShardIndex extends AutoCloseable {
 
   /**
    * Replaces records, skipping any whose row is not newer than the one held. A value that a record
-   * leaves out is the one held. The index makes itself durable now and then, with the progress.
+   * leaves out is the one held. A deleted item is forgotten, so no later record may be from before
+   * its delete. The index makes itself durable now and then, with the progress.
    *
    * @param configuration knows every field in the records; later ones only add groups and fields
    */

@@ -28,6 +28,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One page of a shard's audit. It looks both ways: some of staging's rows are sought in each
@@ -48,7 +50,7 @@ final class PageAudit {
   private final AuditCursor cursor;
   private final int limit;
   private final Predicate<ItemId> inShard;
-  private final Map<ItemId, Row> listedRows = new HashMap<>();
+  private final Map<ItemId, Row> laterRows = new HashMap<>();
 
   PageAudit(
       Loop loop,
@@ -75,7 +77,7 @@ final class PageAudit {
         .thenCompose(page ->
             ask(replicas, page)
                 .thenCompose(answers ->
-                    readListed(answers)
+                    readAgain(page, answers)
                         .thenCompose(
                             _ -> Futures.supply(loop, worker, () -> judge(page, answers)))))
         .thenCompose(this::unlessReconfigured);
@@ -113,13 +115,18 @@ final class PageAudit {
             .toList());
   }
 
-  /** These reads start after the views were taken, so they reflect all that the views do. */
-  private CompletableFuture<Void> readListed(List<Answer> answers) {
+  /**
+   * Reads the rows of the items that replicas listed, and of those that they lack. These reads
+   * start after the views were taken, so they reflect all that the views do.
+   */
+  private CompletableFuture<Void> readAgain(Staging.Page page, List<Answer> answers) {
     List<ItemId> ids =
         answers.stream()
-            .flatMap(answer -> answer.reply().getListedList().stream())
+            .map(Answer::reply)
+            .flatMap(reply ->
+                Stream.concat(
+                    reply.getListedList().stream().map(PageAudit::id), lacking(page, reply)))
             .distinct()
-            .map(PageAudit::id)
             .filter(inShard)
             .toList();
     CompletableFuture<Void> reads = CompletableFuture.allOf();
@@ -127,9 +134,17 @@ final class PageAudit {
       reads =
           reads
               .thenCompose(_ -> staging.rows(cursor.getShard(), some))
-              .thenAccept(items -> items.forEach(item -> listedRows.put(item.id(), item.row())));
+              .thenAccept(items -> items.forEach(item -> laterRows.put(item.id(), item.row())));
     }
     return reads;
+  }
+
+  private static Stream<ItemId> lacking(Staging.Page page, DigestReply reply) {
+    return IntStream.range(0, reply.getDigestsCount())
+        .filter(i -> reply.getDigests(i).getSequence() == 0)
+        .mapToObj(page.items()::get)
+        .filter(item -> !item.row().isDeleted())
+        .map(item -> item.id());
   }
 
   private AuditPage judge(Staging.Page page, List<Answer> answers) {
@@ -163,12 +178,19 @@ final class PageAudit {
     Map<ItemId, Difference.Kind> found = new TreeMap<>();
     for (int i = 0; i < reply.getDigestsCount(); i++) {
       Digest held = reply.getDigests(i);
-      // The view is at or past the page, so it may hold a later change. Any other record must
-      // match.
-      if (held.getSequence() <= page.sequence() || held.getSequence() > reply.getSequence()) {
+      ItemId id = page.items().get(i).id();
+      boolean absent = held.getSequence() == 0;
+      // The view is at or past the page, so it may hold a later change, and a delete leaves nothing
+      // in it. Any other record must match.
+      boolean changedSince =
+          absent
+              ? reply.getSequence() > page.sequence()
+                  && laterRows.getOrDefault(id, Row.EMPTY).sequence() > page.sequence()
+              : held.getSequence() > page.sequence() && held.getSequence() <= reply.getSequence();
+      if (!changedSince) {
         verdict.setCompared(verdict.getCompared() + 1);
-        if (!held.equals(expected.get(i))) {
-          found.put(page.items().get(i).id(), kindOf(expected.get(i), held));
+        if (absent ? !page.items().get(i).row().isDeleted() : !held.equals(expected.get(i))) {
+          found.put(id, kindOf(expected.get(i), held));
         }
       }
     }
@@ -177,7 +199,7 @@ final class PageAudit {
       if (!inShard.test(id)) {
         continue; // A split has taken it, and no query sees it here.
       }
-      Row row = requireNonNull(listedRows.get(id));
+      Row row = requireNonNull(laterRows.get(id));
       if (row.sequence() == 0) {
         found.put(id, Difference.Kind.GHOST);
       } else if (row.sequence() <= reply.getSequence()

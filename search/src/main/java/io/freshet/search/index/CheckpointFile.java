@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.IndexFormatTooOldException;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -16,6 +17,8 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The one file that says what an index holds. It is replaced atomically, after every file that it
@@ -24,30 +27,28 @@ import org.jspecify.annotations.Nullable;
  * @param description the progress, and what each part wrote about its files
  */
 record CheckpointFile(ByteReader description, Columns columns) {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
   private static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
-  private static final int VERSION = 4;
-  private static final int LAST_VERSION_BY_COLUMN = 3;
+  private static final int VERSION = 5;
 
-  /** That of 0.1.0, in which no field has a language. */
-  private static final int OLDEST_VERSION = 2;
-
-  /** Null if the folder has no checkpoint. */
+  /** Null if the folder has no checkpoint, or one in the format of an earlier release. */
   static @Nullable CheckpointFile read(Path folder) throws IOException {
     if (!Files.exists(folder.resolve(NAME))) {
       return null;
     }
     try (Directory directory = new MMapDirectory(folder);
         IndexInput in = directory.openInput(NAME, IOContext.READONCE)) {
-      int version = CodecUtil.checkHeader(in, FORMAT, OLDEST_VERSION, VERSION);
+      CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
       CodecUtil.checksumEntireFile(in);
       in.seek(CodecUtil.headerLength(FORMAT));
       byte[] description = new byte[in.readVInt()];
       in.readBytes(description, 0, description.length);
-      return new CheckpointFile(
-          new ByteReader(description),
-          version > LAST_VERSION_BY_COLUMN ? ColumnFormat.read(in) : ColumnFormat.readByColumn(in));
+      return new CheckpointFile(new ByteReader(description), ColumnFormat.read(in));
+    } catch (IndexFormatTooOldException e) {
+      LOG.info("The index in {} is from an earlier release, and is built anew", folder);
+      return null;
     }
   }
 

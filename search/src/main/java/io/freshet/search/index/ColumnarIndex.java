@@ -45,10 +45,10 @@ final class ColumnarIndex implements ShardIndex {
   private static final Duration MOST_CHECKPOINT_GAP = Duration.ofMinutes(5);
 
   /**
-   * Each leaves undo entries that the checkpoint holds on to. Past this many, and half as many as
-   * there are items, the writer waits.
+   * Changes leave undo entries, which a checkpoint holds on to. Past this many bytes of them, and a
+   * quarter of what the columns take, the writer waits for it.
    */
-  private static final int MAX_CHANGES_DURING_A_CHECKPOINT = 500_000;
+  private static final int MOST_UNDO_BYTES_FOR_A_CHECKPOINT = 32 << 20;
 
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
@@ -70,6 +70,8 @@ final class ColumnarIndex implements ShardIndex {
   private long durableSnapshot = -1;
   private long checkpointedAt;
   private long changesSinceCheckpoint;
+  private long undoBytesAtCheckpoint;
+  private long accountedBytes;
 
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
     this.node = node;
@@ -84,9 +86,9 @@ final class ColumnarIndex implements ShardIndex {
     Workspace space = new Workspace(folder, columns, node.lanes, retired, node.logBuffers);
     records = new RecordStore(space);
     vectors = new VectorIndex(space);
-    fields = new FieldIndexes(space, vectors);
-    writer = new RecordIndexer(records, fields);
     node.openIndexes.incrementAndGet();
+    fields = new FieldIndexes(space, vectors, node.overlayBudget(columns.bytes()));
+    writer = new RecordIndexer(records, fields);
     try {
       vectors.open(description == null ? null : description.sized());
       if (description != null) {
@@ -104,6 +106,7 @@ final class ColumnarIndex implements ShardIndex {
       throw e;
     }
     checkpointedAt = node.nanoTime.getAsLong();
+    account(columns.bytes() + records.bytes());
   }
 
   @Override
@@ -166,10 +169,19 @@ final class ColumnarIndex implements ShardIndex {
         records::value);
     if (checkpoint != null
         && (checkpoint.isDone()
-            || changesSinceCheckpoint > MAX_CHANGES_DURING_A_CHECKPOINT + columns.items() / 2)) {
+            || columns.undoBytes() - undoBytesAtCheckpoint
+                > MOST_UNDO_BYTES_FOR_A_CHECKPOINT + columns.bytes() / 4)) {
       finishCheckpoint(checkpoint);
     }
-    retired.removeBefore(Math.min(columns.forgetReleased(), durableSnapshot));
+    long oldestSnapshot = columns.forgetReleased();
+    records.freePlacesBefore(oldestSnapshot);
+    retired.removeBefore(Math.min(oldestSnapshot, durableSnapshot));
+    account(columns.bytes() + columns.undoBytes() + records.bytes());
+  }
+
+  private void account(long bytes) {
+    node.heldBytes.addAndGet(bytes - accountedBytes);
+    accountedBytes = bytes;
   }
 
   private boolean isCheckpointDue() {
@@ -186,6 +198,7 @@ final class ColumnarIndex implements ShardIndex {
   private Job<Snapshot> startCheckpoint() throws IOException {
     checkpointedAt = node.nanoTime.getAsLong();
     changesSinceCheckpoint = 0;
+    undoBytesAtCheckpoint = columns.undoBytes();
     Snapshot snapshot = columns.snapshot();
     ByteWriter parts = new ByteWriter(1024).varint(progress.oldest()).varint(progress.newest());
     IORunnable saveRecords = records.checkpoint(parts);
@@ -253,6 +266,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private void closeParts() throws IOException {
     node.openIndexes.decrementAndGet();
+    account(0);
     IOUtils.close(fields, records, retired, vectors);
   }
 }

@@ -153,6 +153,11 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
+  public Query pending(int group) {
+    return new PendingFilter(group);
+  }
+
+  @Override
   public @Nullable KeywordReader keywords(FieldRef field) throws IOException {
     KeywordIndex.View keywords = fields.keywords().get(field);
     return keywords == null ? null : new KeywordReader(this, field, keywords);

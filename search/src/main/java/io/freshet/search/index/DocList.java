@@ -1,17 +1,38 @@
 package io.freshet.search.index;
 
+import org.apache.lucene.index.ExitableDirectoryReader.ExitingReaderException;
+import org.apache.lucene.index.QueryTimeout;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects items as the docs that they have in one view. */
 final class DocList {
+  /** Reading the clock costs about as much as a step. */
+  private static final int STEPS_BETWEEN_CHECKS = 256;
+
   private final ColumnarView view;
+  private final @Nullable QueryTimeout timeout;
   private final @Nullable FixedBitSet[] byLeaf;
   private final ColumnarView.Place mark = this::mark;
+  private int steps;
 
-  DocList(ColumnarView view) {
+  DocList(ColumnarView view, @Nullable QueryTimeout timeout) {
+    this.timeout = timeout;
     this.view = view;
     byLeaf = new FixedBitSet[view.fields.text().size()];
+  }
+
+  /** Counts a small piece of work, and now and then throws if the search's time is up. */
+  void step() {
+    if (++steps % STEPS_BETWEEN_CHECKS == 0) {
+      checkTime();
+    }
+  }
+
+  void checkTime() {
+    if (timeout != null && timeout.shouldExit()) {
+      throw new ExitingReaderException("a filter ran past its search's deadline");
+    }
   }
 
   void add(int ordinal) {

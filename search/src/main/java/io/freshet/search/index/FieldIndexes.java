@@ -14,6 +14,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldType;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
@@ -26,8 +27,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +52,7 @@ final class FieldIndexes implements Closeable {
       Column textLocations,
       ImmutableMap<String, NumberColumn> numbers,
       ImmutableMap<FieldRef, KeywordIndex.View> keywords,
+      ImmutableMap<Integer, Column> pending,
       FilterCache filters) {}
 
   /** Reads the latest value of one group of one item. */
@@ -88,17 +88,19 @@ final class FieldIndexes implements Closeable {
   private static final Set<FieldType> NOT_NUMBERS =
       EnumSet.of(FieldType.TEXT, FieldType.KEYWORD, FieldType.VECTOR);
 
-  /** Full overlays may rest in as much heap as those waiting for a drain would take. */
-  private static final int RESTING_BUDGETS = 2;
-
   /** A few milliseconds of work. */
   private static final int STRAGGLERS_AT_A_TIME = 256;
+
+  private static final int STRAGGLERS_BYTES_AT_A_TIME = 1 << 20;
+
+  final PendingGroups pending;
 
   private final Workspace space;
   private final VectorIndex vectors;
   private final Column hidden;
   private final TermIndex text;
   private final List<TermIndex> termIndexes = new ArrayList<>();
+  private final Overlays overlays;
   private final Map<FieldRef, IndexedField> fields = new LinkedHashMap<>();
 
   /** By id. A group that indexes nothing may be missing at the end. */
@@ -111,9 +113,11 @@ final class FieldIndexes implements Closeable {
   private int[] textGroups = {};
   private @Nullable FieldInfos infos;
 
-  FieldIndexes(Workspace space, VectorIndex vectors) {
+  FieldIndexes(Workspace space, VectorIndex vectors, long overlayBudget) {
+    overlays = new Overlays(termIndexes, overlayBudget);
     this.space = space;
     this.vectors = vectors;
+    pending = new PendingGroups(space.columns());
     hidden = space.columns().column("hidden");
     text = new TermIndex(space, "text");
     termIndexes.add(text);
@@ -187,7 +191,7 @@ final class FieldIndexes implements Closeable {
         return saved == null ? new BitSet() : vectors.lost(ref);
       }
       case KEYWORD -> {
-        KeywordIndex keyword = new KeywordIndex(space, field.name());
+        KeywordIndex keyword = new KeywordIndex(space, overlays, field.name());
         keywords.put(ref, keyword);
         termIndexes.add(keyword.rare);
         group.others.add(new Other(ref.field(), keyword::set));
@@ -267,19 +271,33 @@ final class FieldIndexes implements Closeable {
     return (value == null ? Fields.EMPTY : value).slices(group.slots);
   }
 
-  /** Replaces the item's text document. */
-  void indexText(int ordinal, Values values) {
-    text.startDocument(ordinal, isVisible(ordinal));
+  /** Replaces the item's text document, and returns the bytes of its text. */
+  long indexText(int ordinal, Values values) throws IOException {
+    List<Text> held = new ArrayList<>();
+    List<ByteBuffer> words = new ArrayList<>();
+    long bytes = 0;
     for (int id : textGroups) {
+      Fields value = values.of(ordinal, id);
+      if (value == null) {
+        continue;
+      }
       Group group = groups.get(id);
-      Fields.Slices held = slices(values.of(ordinal, id), group);
+      Fields.Slices slices = slices(value, group);
       for (Text field : group.texts) {
-        ByteBuffer words = held.utf8(field.id());
-        if (words != null) {
-          text.addText(field.field(), words, field.analysis());
+        ByteBuffer utf8 = slices.utf8(field.id());
+        if (utf8 != null) {
+          held.add(field);
+          words.add(utf8);
+          bytes += utf8.remaining();
         }
       }
     }
+    overlays.makeRoom(text, held.size(), bytes + 1);
+    text.startDocument(ordinal, isVisible(ordinal));
+    for (int i = 0; i < held.size(); i++) {
+      text.addText(held.get(i).field(), words.get(i), held.get(i).analysis());
+    }
+    return bytes;
   }
 
   /** Shows, hides or removes an item that has a text document. */
@@ -297,24 +315,19 @@ final class FieldIndexes implements Closeable {
   }
 
   /**
-   * Among other things, closes the largest overlay if together they take more than their share of
-   * the heap.
+   * @param overlayBudget what the open overlays may hold together
    */
   void upkeep(long nowNanos, long overlayBudget, Values values) throws IOException {
+    long bytes = 0;
     for (int ordinal : text.stragglers(STRAGGLERS_AT_A_TIME)) {
-      indexText(ordinal, values);
+      bytes += bytes < STRAGGLERS_BYTES_AT_A_TIME ? indexText(ordinal, values) : 0;
     }
     vectors.upkeep(nowNanos);
-    long bytes = 0;
     for (TermIndex index : termIndexes) {
       // Only text is worth it, and only its stragglers are given again.
-      index.upkeep(nowNanos, index.equals(text) ? RESTING_BUDGETS * overlayBudget : 0);
-      bytes += index.overlayBytes();
+      index.upkeep(nowNanos, index.equals(text) ? Overlays.RESTING_BUDGETS * overlayBudget : 0);
     }
-    if (bytes > overlayBudget) {
-      Collections.max(termIndexes, Comparator.comparingLong(TermIndex::overlayBytes))
-          .closeOverlay();
-    }
+    overlays.limitTo(overlayBudget);
   }
 
   long rewrites() {
@@ -331,6 +344,7 @@ final class FieldIndexes implements Closeable {
         text.locations(),
         numbers,
         ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)),
+        pending.view(),
         filters);
   }
 

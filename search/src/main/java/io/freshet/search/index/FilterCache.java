@@ -41,7 +41,7 @@ final class FilterCache {
 
   /** By leaf, or null if each doc must be tested. The bits of replaced docs mean nothing. */
   FixedBitSet @Nullable [] docs(ColumnTest test, ColumnarView view) {
-    Answer answer = entries.get(test, _ -> new Entry()).at(test, view);
+    Answer answer = entries.get(test, Entry::new).at(test, view);
     return answer == null ? null : answer.docs();
   }
 
@@ -61,6 +61,10 @@ final class FilterCache {
     private final NavigableMap<Long, Answer> answers = new TreeMap<>();
 
     private int uses;
+
+    Entry(ColumnTest test) {
+      test.columns().forEach(Column::keepChanges);
+    }
 
     synchronized @Nullable Answer at(ColumnTest test, ColumnarView view) {
       long number = view.snapshot.number();

@@ -15,7 +15,13 @@ final class IdFilter extends ItemFilter {
 
   @Override
   void list(ColumnarView view, DocList docs) {
-    ids.stream().mapToInt(view::ordinalOf).filter(ordinal -> ordinal >= 0).forEach(docs::add);
+    for (ItemId id : ids) {
+      docs.checkTime();
+      int ordinal = view.ordinalOf(id);
+      if (ordinal >= 0) {
+        docs.add(ordinal);
+      }
+    }
   }
 
   @Override

@@ -38,8 +38,9 @@ abstract class ItemFilter extends Query {
   private record Matches(
       DocList listed, @Nullable IntPredicate test, FixedBitSet @Nullable [] passing) {}
 
-  private Matches in(ColumnarView view) throws IOException {
-    DocList listed = new DocList(view);
+  private Matches in(ColumnarView view, IndexSearcher searcher) throws IOException {
+    DocList listed = new DocList(view, searcher.getTimeout());
+    listed.checkTime();
     list(view, listed);
     ColumnTest test = test(view);
     return test == null
@@ -57,7 +58,7 @@ abstract class ItemFilter extends Query {
         ItemLeaf leaf = (ItemLeaf) context.reader();
         Matches matches = byView.get(leaf.view);
         if (matches == null) {
-          matches = in(leaf.view);
+          matches = in(leaf.view, searcher);
           byView.put(leaf.view, matches);
         }
         Scorer scorer = scorerOf(leaf, matches, score(), scoreMode);

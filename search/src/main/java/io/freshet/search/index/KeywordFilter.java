@@ -99,11 +99,15 @@ final class KeywordFilter extends ItemFilter {
     }
     for (SegmentView segment : keywords.rare()) {
       TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
+      docs.checkTime();
+      PostingsEnum[] reused = new PostingsEnum[1];
       wanted.walk(
           terms,
           () -> {
-            PostingsEnum holders = terms.postings(null, PostingsEnum.NONE);
+            PostingsEnum holders = terms.postings(reused[0], PostingsEnum.NONE);
+            reused[0] = holders;
             while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+              docs.step();
               if (segment.docs().get(holders.docID())) {
                 docs.add(segment.ordinals()[holders.docID()]);
               }

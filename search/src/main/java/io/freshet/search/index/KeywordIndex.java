@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
@@ -63,11 +64,13 @@ final class KeywordIndex {
 
   final TermIndex rare;
   final Column masks;
+  private final Overlays overlays;
   private final Tables tables = new Tables();
   private final Map<String, Integer> bits = new LinkedHashMap<>();
   private ImmutableList<String> common = ImmutableList.of();
 
-  KeywordIndex(Workspace space, String name) {
+  KeywordIndex(Workspace space, Overlays overlays, String name) {
+    this.overlays = overlays;
     masks = space.columns().column(name);
     rare = new TermIndex(space, "keywords-" + name);
   }
@@ -80,8 +83,9 @@ final class KeywordIndex {
         : value == null ? List.of() : (List<String>) value;
   }
 
-  void set(int ordinal, @Nullable Object value) {
-    List<String> rareValues = new ArrayList<>();
+  void set(int ordinal, @Nullable Object value) throws IOException {
+    List<byte[]> rareValues = new ArrayList<>();
+    long rareBytes = 0;
     long mask = 0;
     for (String keyword : listOf(value)) {
       Integer bit = bits.get(keyword);
@@ -89,7 +93,8 @@ final class KeywordIndex {
         bit = addCommon(keyword);
       }
       if (bit == null) {
-        rareValues.add(keyword);
+        rareValues.add(keyword.getBytes(UTF_8));
+        rareBytes += rareValues.getLast().length + 1;
       }
       mask |= bit == null ? HAS_RARE : 1L << bit;
     }
@@ -98,9 +103,10 @@ final class KeywordIndex {
       rare.remove(ordinal);
       return;
     }
+    overlays.makeRoom(rare, 1, rareBytes);
     rare.startDocument(ordinal, true);
-    for (String keyword : rareValues) {
-      rare.addKeyword(RARE, keyword.getBytes(UTF_8));
+    for (byte[] keyword : rareValues) {
+      rare.addKeyword(RARE, keyword);
     }
   }
 

@@ -1,15 +1,14 @@
 package io.freshet.search.index;
 
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.Lanes;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** What a node's indexes share: threads, a clock, and a heap that is divided among them. */
 final class NodeResources {
-  /** Of the heap, what columns and overlays should take together. */
-  private static final double INDEX_SHARE = 0.35;
-
   private static final double LEAST_OVERLAY_SHARE = 0.02;
   private static final double MOST_OVERLAY_SHARE = 0.10;
 
@@ -26,6 +25,10 @@ final class NodeResources {
   final Buffers logBuffers;
   final LongSupplier nanoTime;
   final AtomicInteger openIndexes = new AtomicInteger();
+
+  /** What the indexes hold for their items, and cannot write to the disk instead. */
+  final AtomicLong heldBytes = new AtomicLong();
+
   private final long heapBytes;
 
   NodeResources(Lanes lanes, LongSupplier nanoTime, long heapBytes) {
@@ -38,7 +41,7 @@ final class NodeResources {
   /** How much the open overlays of one index may hold. They give way as its columns grow. */
   long overlayBudget(long columnBytes) {
     double heap = (double) heapBytes / Math.max(1, openIndexes.get());
-    double left = (INDEX_SHARE * heap - columnBytes) / OVERLAY_OVERHEAD;
+    double left = (HeapShare.INDEX.of((long) heap) - columnBytes) / OVERLAY_OVERHEAD;
     return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
   }
 }

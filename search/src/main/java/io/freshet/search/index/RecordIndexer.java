@@ -75,9 +75,10 @@ final class RecordIndexer {
   }
 
   private void compare(ItemRecord record, Held held, List<Replacement> into) {
-    if (held.isNew() || record.row().sequence() > held.sequence()) {
+    boolean deleted = record.visibility() == Visibility.DELETED;
+    if (held.isNew() ? !deleted : record.row().sequence() > held.sequence()) {
       List<Cell> changed =
-          record.visibility() == Visibility.DELETED
+          deleted
               ? held.row().cells().stream().map(cell -> Cell.absent(cell.group())).toList()
               : record.row().cellsChangedAfter(held.sequence());
       into.add(new Replacement(record, held, changed));
@@ -112,13 +113,19 @@ final class RecordIndexer {
     ItemRecord record = replacement.record();
     Held held = replacement.held();
     int ordinal = held.isNew() ? records.add(record.id()) : held.ordinal();
-    // Without a document an item is as good as deleted, and a new document starts out visible.
-    boolean needsText = held.visibility() == Visibility.DELETED;
+    // A new document starts out visible.
+    boolean needsText = held.isNew();
     for (Cell cell : replacement.changed()) {
+      fields.pending.note(ordinal, cell);
       needsText |= change(ordinal, held, cell);
     }
+    if (record.visibility() == Visibility.DELETED) {
+      records.remove(ordinal);
+      fields.setVisibility(ordinal, Visibility.DELETED);
+      return;
+    }
     records.putHead(ordinal, held, record);
-    if (needsText && record.visibility() != Visibility.DELETED) {
+    if (needsText) {
       fields.indexText(ordinal, (item, group) -> records.value(item, record.row().cell(group)));
     }
     if (record.visibility() != held.visibility()) {

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a view offers to queries. Every view that this package opens is one.
  *
- * <p>An item has an <em>ordinal</em>: a small number, counted from 0, that it keeps for the life of
- * this copy of the shard. It also has a Lucene doc id, which holds for this view only.
+ * <p>An item has an <em>ordinal</em>: a small number, counted from 0, that it keeps until it is
+ * deleted. No other item gets it while a view that had the first is open. It also has a Lucene doc
+ * id, which holds for this view only.
  *
  * <p>The filters give a constant score, and match no field that is absent, pending or not indexed.
- * They are not tied to this view, so one may run over a {@code MultiReader} of several views.
+ * They are not tied to this view, so one may run over a {@code MultiReader} of several views. Their
+ * loops obey the searcher's timeout.
  */
 public interface SearchView extends IndexView {
   /**
@@ -53,6 +55,9 @@ public interface SearchView extends IndexView {
 
   /** Items whose number, as {@link IndexFields#toLong} gives it, is from min to max inclusive. */
   Query numberRange(FieldRef field, long min, long max);
+
+  /** Items that wait for this group's value, so that nothing is known of its fields. */
+  Query pending(int group);
 
   /** For sorting and facets; null for a field that is newer than the view. */
   @Nullable KeywordReader keywords(FieldRef field) throws IOException;

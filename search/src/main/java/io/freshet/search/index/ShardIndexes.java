@@ -82,6 +82,11 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
         .toList();
   }
 
+  @Override
+  public long heldBytes() {
+    return resources.heldBytes.get();
+  }
+
   /** Close the indexes first. */
   @Override
   public void close() {

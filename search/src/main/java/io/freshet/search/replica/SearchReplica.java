@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -38,6 +39,9 @@ final class SearchReplica {
   private long incarnation;
   private boolean forked;
   private long closedUntilNanos;
+
+  /** The index forgets deleted items, so rows read before this sequence could bring one back. */
+  private long lastDelete;
 
   SearchReplica(
       Loop loop, int shard, long indexNumber, ShardIndex.Factory indexes, Executor worker) {
@@ -80,8 +84,7 @@ final class SearchReplica {
       throw new UnavailableException("the search replica of shard " + shard + " is being rebuilt");
     }
     try {
-      ShardIndex open = index != null ? index : indexes.open(shard, configuration);
-      index = open;
+      ShardIndex open = index != null ? index : openIndex(configuration);
       boolean accepted =
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
       boolean gotFaster = !publication.hasGeneration() && open.tidy();
@@ -110,6 +113,13 @@ final class SearchReplica {
     }
   }
 
+  private ShardIndex openIndex(Configuration configuration) {
+    ShardIndex open = indexes.open(shard, configuration);
+    index = open;
+    lastDelete = open.progress().newest();
+    return open;
+  }
+
   /** Records for (after, through] may be applied only on top of everything up to {@code after}. */
   private boolean apply(ShardIndex open, Generation generation, Configuration configuration) {
     Progress held = open.progress();
@@ -131,9 +141,18 @@ final class SearchReplica {
       return false;
     }
     if (scanPage || generation.getThrough() > held.oldest()) {
+      if (generation.getAsOf() < lastDelete) {
+        return false;
+      }
+      List<ItemRecord> records = RecordBatch.decode(generation.getRecords());
+      for (ItemRecord record : records) {
+        if (record.visibility() == ItemRecord.Visibility.DELETED) {
+          lastDelete = Math.max(lastDelete, record.row().sequence());
+        }
+      }
       open.apply(
           configuration,
-          RecordBatch.decode(generation.getRecords()),
+          records,
           new Progress(
               Math.max(held.oldest(), generation.getThrough()),
               Math.max(held.newest(), generation.getAsOf()),

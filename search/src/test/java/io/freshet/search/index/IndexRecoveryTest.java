@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.ItemRecord;
 import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -143,7 +144,7 @@ class IndexRecoveryTest {
   void textThatIsSoonReplacedIsWrittenOnlyOnceItSettles() throws IOException {
     Random random = new Random(20);
     ModelShard shard = new ModelShard(random, 150);
-    SteppedNode node = new SteppedNode(random, 3 * TINY_HEAP);
+    SteppedNode node = new SteppedNode(random, 3 * TINY_HEAP / 2);
     try (ShardIndex index = node.open(root)) {
       int leaves = 0;
       for (int second = 0; second < 30 || leaves < 2; second++) {
@@ -213,7 +214,7 @@ class IndexRecoveryTest {
                 IndexView view = index.openView();
                 for (ItemRecord record : state.records().values()) {
                   try {
-                    assertThat(view.get(record.id())).isEqualTo(record);
+                    assertThat(view.get(record.id())).isEqualTo(ModelShard.served(record));
                   } catch (UncheckedIOException refused) {
                     // The writer must hear of it too, below.
                   }
@@ -223,6 +224,23 @@ class IndexRecoveryTest {
             })
         .isInstanceOfAny(
             IOException.class, UncheckedIOException.class, IllegalStateException.class);
+  }
+
+  @Test
+  void anIndexOfAnEarlierReleaseStartsEmpty() throws IOException {
+    Random random = new Random(21);
+    ModelShard shard = new ModelShard(random, 100);
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    try (ShardIndex index = node.open(root)) {
+      advance(index, shard.change(500)).view().release();
+    }
+    byte[] bytes = Files.readAllBytes(root.resolve("checkpoint"));
+    bytes[org.apache.lucene.codecs.CodecUtil.headerLength("FreshetIndex") - 1] = 4;
+    Files.write(root.resolve("checkpoint"), bytes);
+    try (ShardIndex index = node.open(root)) {
+      assertThat(index.progress()).isEqualTo(Progress.EMPTY);
+      advance(index, shard.change(1)).run(shard);
+    }
   }
 
   @Test

@@ -80,14 +80,30 @@ final class ModelShard {
       sequence++;
       if (held.visibility() != Visibility.DELETED) {
         records.put(id, changed(held));
+      } else if (random.nextInt(3) == 0) {
+        records.put(id, changed(new ItemRecord(id, Visibility.HIDDEN, emptied())));
       }
     }
     return new State(sequence, new TreeMap<>(records));
   }
 
+  /** What a view gives for the record. */
+  static @Nullable ItemRecord served(ItemRecord record) {
+    return record.visibility() == Visibility.DELETED ? null : record;
+  }
+
+  /** The row with which an id starts again. */
+  private Row emptied() {
+    Row row = Row.EMPTY;
+    for (int group = 0; group < CONFIGURATION.groups().size(); group++) {
+      row = row.with(new Cell(group, sequence, null, null, false, 0, null));
+    }
+    return row;
+  }
+
   private ItemRecord changed(ItemRecord held) {
     Version version = Version.of(sequence);
-    if (held.id().toString().length() > "item-0".length() && random.nextInt(200) == 0) {
+    if (held.id().toString().length() > "item-0".length() && random.nextInt(30) == 0) {
       return new ItemRecord(held.id(), Visibility.DELETED, Row.tombstone(sequence, version));
     }
     int group = random.nextInt(CONFIGURATION.groups().size());

@@ -42,7 +42,9 @@ record ViewCheck(SearchView view, ModelShard.State state) {
   void run(ModelShard draws) throws IOException {
     assertThat(view.sequence()).isEqualTo(state.sequence());
     assertThat(view.get(ItemId.of("never written"))).isNull();
-    state.records().forEach((id, record) -> assertThat(view.get(id)).isEqualTo(record));
+    state
+        .records()
+        .forEach((id, record) -> assertThat(view.get(id)).isEqualTo(ModelShard.served(record)));
     for (ScoreDoc hit : check(new Case(MatchAllDocsQuery.INSTANCE, _ -> true))) {
       checkDoc(hit.doc);
     }

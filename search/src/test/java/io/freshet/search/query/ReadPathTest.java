@@ -64,7 +64,7 @@ class ReadPathTest {
   }
 
   @Test
-  void onlyInspectionShowsHiddenAndDeletedItems() {
+  void onlyInspectionShowsHiddenItemsAndNothingShowsDeletedOnes() {
     start(3);
     cluster.commit(
         List.of(TestCluster.hidden(cluster.titled("i0", "old")), cluster.tombstone("i1")));
@@ -73,7 +73,7 @@ class ReadPathTest {
     for (String name : List.of("i0", "i1", "i2", "absent")) {
       ItemId id = ItemId.of(name);
       assertThat(cluster.world.await(queries.inspect(id)).record())
-          .isEqualTo(cluster.records.get(id));
+          .isEqualTo(name.equals("i1") ? null : cluster.records.get(id));
       assertThat(cluster.world.await(queries.get(id, Fence.NONE)).record())
           .isEqualTo(name.equals("i2") ? cluster.records.get(id) : null);
     }

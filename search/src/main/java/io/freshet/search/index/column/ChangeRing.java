@@ -4,29 +4,48 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The ordinals of one column's latest changes, so that what was derived from it can catch up. */
+/**
+ * The ordinals of one column's latest changes, so that what was derived from it can catch up. It
+ * takes no memory until somebody wants them.
+ */
 final class ChangeRing {
   private static final int SIZE = 8192;
 
   private int[] ordinals = {};
   private long count;
+  private volatile boolean wanted;
+
+  /** The changes after this count have been kept. */
+  private volatile long keptAfter = Long.MAX_VALUE;
+
+  void want() {
+    if (!wanted) {
+      wanted = true;
+    }
+  }
 
   long count() {
     return count;
   }
 
   void add(int ordinal) {
-    if (count == 0) {
+    if (ordinals.length == 0) {
+      if (!wanted) {
+        count++;
+        return;
+      }
       ordinals = new int[SIZE];
+      keptAfter = count;
     }
     count++;
     VarHandle.storeStoreFence();
     ordinals[(int) (count % SIZE)] = ordinal;
   }
 
-  /** The changes after one count up to another, for any thread; null if some were overwritten. */
+  /** The changes after one count up to another, for any thread; null if some were not kept. */
   int @Nullable [] between(long from, long to) {
-    if (to - from > SIZE) {
+    want();
+    if (to - from > SIZE || (to != from && from < keptAfter)) {
       return null;
     }
     int[] changed = new int[(int) (to - from)];

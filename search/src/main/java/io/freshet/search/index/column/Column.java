@@ -4,17 +4,30 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One long for each item, 0 at first. A page that holds only zeros takes no memory. */
+/**
+ * One long for each item, 0 at first. Its memory follows the values that are not 0: a page of items
+ * is an array while it holds many, and a {@link SparsePage} while it holds few.
+ */
 public final class Column {
   static final int PAGE_BITS = 12;
   static final int PAGE_SIZE = 1 << PAGE_BITS;
   static final int PAGE_MASK = PAGE_SIZE - 1;
-  private static final long[] ZEROS = new long[PAGE_SIZE];
+
+  /** A page shrinks once it has this many longs for each of its values. */
+  private static final int MOST_LONGS_PER_VALUE = 12;
 
   final ChangeRing changes = new ChangeRing();
   private final Columns owner;
   private final int id;
   private volatile long[][] pages = new long[0][];
+
+  /** By page, how many of its values are not 0. */
+  private short[] valueCounts = {};
+
+  /** By sparse page, how many keys it has. A key stays when its value goes back to 0. */
+  private short[] keyCounts = {};
+
+  private int pagesWithValues;
 
   Column(Columns owner, int id) {
     this.owner = owner;
@@ -23,21 +36,82 @@ public final class Column {
 
   /** The latest value, for the writer. */
   public long get(int ordinal) {
-    return pages[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+    return valueIn(pages, ordinal);
+  }
+
+  private static long valueIn(long[][] pages, int ordinal) {
+    long[] page = pages[ordinal >>> PAGE_BITS];
+    int index = ordinal & PAGE_MASK;
+    return page.length == PAGE_SIZE ? page[index] : SparsePage.get(page, index);
+  }
+
+  /** Whether every item's latest value is 0, for the writer. */
+  public boolean isEmpty() {
+    return pagesWithValues == 0;
   }
 
   public void set(int ordinal, long value) {
-    long[] page = pages[ordinal >>> PAGE_BITS];
-    long old = page[ordinal & PAGE_MASK];
-    if (old != value) {
-      owner.remember(id, ordinal, old);
-      changes.add(ordinal);
-      if (isBlank(ordinal >>> PAGE_BITS)) {
-        page = owner.newPage();
-        pages[ordinal >>> PAGE_BITS] = page;
-      }
-      page[ordinal & PAGE_MASK] = value;
+    long old = get(ordinal);
+    if (old == value) {
+      return;
     }
+    owner.remember(id, ordinal, old);
+    changes.add(ordinal);
+    int number = ordinal >>> PAGE_BITS;
+    long[] page = pages[number];
+    if (page.length == PAGE_SIZE) {
+      page[ordinal & PAGE_MASK] = value;
+    } else {
+      setSparse(number, ordinal & PAGE_MASK, value);
+    }
+    if (old == 0) {
+      pagesWithValues += valueCounts[number]++ == 0 ? 1 : 0;
+    } else if (value == 0) {
+      noteRemoval(number);
+    }
+  }
+
+  private void setSparse(int number, int index, long value) {
+    long[] page = pages[number];
+    if (page[SparsePage.placeOf(page, index)] == 0) {
+      if (keyCounts[number] == SparsePage.room(page.length)) {
+        page = resize(number);
+      }
+      keyCounts[number]++;
+    }
+    if (page.length == PAGE_SIZE) {
+      page[index] = value;
+    } else {
+      SparsePage.put(page, SparsePage.placeOf(page, index), index, value);
+    }
+  }
+
+  private void noteRemoval(int number) {
+    if (--valueCounts[number] == 0) {
+      pagesWithValues--;
+      replace(number, SparsePage.EMPTY);
+    } else if (pages[number].length > MOST_LONGS_PER_VALUE * valueCounts[number]) {
+      resize(number);
+    }
+  }
+
+  /** Leaves room for a quarter more, so that copying costs a constant for each change. */
+  private long[] resize(int number) {
+    int values = valueCounts[number];
+    return replace(number, SparsePage.resized(pages[number], values + values / 4 + 1));
+  }
+
+  private long[] replace(int number, long[] page) {
+    owner.charge((long) Long.BYTES * (page.length - pages[number].length));
+    keyCounts[number] = valueCounts[number];
+    VarHandle.storeStoreFence();
+    pages[number] = page;
+    return page;
+  }
+
+  /** Has {@link #changedBetween} know of the changes from now on. Any thread may call. */
+  public void keepChanges() {
+    changes.want();
   }
 
   public Reader at(Snapshot snapshot) {
@@ -46,7 +120,7 @@ public final class Column {
 
   /**
    * The items whose value changed from one snapshot, which may be released, to a later one; null if
-   * that is no longer known. Any thread may call.
+   * that is not known. Any thread may call.
    */
   public int @Nullable [] changedBetween(Snapshot from, Snapshot to) {
     return changes.between(from.changes[id], to.changes[id]);
@@ -54,18 +128,16 @@ public final class Column {
 
   void growTo(int pageCount) {
     long[][] grown = Arrays.copyOf(pages, pageCount);
-    Arrays.fill(grown, pages.length, pageCount, ZEROS);
+    Arrays.fill(grown, pages.length, pageCount, SparsePage.EMPTY);
+    valueCounts = Arrays.copyOf(valueCounts, pageCount);
+    keyCounts = Arrays.copyOf(keyCounts, pageCount);
+    owner.charge((long) Long.BYTES * (pageCount - pages.length));
     pages = grown;
   }
 
   /** The latest values, for any thread. */
-  void copyPage(int page, long[] into) {
-    System.arraycopy(pages[page], 0, into, 0, PAGE_SIZE);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // every blank page is the same array
-  private boolean isBlank(int page) {
-    return pages[page] == ZEROS;
+  long[] copyOfPage(int number) {
+    return pages[number].clone();
   }
 
   /** The column as it was at a snapshot, for any thread. */
@@ -85,7 +157,7 @@ public final class Column {
     }
 
     public long get(int ordinal) {
-      long value = pages[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+      long value = valueIn(pages, ordinal);
       // The writer stamps an item before it changes it, so a later value comes with a later stamp.
       VarHandle.loadLoadFence();
       long stamp = stamps[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
@@ -101,7 +173,7 @@ public final class Column {
      */
     public void get(int[] ordinals, long[] values, int offset) {
       for (int i = 0; i < ordinals.length; i++) {
-        values[offset + i] = pages[ordinals[i] >>> PAGE_BITS][ordinals[i] & PAGE_MASK];
+        values[offset + i] = valueIn(pages, ordinals[i]);
       }
       VarHandle.loadLoadFence();
       for (int i = 0; i < ordinals.length; i++) {

@@ -21,7 +21,7 @@ public final class Columns {
   private volatile long[][] stamps = new long[0][];
 
   private int items;
-  private long pageCount;
+  private long pageBytes;
   private int itemsInSnapshots;
   private long nextSnapshot;
 
@@ -37,6 +37,10 @@ public final class Columns {
     return column;
   }
 
+  public boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
   public int items() {
     return items;
   }
@@ -45,7 +49,8 @@ public final class Columns {
   public int addItem() {
     if ((items & PAGE_MASK) == 0) {
       long[][] grown = Arrays.copyOf(stamps, stamps.length + 1);
-      grown[grown.length - 1] = newPage();
+      grown[grown.length - 1] = new long[PAGE_SIZE];
+      charge(Long.BYTES * PAGE_SIZE);
       stamps = grown;
       byName.values().forEach(column -> column.growTo(grown.length));
     }
@@ -85,12 +90,16 @@ public final class Columns {
 
   /** The heap that the columns take. */
   public long bytes() {
-    return pageCount * PAGE_SIZE * Long.BYTES;
+    return pageBytes;
   }
 
-  long[] newPage() {
-    pageCount++;
-    return new long[PAGE_SIZE];
+  /** The heap that the replaced values take, which snapshots may still read. */
+  public long undoBytes() {
+    return undo.bytes();
+  }
+
+  void charge(long bytes) {
+    pageBytes += bytes;
   }
 
   long[][] stamps() {

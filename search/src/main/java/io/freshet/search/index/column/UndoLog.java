@@ -56,18 +56,24 @@ final class UndoLog {
     return rewound;
   }
 
-  /** As {@link #rewind} for the first columns, whose values are at one index of their arrays. */
-  void rewindAll(long[][] byColumn, int index, long newest, long position) {
+  /** Takes a replaced value. */
+  interface Replaced {
+    void accept(int column, long oldValue);
+  }
+
+  /** Gives what {@link #rewind} passes, for every column, the newest first. */
+  void forEach(long newest, long position, Replaced each) {
     Chunks known = chunks;
     for (long at = newest; at > position; ) {
       long[] chunk = known.at(at);
       long link = chunk[slot(at) + 1];
-      int column = (int) link & (MAX_COLUMNS - 1);
-      if (column < byColumn.length) {
-        byColumn[column][index] = chunk[slot(at)];
-      }
+      each.accept((int) link & (MAX_COLUMNS - 1), chunk[slot(at)]);
       at = link >>> COLUMN_BITS;
     }
+  }
+
+  long bytes() {
+    return (long) chunks.held.length * 2 * CHUNK_ENTRIES * Long.BYTES;
   }
 
   /** Frees entries that no snapshot at or after this position needs. */

@@ -47,6 +47,10 @@ final class HeadNotes {
         fingerprint | (shortLength << VISIBILITY_BITS) | (visibility + 1);
   }
 
+  void erase(int ordinal) {
+    pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK) + 1] = 0;
+  }
+
   boolean isBlank(int ordinal) {
     return packed(ordinal) == 0;
   }

@@ -118,6 +118,12 @@ final class RecordLog implements Closeable {
     }
   }
 
+  void removeAll(int ordinal) {
+    for (int slot = 0; slot < addresses.length; slot++) {
+      remove(slot, ordinal);
+    }
+  }
+
   private void point(int slot, int ordinal, int oldLength, long address) {
     long old = addresses[slot].get(ordinal);
     if (old != 0) {

@@ -23,8 +23,8 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's records by ordinal, and its ordinals by id. Methods that take a snapshot are for any
- * thread, and the others for the writer.
+ * A shard's records by ordinal, and its ordinals by id. A deleted item leaves nothing. Methods that
+ * take a snapshot are for any thread, and the others for the writer.
  */
 public final class RecordStore implements Closeable {
   /** A record without its large values. */
@@ -82,6 +82,7 @@ public final class RecordStore implements Closeable {
   private final Column hashes;
   private final OrdinalTable ordinals = new OrdinalTable();
 
+  private final Vacancies vacancies;
   private final HeadNotes notes = new HeadNotes();
   private final Prefetcher prefetcher = new Prefetcher();
 
@@ -95,6 +96,7 @@ public final class RecordStore implements Closeable {
 
   public RecordStore(Workspace space) {
     this.space = space;
+    vacancies = new Vacancies(space.columns());
     hashes = space.columns().column("id hash");
     heads = new RecordLog(space, "heads", new LogCleaner.Shares(0.5, 0.2));
     values = new RecordLog(space, "values", new LogCleaner.Shares(0.8, 0.33));
@@ -105,9 +107,14 @@ public final class RecordStore implements Closeable {
     heads.open(saved);
     values.open(saved);
     for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
-      ordinals.add((int) hashes.get(ordinal), ordinal);
       notes.makeRoomFor(ordinal);
+      if (isVacant(ordinal)) {
+        vacancies.leave(ordinal);
+      } else {
+        ordinals.add((int) hashes.get(ordinal), ordinal);
+      }
     }
+    vacancies.freeBefore(Long.MAX_VALUE, ordinal -> hashes.set(ordinal, 0));
   }
 
   /** Each item's {@link ItemId#hash}, unsigned. */
@@ -117,11 +124,33 @@ public final class RecordStore implements Closeable {
 
   /** Gives a new item its ordinal. Its head must be put next. */
   public int add(ItemId id) {
-    int ordinal = space.columns().addItem();
+    int ordinal = vacancies.take();
     hashes.set(ordinal, Integer.toUnsignedLong(id.hash()));
     ordinals.add(id.hash(), ordinal);
     notes.makeRoomFor(ordinal);
     return ordinal;
+  }
+
+  /** Drops the item's head and its large values. Older snapshots still have them. */
+  public void remove(int ordinal) {
+    heads.removeAll(ordinal);
+    values.removeAll(ordinal);
+    notes.erase(ordinal);
+    vacancies.leave(ordinal);
+  }
+
+  /** Lets new items have the places of those that only snapshots below this number knew. */
+  public void freePlacesBefore(long snapshot) {
+    vacancies.freeBefore(
+        snapshot,
+        ordinal -> {
+          ordinals.remove((int) hashes.get(ordinal), ordinal);
+          hashes.set(ordinal, 0);
+        });
+  }
+
+  private boolean isVacant(int ordinal) {
+    return heads.addressOf(HEAD_SLOT, ordinal) == 0;
   }
 
   /** The heap that the store takes beside its columns. */
@@ -170,6 +199,9 @@ public final class RecordStore implements Closeable {
 
   private boolean isOf(int ordinal, long fingerprint) {
     if (notes.isBlank(ordinal)) {
+      if (isVacant(ordinal)) {
+        return false;
+      }
       byte[] entry = heads.get(HEAD_SLOT, ordinal);
       ItemRecord record = decode(ordinal, entry).record();
       note(ordinal, HeadNotes.fingerprint(record.id()), record, entry.length);
@@ -204,12 +236,13 @@ public final class RecordStore implements Closeable {
 
   public @Nullable Head find(ItemId id, Snapshot snapshot) {
     return ordinals.find(
-        id.hash(),
-        ordinal -> ordinal < snapshot.items() ? ifOf(id, head(ordinal, snapshot)) : null);
+        id.hash(), ordinal -> ordinal < snapshot.items() ? ifOf(id, ordinal, snapshot) : null);
   }
 
-  private static @Nullable Head ifOf(ItemId id, Head head) {
-    return head.record().id().equals(id) ? head : null;
+  private @Nullable Head ifOf(ItemId id, int ordinal, Snapshot snapshot) {
+    byte[] entry = heads.get(HEAD_SLOT, ordinal, snapshot);
+    Head head = entry == null ? null : decode(ordinal, entry);
+    return head != null && head.record().id().equals(id) ? head : null;
   }
 
   public Head head(int ordinal) {

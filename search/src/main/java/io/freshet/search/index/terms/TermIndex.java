@@ -178,14 +178,45 @@ public final class TermIndex implements Closeable {
   }
 
   /** About how much heap the open overlay takes. */
-  public long overlayBytes() {
+  long overlayBytes() {
     return overlay().bytes(segments.getLast().maxDoc());
   }
 
+  /** The same, or 0 if closing the overlay would free nothing. */
+  long closableBytes() {
+    return overlay().isBlank() ? 0 : overlayBytes();
+  }
+
+  /** About how much heap the overlays take that rest or are being drained. */
+  long closedBytes() {
+    long bytes = resting.bytes();
+    for (Rewrite drain : drains) {
+      Segment closed = drain.sources().getFirst();
+      bytes += ((Overlay) closed.postings).bytes(closed.maxDoc());
+    }
+    return bytes;
+  }
+
+  /** The most that the next document costs for having so many fields, whatever they hold. */
+  long mostBytesToOpen(int fields) {
+    return Overlay.mostBytesToOpen(fields, segments.getLast().maxDoc());
+  }
+
+  /** Starts to drain a resting overlay, or else waits for a drain. There must be one or other. */
+  void freeOneOverlay() throws IOException {
+    Segment oldest = drains.size() < MAX_DRAINS ? resting.takeDue(upkeepNanos, -1) : null;
+    if (oldest != null) {
+      drain(oldest);
+    } else {
+      install(drains.removeLast());
+    }
+  }
+
   /** Starts a new overlay. The old one is written to the disk, unless it empties first. */
-  public void closeOverlay() {
-    resting.add(segments.getLast(), upkeepNanos);
-    startOverlay(overlay().successorWhenFull());
+  void closeOverlay() {
+    Segment closed = segments.getLast();
+    resting.add(closed, upkeepNanos);
+    startOverlay(closed.maxDoc() == 0 ? new Overlay() : overlay().successorWhenFull());
   }
 
   private void drain(Segment closed) throws IOException {

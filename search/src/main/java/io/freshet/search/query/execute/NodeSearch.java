@@ -161,7 +161,9 @@ public final class NodeSearch {
   /** Matches what meets these conditions and the filter, and has no unwanted word. */
   private Matcher matcher(ShardSet shards, List<Condition> wanted) throws IOException {
     List<Condition> conditions = new ArrayList<>(wanted);
-    conditions.addAll(new FilterConditions(shards).of(search.getFilter()));
+    FilterConditions filters = new FilterConditions(shards, deadline);
+    conditions.addAll(filters.of(search.getFilter()));
+    conditions.add(filters.unknownText(words));
     conditions.add(new WordConditions(words, shards).unwanted());
     return new Matcher(conditions, deadline);
   }

@@ -10,7 +10,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOConsumer;
@@ -24,6 +23,7 @@ class ColumnsTest {
   void changesBetweenSnapshotsAreAllListedOrUnknown() {
     columns.addItem();
     columns.addItem();
+    column.keepChanges();
     Snapshot first = columns.snapshot();
     int listed = 0;
     for (int changes = 1; changes <= 10_000; changes++) {
@@ -69,11 +69,47 @@ class ColumnsTest {
   }
 
   @Test
-  void theColumnsOfAFirstReleaseAreRead() throws IOException {
-    byte[] saved = {3, 2, 1, 'a', 3, 5, 3, 6, 1, 'b', 0};
-    Columns read = ColumnFormat.readByColumn(new ByteArrayDataInput(saved));
-    assertThat(values(read, "a")).containsExactly(5, 6, 0);
-    assertThat(values(read, "b")).containsExactly(0, 0, 0);
+  void memoryFollowsTheValuesHeld() {
+    int items = 200_000;
+    IntStream.range(0, items).forEach(_ -> columns.addItem());
+    long empty = columns.bytes();
+    for (int item = 0; item < items; item += 4000) {
+      column.set(item, 5);
+    }
+    assertThat(columns.bytes() - empty).isLessThan(50 * 50);
+    IntStream.range(0, items).forEach(item -> column.set(item, -1 - item));
+    assertThat(columns.bytes() - empty).isLessThan(9L * items);
+    IntStream.range(0, items).filter(item -> item % 100 > 0).forEach(item -> column.set(item, 0));
+    assertThat(columns.bytes() - empty).isLessThan(100L * (items / 100));
+    IntStream.range(0, items).forEach(item -> column.set(item, 0));
+    assertThat(columns.bytes()).isEqualTo(empty);
+    assertThat(column.isEmpty()).isTrue();
+  }
+
+  @Test
+  void snapshotsAndCheckpointsHoldWhilePagesFillAndEmpty() throws IOException {
+    int items = 6000;
+    IntStream.range(0, items).forEach(_ -> columns.addItem());
+    Random random = new Random(2);
+    long[] model = new long[items];
+    for (double share : new double[] {0.001, 0.05, 0.2, 1, 0.3, 0.06, 0.002, 0, 0.1}) {
+      long[] before = model.clone();
+      Snapshot snapshot = columns.snapshot();
+      IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot);
+      for (int change = 0; change < 12 * items; change++) {
+        int item = random.nextInt(items);
+        model[item] = random.nextDouble() < share ? random.nextLong() >> random.nextInt(64) : 0;
+        column.set(item, model[item]);
+      }
+      assertThat(values(columns, "a")).isEqualTo(model);
+      assertThat(IntStream.range(0, items).mapToLong(column.at(snapshot)::get).toArray())
+          .isEqualTo(before);
+      ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+      saver.accept(out);
+      assertThat(values(ColumnFormat.read(out.toDataInput()), "a")).isEqualTo(before);
+      snapshot.release();
+      columns.forgetReleased();
+    }
   }
 
   private static long[] values(Columns from, String name) {

@@ -2,6 +2,7 @@ package io.freshet.server.routes.read;
 
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.runtime.Futures;
 import io.freshet.search.query.ItemLookup;
@@ -37,7 +38,15 @@ public final class ExplainRoutes {
             served -> backend.staging().read(id).thenCompose(row -> explain(id, row, served)));
   }
 
-  private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup served) {
+  private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup found) {
+    // A search replica keeps nothing of a deleted item.
+    ItemLookup served =
+        row.isDeleted() && found.record() == null
+            ? new ItemLookup(
+                new ItemRecord(id, ItemRecord.Visibility.DELETED, Row.EMPTY),
+                found.shard(),
+                found.sequence())
+            : found;
     List<Cell> cells = row.cells();
     return Futures.all(
             cells.stream()

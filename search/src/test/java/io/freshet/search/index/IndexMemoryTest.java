@@ -1,0 +1,134 @@
+package io.freshet.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.Weight;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IndexMemoryTest {
+  private final SteppedNode node = new SteppedNode(new Random(1), 8 << 20);
+  private long sequence;
+
+  @TempDir Path root;
+
+  @Test
+  void newItemsTakeThePlacesOfDeletedOnesOnceNoViewShowsThose() throws IOException {
+    try (ShardIndex index = node.open(root)) {
+      apply(index, 100, n -> titled("first" + n, "first"));
+      SearchView first = (SearchView) index.openView();
+      apply(index, 100, n -> deleted("first" + n));
+      apply(index, 100, n -> titled("second" + n, "second"));
+      assertThat(first.get(ItemId.of("first7"))).isNotNull();
+      assertThat(first.get(ItemId.of("second7"))).isNull();
+      assertThat(count(first, "first")).isEqualTo(100);
+      first.release();
+      for (int round = 0; round < 30; round++) {
+        String prefix = round + "-";
+        apply(index, 100, n -> titled(prefix + n, "brief"));
+        apply(index, 100, n -> deleted(prefix + n));
+      }
+      apply(index, 1000, n -> deleted("never seen " + n));
+    }
+    try (ShardIndex index = node.open(root)) {
+      apply(index, 200, n -> titled("first" + n, "again"));
+      SearchView view = (SearchView) index.openView();
+      assertThat(view.ordinalLimit()).isEqualTo(300);
+      assertThat(List.of(count(view, "first"), count(view, "second"), count(view, "again")))
+          .containsExactly(0, 100, 200);
+    }
+  }
+
+  @Test
+  void oneGenerationOfLongTextsLeavesFewOfThemOnTheHeap() throws IOException {
+    try (ShardIndex index = node.open(root)) {
+      // Each takes about a MiB of overlay, and no background thread runs.
+      apply(
+          index,
+          24,
+          n ->
+              titled(
+                  "log" + n,
+                  IntStream.range(0, 8000)
+                      .mapToObj(word -> "w" + (n * 8000 + word))
+                      .collect(Collectors.joining(" "))));
+      SearchView view = (SearchView) index.openView();
+      int onHeap =
+          view.reader().leaves().stream()
+              .filter(leaf -> !(FilterLeafReader.unwrap(leaf.reader()) instanceof SegmentReader))
+              .mapToInt(leaf -> leaf.reader().maxDoc())
+              .sum();
+      assertThat(onHeap).isLessThanOrEqualTo(6);
+      assertThat(IntStream.range(0, 24).map(n -> count(view, "w" + n * 8000))).containsOnly(1);
+    }
+  }
+
+  @Test
+  void aKeywordRangeStopsAmongItsTermsWhenTheTimeIsUp() throws IOException {
+    try (ShardIndex index = node.open(root)) {
+      apply(index, 3000, n -> record("i" + n, Fields.of("title", "creator" + n)));
+      SearchView view = (SearchView) index.openView();
+      IndexSearcher searcher = new IndexSearcher(view.reader());
+      searcher.setQueryCache(null);
+      AtomicInteger checksLeft = new AtomicInteger(8);
+      searcher.setTimeout(() -> checksLeft.decrementAndGet() < 0);
+      Query range = view.keywordRange(ModelShard.CREATOR, new SearchView.Bound("a", true), null);
+      Weight weight = searcher.createWeight(range, ScoreMode.COMPLETE_NO_SCORES, 1);
+      assertThatThrownBy(() -> weight.scorerSupplier(view.reader().leaves().getFirst()))
+          .hasMessageContaining("deadline");
+    }
+  }
+
+  private void apply(ShardIndex index, int count, IntFunction<ItemRecord> records) {
+    List<ItemRecord> changed = IntStream.range(0, count).mapToObj(records).toList();
+    index.apply(ModelShard.CONFIGURATION, changed, new Progress(sequence, sequence));
+  }
+
+  private ItemRecord titled(String id, String title) {
+    return record(id, Fields.of(title));
+  }
+
+  private ItemRecord record(String id, Fields catalog) {
+    Cell cell = new Cell(0, ++sequence, Version.of(sequence), null, false, 0, catalog);
+    return new ItemRecord(ItemId.of(id), Visibility.VISIBLE, Row.EMPTY.with(cell));
+  }
+
+  private ItemRecord deleted(String id) {
+    return new ItemRecord(
+        ItemId.of(id), Visibility.DELETED, Row.tombstone(++sequence, Version.of(sequence)));
+  }
+
+  private static int count(SearchView view, String word) {
+    try {
+      return new IndexSearcher(view.reader())
+          .count(new TermQuery(new Term(IndexFields.name(ModelShard.TITLE), word)));
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two items hold the same values, and one of them waits for its tags and its counts. */
+class PendingGroupsTest {
+  private static final Map<String, ?> VALUES =
+      Map.of(
+          "catalog.title",
+          "kite",
+          "catalog.category",
+          "toys",
+          "tags.tags",
+          List.of("FR"),
+          "counts.views",
+          7L);
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(1, folder, 1, 2, 1);
+    cluster.commit(List.of(cluster.record("known", VALUES), cluster.record("waiting", VALUES)));
+    ItemRecord next = cluster.record("waiting", VALUES);
+    Row row = next.row();
+    for (String name : List.of("tags", "counts")) {
+      int group = TestCluster.CONFIGURATION.group(name).id();
+      row = row.with(new Cell(group, row.sequence(), null, Version.of(999), false, 0, null));
+    }
+    cluster.commit(List.of(new ItemRecord(next.id(), next.visibility(), row)));
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'filter':{'tags.tags':{'not':'DE'}}",
+        "'filter':{'tags.tags':{'not':{'all':['DE','FR']}}}",
+        "'filter':{'tags.tags':{'not':{'gte':'X'}}}",
+        "'filter':{'counts.views':{'not':[1,2]}}",
+        "'filter':{'counts.views':{'not':{'gt':10}}}",
+        "'filter':{'counts.quality':{'exists':false}}",
+        "'filter':{'not':{'counts.live':true}}",
+        "'filter':{'not':{'not':{'tags.tags':'FR'}}}",
+        "'filter':{'not':{'tags.tags':'DE','catalog.category':'toys'}}",
+        "'filter':{'not':{'any':[{'tags.tags':'DE'},{'catalog.category':'food'}]}}",
+        "'filter':{'any':[{'not':{'tags.tags':'DE'}},{'catalog.category':'food'}]}",
+        "'filter':{'any':[{'tags.tags':'DE'},{'tags.tags':{'not':'DE'}}]}",
+        "'without':'knife'"
+      })
+  void noConditionOnAPendingGroupHolds(String condition) {
+    // Often enough for the filter to become a bit set.
+    for (int use = 0; use < 5; use++) {
+      assertThat(ids(cluster.search("{" + condition + "}"))).containsExactly("known");
+      assertThat(cluster.search("{'q':'kite','count':true," + condition + "}").get("total").asInt())
+          .isOne();
+    }
+    cluster.commit(List.of(cluster.record("waiting", VALUES)));
+    assertThat(ids(cluster.search("{" + condition + "}"))).hasSize(2);
+  }
+
+  @Test
+  void whatIsKnownStillDecides() {
+    for (String condition :
+        List.of(
+            "'filter':{'catalog.category':{'not':'food'}}",
+            "'filter':{'any':[{'tags.tags':{'not':'DE'}},{'catalog.category':'toys'}]}",
+            "'filter':{'not':{'tags.tags':'FR','catalog.category':'food'}}",
+            "'without':'knife','search_in':{'catalog.title':1}")) {
+      assertThat(ids(cluster.search("{" + condition + "}"))).as(condition).hasSize(2);
+    }
+  }
+}
