@@ -66,6 +66,12 @@ final class FencedFetches {
                   env.self() + " is behind the fence of shard " + request.getShard()))
           : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, pollsLeft - 1));
     }
+    return read(shard, request)
+        .thenApply(reply ->
+            reply.toBuilder().putAllMarks(shard.logHash().marksFrom(request.getAfter())).build());
+  }
+
+  private CompletableFuture<FetchReply> read(Shard shard, FetchRequest request) {
     int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
     return request.getScan()
         ? fetcher.scan(

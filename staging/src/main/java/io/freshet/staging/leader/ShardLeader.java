@@ -209,6 +209,7 @@ public final class ShardLeader {
       return;
     }
     LogEntry.Builder entry = LogEntry.newBuilder().setFormat(ShardFormat.VERSION);
+    entry.setStamp(shard.logHash().stamp());
     if (newer != null) {
       entry.setConfiguration(newer.encode());
     }

@@ -56,6 +56,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private final Environment env;
   private final WriteBack writeBack;
+  private final LogHash logHash;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
@@ -87,6 +88,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       adopt(Configuration.decode(state.getConfiguration()));
     }
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes());
+    this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
     this.rows = new Rows(store, changes, cache);
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys);
@@ -122,6 +124,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   public SplitState splits() {
     return splits;
+  }
+
+  public LogHash logHash() {
+    return logHash;
   }
 
   public long sequence() {
@@ -185,6 +191,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   @Override
   public List<ByteString> apply(long index, ByteString encoded) {
     LogEntry entry = ShardFormat.entryOf(encoded);
+    logHash.add(entry, encoded, sequence() + 1);
     long now = env.loop().nanoTime();
     long budget = cacheBytes.getAsLong();
     Edition edition =
@@ -383,6 +390,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
             .setFormat(ShardFormat.VERSION)
             .setSequence(sequence())
             .setItems(items)
+            .setLogHash(logHash.state())
             .putAllDebts(debts.counts());
     if (configuration != null) {
       state.setConfiguration(configuration.encode());
