@@ -59,6 +59,30 @@ groups:
           summary: "{{ $labels.instance }} is short of {{ $labels.resource }}, so its shards refuse to grow."
           runbook: docs/monitoring.md#freshetoutofroom
 
+      - alert: FreshetNodeWaiting
+        expr: freshet_witnesses_awaited > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} waits for its peers to confirm its disk."
+          runbook: docs/monitoring.md#freshetnodewaiting
+
+      - alert: FreshetStoreBad
+        expr: freshet_stores_bad > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A store of {{ $labels.instance }} is damaged or failing, and has not healed."
+          runbook: docs/monitoring.md#freshetstorebad
+
+      - alert: FreshetStoreFailed
+        expr: max_over_time(freshet_raft_store_failures_total[1h]) > 0
+          unless max_over_time(freshet_raft_store_failures_total[1h]) == freshet_raft_store_failures_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A store of {{ $labels.instance }} was damaged or failed within the last hour."
+          runbook: docs/monitoring.md#freshetstorefailed
+
       - alert: FreshetNodeDown
         expr: max by (job) (freshet_nodes_down) > 0 or min by (job) (up{job=~"freshet.*"}) == 0
         for: 5m

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -220,14 +221,20 @@ public final class Consensus {
     return replica != null && !replica.hearsLeader();
   }
 
-  /** For an operator: whom this node and its peers wait for, and the cure. */
+  /** For an operator: whom this node and its peers wait for, and which of its stores are bad. */
   public List<String> problems() {
     SortedMap<NodeId, List<NodeId>> waiting = services.links().waitingPeers();
     waiting.put(env.self(), awaitedWitnesses());
     waiting.values().removeIf(List::isEmpty);
-    return waiting.entrySet().stream()
-        .map(wait -> describe(wait.getKey(), wait.getValue()))
+    return Stream.concat(
+            waiting.entrySet().stream().map(wait -> describe(wait.getKey(), wait.getValue())),
+            badStores().stream())
         .toList();
+  }
+
+  /** What is wrong with each store that is failing or damaged. */
+  public List<String> badStores() {
+    return replicas.values().stream().map(GroupReplica::problem).filter(Objects::nonNull).toList();
   }
 
   private static String describe(NodeId node, List<NodeId> awaited) {

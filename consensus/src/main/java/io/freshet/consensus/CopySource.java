@@ -68,6 +68,9 @@ final class CopySource {
       if (!replica.raft().members().contains(new Member(from, request.getIncarnation()))) {
         return failedFuture(new UnavailableException("the reader is not a member yet"));
       }
+      if (!replica.raft().applyThrough(request.getLeast())) {
+        return failedFuture(new UnavailableException("the reader is further on than this replica"));
+      }
       if (session != null) {
         release(session);
       }

@@ -120,7 +120,10 @@ final class Enrolment {
     return true;
   }
 
-  /** In one record: switches to a store that reflects a checkpoint, and drops every entry. */
+  /**
+   * In one record: switches to a store that reflects a checkpoint, and drops every entry but those
+   * that follow on from it.
+   */
   void join(long history, long store, Checkpoint checkpoint) {
     GroupState.Builder state =
         stored
@@ -129,7 +132,7 @@ final class Enrolment {
             .setHeld(true)
             .setStore(store)
             .setCheckpoint(checkpoint)
-            .setLastIndex(checkpoint.getIndex());
+            .setLastIndex(stored.holds(checkpoint) ? stored.lastIndex() : checkpoint.getIndex());
     if (checkpoint.getTerm() > state.getTerm()) {
       state.setTerm(checkpoint.getTerm()).clearVotedFor();
     }

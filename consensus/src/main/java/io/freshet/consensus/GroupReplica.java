@@ -12,6 +12,7 @@ import io.freshet.consensus.wire.Standing;
 import io.freshet.consensus.wire.StandingRequest;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.StoreException;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,22 +39,21 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
    */
   private static final int PROBE_TICKS = 2;
 
-  private static final int OPEN_ATTEMPTS = 3;
-
   private final Services services;
   private final StoredGroup stored;
   private final Enrolment enrolment;
+  private final StoreTrouble trouble;
   private final Function<KeyValueStore, M> machines;
   private final List<Runnable> listeners = new ArrayList<>();
 
   private @Nullable RunningReplica<M, R> running;
   private @Nullable Reconciler reconciler;
+  private StoreChecks.@Nullable Watch watch;
   private List<NodeId> desired = List.of();
 
   /** Stores are opened, closed and deleted one step after another. This is the last step. */
   private CompletableFuture<Void> steps = completedFuture(null);
 
-  private int failedOpens;
   private boolean leading;
   private boolean closed;
 
@@ -65,6 +65,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     this.services = services;
     this.stored = stored;
     this.enrolment = new Enrolment(services, stored, founders);
+    this.trouble = new StoreTrouble(services, stored);
     this.machines = machines;
   }
 
@@ -166,6 +167,12 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       return;
     }
     running.tick(heapBudget);
+    if (watch != null) {
+      watch.tick();
+      if (watch.isVerified()) {
+        trouble.verified();
+      }
+    }
     if (tick % 2 == 0 && reconciler != null) {
       reconciler.round(desired);
     }
@@ -211,6 +218,29 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       enrolment.tryToFound(this::advance);
       return;
     }
+    if (!stored.hasAllEntries()) {
+      then(() -> services.log().reload(stored, services.stores().worker()), trouble::note);
+    } else if (!trouble.exists()) {
+      openStore();
+    } else if (trouble.takeTurn()) {
+      repairStore();
+    }
+  }
+
+  private void repairStore() {
+    if (trouble.isDamage() && trouble.isOnlyCopy()) {
+      throw new IllegalStateException(trouble.describe());
+    }
+    NodeId source = trouble.nextSource();
+    if (source != null) {
+      copyFrom(source, stored.state().getHistory());
+    }
+    if (!trouble.isDamage()) {
+      openStore();
+    }
+  }
+
+  private void openStore() {
     long store = stored.state().getStore();
     long checkpoint = stored.checkpoint().getIndex();
     then(
@@ -227,26 +257,56 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (closed || store.id() != stored.state().getStore()) {
       return services.stores().close(store);
     }
-    failedOpens = 0;
-    RunningReplica<M, R> started =
-        new RunningReplica<>(services, stored, store, machines, this::changed);
+    RunningReplica<M, R> started;
+    try {
+      started =
+          new RunningReplica<>(services, stored, store, machines, this::changed, this::haltFor);
+    } catch (StoreException e) {
+      trouble.note(e);
+      return services.stores().close(store);
+    }
+    trouble.end();
     running = started;
     reconciler = new Reconciler(services, stored, started);
+    watch = services.storeChecks().new Watch(store.data(), failure -> retire(started, failure));
     started.raft().start();
     return services.stores().deleteAllBut(stored.name(), store.id());
   }
 
   private void openFailed(long store, Throwable failure) {
-    LOG.error("Cannot open the store of {}: {}", stored.name(), failure.getMessage());
-    boolean same = !closed && running == null && store == stored.state().getStore();
-    // A full disk is no sign of damage.
-    if (same && !services.log().isNearlyFull() && ++failedOpens >= OPEN_ATTEMPTS) {
-      if (stored.nodes().allMatch(services.env().self()::equals)) {
-        throw new IllegalStateException(
-            "the only copy of " + stored.name() + " is damaged", failure);
-      }
-      startOver();
+    if (!closed && running == null && store == stored.state().getStore()) {
+      trouble.note(failure);
     }
+  }
+
+  /** Stops running on a store that has failed, after handing leadership over. */
+  private void retire(RunningReplica<M, R> failed, StoreException failure) {
+    // A full disk has a remedy of its own, under which the replica goes on serving reads.
+    if (!failed.equals(running) || (!failure.isDamage() && services.log().isNearlyFull())) {
+      return;
+    }
+    trouble.note(failure);
+    if (trouble.isDamage() && trouble.isOnlyCopy()) {
+      return; // Most of it can still be read.
+    }
+    handOver(_ -> true)
+        .whenCompleteAsync(
+            (_, _) -> {
+              if (failed.equals(running)) {
+                halt();
+              }
+            },
+            services.loop());
+  }
+
+  private void haltFor(StoreException failure) {
+    trouble.note(failure);
+    halt();
+  }
+
+  /** What is wrong with its store, for an operator; null if nothing is. */
+  @Nullable String problem() {
+    return trouble.exists() ? trouble.describe() : null;
   }
 
   void deliver(NodeId from, GroupMessage message) {
@@ -254,8 +314,9 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       return;
     }
     if (stored.hasJoined()) {
-      if (running != null
-          && message.getHistory() == stored.state().getHistory()
+      if (running == null) {
+        trouble.heardFrom(from);
+      } else if (message.getHistory() == stored.state().getHistory()
           && running.raft().receive(from, message)) {
         copyFrom(from, message.getHistory());
       }
@@ -266,41 +327,50 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     }
   }
 
-  private void copyFrom(NodeId leader, long history) {
+  private void copyFrom(NodeId source, long history) {
     long incarnation = stored.state().getIncarnation();
     long store = stored.state().getStore();
+    boolean repairs = running == null;
     BooleanSupplier wanted =
         () ->
             !closed
                 && incarnation == stored.state().getIncarnation()
                 && store == stored.state().getStore()
+                && (running == null || !repairs)
                 && !services.log().isFull();
     if (services.copyTarget().isBusy() || !steps.isDone() || !wanted.getAsBoolean()) {
       return;
     }
-    LOG.info("Copying {} from {}", stored.name(), leader);
+    LOG.info("Copying {} from {}", stored.name(), source);
     then(this::deleteOldStores, _ -> {});
     PageRequest request =
         PageRequest.newBuilder()
             .setGroup(stored.name())
             .setHistory(history)
             .setIncarnation(incarnation)
+            .setLeast(stored.checkpoint())
             .setCopy(Ids.fresh(services.loop()))
             .build();
-    services.copyTarget().start(leader, request, wanted, copy -> install(history, copy));
+    services.copyTarget().start(source, request, wanted, copy -> install(history, copy));
   }
 
   private void install(long history, CopyTarget.Copy copy) {
     Checkpoint at = copy.checkpoint();
-    // If the log has caught up meanwhile, it may hold acknowledged entries that the copy lacks.
-    if (stored.hasJoined()
-        && (running == null || running.raft().heapLog().reaches(at.getIndex(), at.getTerm()))) {
+    if (stored.hasJoined() && !isOfUse(at)) {
       services.stores().discard(copy.store());
       return;
     }
     halt();
     enrolment.join(history, copy.store().id(), at);
+    trouble.forget();
     then(() -> services.log().sync().thenCompose(_ -> run(copy.store())), _ -> {});
+  }
+
+  /** The log may hold acknowledged entries that a copy lacks, and those must not be dropped. */
+  private boolean isOfUse(Checkpoint copy) {
+    return running != null
+        ? !running.raft().heapLog().reaches(copy.getIndex(), copy.getTerm())
+        : stored.hasAllEntries() && copy.getIndex() >= stored.checkpoint().getIndex();
   }
 
   CompletableFuture<Page> page(NodeId from, PageRequest request) {
@@ -327,7 +397,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
    */
   void startOver(boolean held) {
     halt();
-    failedOpens = 0;
+    trouble.forget();
     services.log().write(Enrolment.newcomer(services.loop(), stored.name(), held));
   }
 
@@ -356,6 +426,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (old != null) {
       running = null;
       reconciler = null;
+      watch = null;
       old.halt();
       changed();
       then(old::close, e -> LOG.warn("Cannot close {}: {}", stored.name(), e.getMessage()));

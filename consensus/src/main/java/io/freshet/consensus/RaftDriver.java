@@ -236,6 +236,22 @@ final class RaftDriver {
     return heapLog.checkpoint(state.lastApplied());
   }
 
+  /**
+   * Applies the entries up to a peer's checkpoint if it has them, and says whether they are
+   * applied. Without a leader, nothing else would tell it that they are committed.
+   */
+  boolean applyThrough(Checkpoint peers) {
+    scheduler.execute(() -> {
+      if (state.role() != RaftRole.LEADER
+          && peers.getIndex() > state.commitIndex()
+          && heapLog.reaches(peers.getIndex(), peers.getTerm())) {
+        state.commitIndex(peers.getIndex());
+        node.applyLogEntries();
+      }
+    });
+    return !scheduler.isStopped() && lastApplied() >= peers.getIndex();
+  }
+
   /** Whether it has applied its own removal from the group. */
   boolean isRemoved() {
     return !state.committedGroupMembers().isKnownMember(self);

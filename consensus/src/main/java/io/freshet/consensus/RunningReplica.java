@@ -8,12 +8,14 @@ import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Entry;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.StoreException;
 import io.freshet.runtime.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +35,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   private final Stores.Open store;
   private final M machine;
   private final Runnable onChange;
+  private final Consumer<StoreException> onFailedApply;
   private final RaftDriver raft;
 
   /** The machine may be ahead of Raft, which starts again from the checkpoint. */
@@ -44,14 +47,21 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   private long proposedBytes;
   private long ticks;
   private CompletableFuture<Void> checkpointing = completedFuture(null);
+  private @Nullable CompletableFuture<Void> machineClosed;
   private boolean halted;
 
+  /**
+   * @param onFailedApply must halt this replica at once
+   * @throws StoreException if the store fails during the replay; the caller must then close it
+   */
   RunningReplica(
       Services services,
       StoredGroup stored,
       Stores.Open store,
       Function<KeyValueStore, M> machines,
-      Runnable onChange) {
+      Runnable onChange,
+      Consumer<StoreException> onFailedApply) {
+    this.onFailedApply = onFailedApply;
     this.services = services;
     this.stored = stored;
     this.store = store;
@@ -61,7 +71,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     // Replays before Raft starts: a new leader that stopped to do it would be deposed.
     for (Entry entry : stored.unapplied()) {
       if (entry.hasData() && entry.getIndex() <= stored.commit()) {
-        apply(entry.getIndex(), entry.getData());
+        applyToMachine(entry.getIndex(), entry.getData());
       }
     }
     this.raft = new RaftDriver(services, stored, this);
@@ -81,10 +91,31 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   @Override
   public void apply(long index, ByteString entry) {
+    try {
+      applyToMachine(index, entry);
+    } catch (StoreException e) {
+      onFailedApply.accept(e);
+    }
+  }
+
+  private void applyToMachine(long index, ByteString entry) {
     if (index > machineIndex) {
-      lastResult = machine.apply(index, entry);
+      try {
+        lastResult = machine.apply(index, entry);
+      } catch (StoreException e) {
+        // It holds half an entry now, which no write-back may store.
+        closeMachine();
+        throw e;
+      }
       machineIndex = index;
     }
+  }
+
+  private CompletableFuture<Void> closeMachine() {
+    if (machineClosed == null) {
+      machineClosed = machine.close();
+    }
+    return machineClosed;
   }
 
   @Override
@@ -230,7 +261,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   /** Closes the machine and the store of a halted replica. */
   CompletableFuture<Void> close() {
     return CompletableFuture.allOf(checkpointing, services.copySource().end(stored.name()))
-        .thenCompose(_ -> machine.close())
+        .thenCompose(_ -> closeMachine())
         .thenCompose(_ -> services.stores().close(store));
   }
 }

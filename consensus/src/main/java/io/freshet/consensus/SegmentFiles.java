@@ -1,12 +1,14 @@
 package io.freshet.consensus;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.wire.Batch;
+import io.freshet.consensus.wire.Entry;
 import io.freshet.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +16,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +74,7 @@ final class SegmentFiles {
 
   /** The whole frames of a segment, in order. */
   List<Frame> read(Segment segment) {
-    byte[] bytes = requireNonNull(disk.read(segment.file()));
+    byte[] bytes = requireNonNullElse(disk.read(segment.file()), new byte[0]);
     ByteBuffer view = ByteBuffer.wrap(bytes);
     List<Frame> frames = new ArrayList<>();
     int at = 0;
@@ -89,6 +93,19 @@ final class SegmentFiles {
       at += HEADER_BYTES + length;
     }
     return frames;
+  }
+
+  /** The last entry that a group wrote at each index. Any thread may call this. */
+  NavigableMap<Long, Entry> entriesOf(String group, List<Segment> segments) {
+    NavigableMap<Long, Entry> entries = new TreeMap<>();
+    for (Segment segment : segments) {
+      read(segment).stream()
+          .flatMap(frame -> frame.batch().getRecordsList().stream())
+          .filter(record -> record.getEntries().getGroup().equals(group))
+          .flatMap(record -> record.getEntries().getEntriesList().stream())
+          .forEach(entry -> entries.put(entry.getIndex(), entry));
+    }
+    return entries;
   }
 
   private static boolean isFrame(Segment segment, byte[] bytes, ByteBuffer view, int at) {

@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -268,6 +269,26 @@ final class SharedLog {
     CompletableFuture<Void> done = new CompletableFuture<>();
     whenDurable(latest, () -> done.complete(null));
     return done;
+  }
+
+  /**
+   * Reads a halted group's entries from the files again, so that it can start as after a restart.
+   *
+   * @param reader not the log's own worker, which must go on writing
+   */
+  CompletableFuture<Void> reload(StoredGroup group, DiskWorker reader) {
+    String name = group.name();
+    long store = group.state().getStore();
+    List<Segment> needed =
+        segments.stream().filter(segment -> segment.number() >= group.oldestSegment()).toList();
+    return sync()
+        .thenCompose(_ -> reader.call(() -> files.entriesOf(name, needed)))
+        .thenAccept(entries -> {
+          if (group.state().getStore() == store) {
+            group.restore(entries);
+            verify(group.hasAllEntries(), "the log is damaged: it lacks entries of %s", name);
+          }
+        });
   }
 
   /** Whether leaders should take no writes. */

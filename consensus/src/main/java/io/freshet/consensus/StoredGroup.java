@@ -2,7 +2,6 @@ package io.freshet.consensus;
 
 import io.freshet.consensus.wire.Candidacy;
 import io.freshet.consensus.wire.Checkpoint;
-import io.freshet.consensus.wire.Endpoint;
 import io.freshet.consensus.wire.Entries;
 import io.freshet.consensus.wire.Entry;
 import io.freshet.consensus.wire.GroupState;
@@ -11,6 +10,7 @@ import io.freshet.consensus.wire.Membership;
 import io.freshet.runtime.NodeId;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -118,6 +118,19 @@ final class StoredGroup {
     return unapplied.size() == lastIndex - checkpoint().getIndex();
   }
 
+  /** Takes back the applied entries past the checkpoint, from all that the log's files hold. */
+  void restore(NavigableMap<Long, Entry> written) {
+    unapplied.putAll(written.subMap(checkpoint().getIndex(), false, lastIndex, true));
+  }
+
+  /** Whether it is known to hold the entry at which a checkpoint was taken. */
+  boolean holds(Checkpoint at) {
+    Entry entry = unapplied.get(at.getIndex());
+    return hasJoined()
+        && (at.getIndex() == checkpoint().getIndex()
+            || (entry != null && entry.getTerm() == at.getTerm()));
+  }
+
   /** The oldest segment that a restart would need, or the highest number if it needs none. */
   long oldestSegment() {
     return segments.isEmpty() ? Long.MAX_VALUE : segments.firstKey();
@@ -128,6 +141,10 @@ final class StoredGroup {
     Membership latest = latestMembership();
     return Stream.concat(latest.getVotersList().stream(), latest.getLearnersList().stream())
         .map(endpoint -> new NodeId(endpoint.getAddress()));
+  }
+
+  Stream<NodeId> voters() {
+    return latestMembership().getVotersList().stream().map(voter -> new NodeId(voter.getAddress()));
   }
 
   LogEnd end() {
@@ -175,9 +192,8 @@ final class StoredGroup {
    * voters could: they are a majority of the group without one of the others, and may commit that.
    */
   boolean isQuorum(Predicate<NodeId> among) {
-    List<Endpoint> voters = latestMembership().getVotersList();
-    long count =
-        voters.stream().filter(voter -> among.test(new NodeId(voter.getAddress()))).count();
+    List<NodeId> voters = voters().toList();
+    long count = voters.stream().filter(among).count();
     return 2 * count > voters.size() || (2 * count == voters.size() && count > 1);
   }
 

@@ -5,6 +5,7 @@ import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
@@ -52,11 +53,16 @@ final class Stores {
     return worker.call(() -> {
       String name = name(group, id);
       KeyValueStore data = disk.openStore(FOLDER + "/" + name);
-      long reached = index(data, CHECKPOINT_KEY);
-      if (reached < checkpoint) {
+      try {
+        data.check();
+        long reached = index(data, CHECKPOINT_KEY);
+        if (reached < checkpoint) {
+          String why = name + " ends at entry " + reached + ", not " + checkpoint;
+          throw new StoreException(why, new IOException(why), true);
+        }
+      } catch (UncheckedIOException e) {
         data.close();
-        throw new UncheckedIOException(
-            new IOException(name + " ends at entry " + reached + ", not " + checkpoint));
+        throw e;
       }
       inUse.add(name);
       return new Open(group, id, data);

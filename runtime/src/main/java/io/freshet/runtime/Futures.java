@@ -93,10 +93,12 @@ public final class Futures {
     return future.thenRun(() -> {});
   }
 
-  /** Ends a chain: any failure of it but an {@link UnavailableException} stops the node. */
+  /** Ends a chain: any failure of it stops the node, but for that of a peer or of a store. */
   public static void guard(Loop loop, CompletableFuture<?> future) {
     future.whenComplete((_, failure) -> {
-      if (failure != null && !(cause(failure) instanceof UnavailableException)) {
+      if (failure != null
+          && !(cause(failure) instanceof UnavailableException)
+          && !(cause(failure) instanceof StoreException)) {
         loop.fail(cause(failure));
       }
     });

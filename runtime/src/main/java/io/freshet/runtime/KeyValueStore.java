@@ -61,6 +61,18 @@ public interface KeyValueStore extends AutoCloseable {
 
   Snapshot snapshot();
 
+  /**
+   * Throws a {@link StoreException} if any call has since the store was opened, or if it would
+   * refuse a write. Damage comes before other failures.
+   */
+  void check();
+
+  /**
+   * Verifies the checksums of the next part of its files, and gives that part's size. It gives 0 at
+   * the end of a pass, and the next call begins another. One thread calls it at a time.
+   */
+  long scrub();
+
   @Override
   void close();
 }

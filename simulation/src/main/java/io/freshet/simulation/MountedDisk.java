@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -158,8 +159,12 @@ final class MountedDisk implements Disk {
 
   void beforeWriteToStore() {
     beforeWriteThatNeedsSpace();
+    checkStoresWork();
+  }
+
+  void checkStoresWork() {
     if (device.areStoresBroken()) {
-      throw failure("Input/output error");
+      throw new StoreException("Input/output error", new IOException(), false);
     }
   }
 

@@ -44,6 +44,11 @@ public final class SimulatedDisk {
     storesBroken = true;
   }
 
+  /** Makes every read of the present stores under a folder fail, for good. Later ones are sound. */
+  public void damageStores(String folder) {
+    image.stores.forEach((name, store) -> store.damaged |= name.startsWith(folder));
+  }
+
   /** Cuts the node's power just before its n-th write, sync or delete from now, counted from 1. */
   public void crashAtWrite(int n) {
     writesUntilCrash = n;

@@ -1,6 +1,8 @@
 package io.freshet.simulation;
 
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.StoreException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ final class SimulatedStore implements KeyValueStore {
   private final MountedDisk disk;
   private final StoreContent content;
   private final Runnable onClose;
+  private @Nullable StoreException failure;
   private boolean closed;
 
   SimulatedStore(MountedDisk disk, StoreContent content, Runnable onClose) {
@@ -20,7 +23,7 @@ final class SimulatedStore implements KeyValueStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    checkOpen();
+    checkIntact();
     return content.get(key);
   }
 
@@ -86,13 +89,36 @@ final class SimulatedStore implements KeyValueStore {
       }
 
       private StoreContent.Frozen entries() {
-        checkOpen();
+        checkIntact();
         if (frozen == null) {
           throw MountedDisk.failure("the snapshot is closed");
         }
         return frozen;
       }
     };
+  }
+
+  @Override
+  public void check() {
+    checkOpen();
+    if (failure != null) {
+      throw failure;
+    }
+    disk.checkStoresWork();
+  }
+
+  @Override
+  public long scrub() {
+    checkIntact();
+    return 0;
+  }
+
+  private void checkIntact() {
+    checkOpen();
+    if (content.damaged) {
+      failure = new StoreException("block checksum mismatch", new IOException(), true);
+      throw failure;
+    }
   }
 
   @Override

@@ -18,6 +18,9 @@ final class StoreContent {
   private TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private AtomicInteger readers = new AtomicInteger();
 
+  /** Every read of a damaged store fails. */
+  boolean damaged;
+
   /** The entries at one moment. The next write copies them if any such view is still open. */
   static final class Frozen {
     private final NavigableMap<byte[], byte[]> entries;
@@ -76,6 +79,7 @@ final class StoreContent {
   StoreContent afterCrash(RandomGenerator random) {
     StoreContent left = new StoreContent();
     left.entries = new TreeMap<>(entries);
+    left.damaged = damaged;
     int kept = random.nextBoolean() ? 0 : random.nextInt(undo.size() + 1);
     for (List<Write> inverse : undo.subList(kept, undo.size()).reversed()) {
       inverse.reversed().forEach(write -> left.set(write.key(), write.value()));

@@ -14,6 +14,7 @@ import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.StoreException;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.leader.LeaderReads;
@@ -40,9 +41,12 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's staging role: its shard replicas, and the calls that they answer. Made on the loop. */
 public final class StagingService {
+  private static final Logger LOG = LoggerFactory.getLogger(StagingService.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -164,10 +168,14 @@ public final class StagingService {
     Set<Integer> shards = new TreeSet<>(replicas.local().keySet());
     shards.addAll(leaders.keySet());
     for (int shard : shards) {
-      ShardLeader leader = leader(shard);
-      if (leader != null) {
-        leader.tick();
-        splits.step(shard);
+      try {
+        ShardLeader leader = leader(shard);
+        if (leader != null) {
+          leader.tick();
+          splits.step(shard);
+        }
+      } catch (StoreException e) {
+        LOG.debug("Shard {} is about to lose its replica here", shard, e);
       }
     }
   }

@@ -4,19 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -28,11 +32,14 @@ final class RocksStore implements KeyValueStore {
   private final Path folder;
   private final RocksDB database;
   private final Consumer<RocksStore> onClose;
+  private final TableScrub scrub;
+  private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
-  RocksStore(Path folder, RocksDB database, Consumer<RocksStore> onClose) {
+  RocksStore(Path folder, RocksDB database, Options options, Consumer<RocksStore> onClose) {
+    this.scrub = new TableScrub(database, options);
     this.folder = folder;
     this.database = database;
     this.onClose = onClose;
@@ -77,6 +84,34 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
+  public void check() {
+    StoreException earlier = failure.get();
+    if (earlier != null) {
+      throw earlier;
+    }
+    use("write to", this::writeNothing);
+  }
+
+  /** After an error in a flush or a compaction, RocksDB refuses every write, even an empty one. */
+  private boolean writeNothing() throws RocksDBException {
+    try (WriteOptions atOnce = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+        WriteBatch nothing = new WriteBatch()) {
+      database.write(atOnce, nothing);
+    } catch (RocksDBException refused) {
+      // That code says only that writes are being slowed.
+      if (!Io.hasCode(refused, Status.Code.Incomplete)) {
+        throw refused;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long scrub() {
+    return use("verify", scrub::next);
+  }
+
+  @Override
   public void close() {
     guard.close(() -> {
       snapshots.forEach(RocksSnapshot::close);
@@ -87,7 +122,13 @@ final class RocksStore implements KeyValueStore {
   }
 
   private <T extends @Nullable Object> T use(String verb, Io.Call<T> work) {
-    return Io.<T>call(verb, folder, () -> guard.<T>use(work));
+    try {
+      return Io.<T>call(verb, folder, () -> guard.<T>use(work));
+    } catch (StoreException e) {
+      failure.updateAndGet(
+          first -> first == null || (e.isDamage() && !first.isDamage()) ? e : first);
+      throw e;
+    }
   }
 
   /** Says whether the range was visited to its end. */

@@ -107,7 +107,7 @@ final class RocksStores implements AutoCloseable {
               }
               return RocksDB.open(options, folder.toString());
             });
-    RocksStore store = new RocksStore(folder, database, open::remove);
+    RocksStore store = new RocksStore(folder, database, options, open::remove);
     open.add(store);
     return store;
   }

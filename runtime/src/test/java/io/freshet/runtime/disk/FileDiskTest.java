@@ -1,20 +1,27 @@
 package io.freshet.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.common.io.MoreFiles;
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.KeyValueStore.Write;
+import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +64,49 @@ class FileDiskTest {
       assertThat(another.note("FileDiskTest").read()).containsExactly(2);
       assertThat(another.note("never written").read()).isEmpty();
     }
+  }
+
+  @Test
+  void scrubFindsAFlippedByteThatNoReadHasMet() throws IOException {
+    KeyValueStore store = disk.openStore("rows");
+    store.write(
+        IntStream.range(0, 100).mapToObj(key -> new Write(bytes(key), new byte[1000])).toList());
+    store.sync();
+    assertThat(store.scrub()).isGreaterThan(100_000);
+    assertThat(store.scrub()).isZero();
+
+    Path table =
+        MoreFiles.listFiles(folder.resolve("rows")).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .collect(MoreCollectors.onlyElement());
+    try (FileChannel file = FileChannel.open(table, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.wrap(bytes(1)), 50_000);
+    }
+    store.check();
+    for (ThrowingCallable call : List.<ThrowingCallable>of(store::scrub, store::check)) {
+      assertThatExceptionOfType(StoreException.class)
+          .isThrownBy(call)
+          .matches(StoreException::isDamage);
+    }
+  }
+
+  @Test
+  void storeThatCouldNotCreateAFileFailsItsCheckUntilItIsOpenedAgain() throws IOException {
+    KeyValueStore store = disk.openStore("rows");
+    store.write(List.of(put(1, 2)));
+    store.sync();
+    store.write(List.of(put(3, 4)));
+    Files.move(folder.resolve("rows"), folder.resolve("away"));
+    assertThatThrownBy(store::sync).isInstanceOf(StoreException.class);
+    Files.move(folder.resolve("away"), folder.resolve("rows"));
+    assertThatExceptionOfType(StoreException.class)
+        .isThrownBy(store::check)
+        .matches(e -> !e.isDamage());
+
+    store.close();
+    KeyValueStore again = disk.openStore("rows");
+    again.check();
+    assertThat(again.get(bytes(1))).containsExactly(2);
   }
 
   @Test

@@ -65,10 +65,20 @@ final class ClusterMeters {
         self.equals(control.leader())
             ? backend.attempt(backend.sources().audits())
             : completedFuture(Optional.empty());
-    return CompletableFuture.allOf(shards, sources, audits)
+    var badStores = backend.askConsensus(consensus -> consensus.badStores().size());
+    var awaited = backend.askConsensus(consensus -> consensus.awaitedWitnesses().size());
+    return CompletableFuture.allOf(shards, sources, audits, badStores, awaited)
         .thenRunAsync(
             () -> {
               recordNodes(map, control);
+              badStores
+                  .join()
+                  .ifPresent(count ->
+                      set("stores.bad", "Stores of this node that are damaged or failing", count));
+              awaited
+                  .join()
+                  .ifPresent(count ->
+                      set("witnesses.awaited", "Peers that must confirm this node's disk", count));
               recordShards(map == null ? null : map.configuration(), shards.join());
               recordSources(sources.join().orElse(List.of()));
               recordAudits(Maps.uniqueIndex(audits.join().orElse(List.of()), AuditStatus::group));

@@ -1,0 +1,112 @@
+package io.freshet.consensus;
+
+import static io.freshet.consensus.TestCluster.GROUP;
+import static io.freshet.consensus.TestCluster.id;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.runtime.NodeId;
+import io.freshet.simulation.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BadStoreTest {
+  private static final String STORES = "raft/stores";
+
+  private TestCluster cluster = TestCluster.ofThree();
+
+  private void awaitProblem(NodeId node, String words) {
+    cluster.world.runUntil(
+        () -> cluster.consensus(node).problems().stream().anyMatch(line -> line.contains(words)));
+  }
+
+  private void assertHeals() {
+    cluster.world.runUntil(
+        () -> cluster.founders.stream().allMatch(id -> cluster.consensus(id).problems().isEmpty()));
+    cluster.assertConverges();
+  }
+
+  @Test
+  void damageThatNothingReadsIsFoundAndTheStoreCopied() {
+    cluster.write(500);
+    NodeId leader = cluster.leader();
+    cluster.node(leader).disk().damageStores(STORES);
+
+    awaitProblem(leader, "is damaged, and is being copied");
+    assertHeals();
+    assertThat(cluster.leader()).isNotEqualTo(leader);
+    assertThat(cluster.count(leader, "copies")).isEqualTo(1);
+    assertThat(cluster.count(leader, "store.failures")).isEqualTo(1);
+  }
+
+  @Test
+  void damagedStoresOnAMajorityAreCopiedFromTheLastSoundOneWhichLacksWritesThatTheirLogsHold() {
+    List<NodeId> damaged = List.of(cluster.leader(), cluster.followers().getFirst());
+    NodeId sound = cluster.followers().getLast();
+    cluster.node(sound).kill();
+    cluster.write(5);
+    damaged.forEach(node -> cluster.node(node).disk().damageStores(STORES));
+    cluster.world.runUntil(
+        () -> damaged.stream().allMatch(node -> cluster.replica(node).machine() == null));
+
+    cluster.start(sound);
+    assertHeals();
+    assertThat(cluster.replica(sound).machine().head().count()).isEqualTo(7);
+  }
+
+  @Test
+  void damagedStoresOnAMajorityHealAlsoWhenTheSoundOneHasNotAppliedAsFarAsTheirCheckpoints() {
+    List<NodeId> damaged = List.of(cluster.leader(), cluster.followers().getFirst());
+    NodeId sound = cluster.followers().getLast();
+    cluster.write(500);
+    damaged.forEach(node -> cluster.world.await(cluster.consensus(node).close()));
+    for (NodeId node : damaged) {
+      cluster.node(node).kill();
+      cluster.node(node).disk().damageStores(STORES);
+    }
+    cluster.node(sound).kill();
+    cluster.founders.forEach(cluster::start);
+
+    awaitProblem(damaged.getFirst(), "is damaged");
+    assertHeals();
+  }
+
+  @Test
+  void failingLeaderHandsOverAndResumesWithoutACopy() {
+    cluster.write(500);
+    NodeId leader = cluster.leader();
+    cluster.node(leader).disk().breakStores();
+    awaitProblem(leader, "fails, and is being opened again");
+    cluster.world.runFor(ofSeconds(3));
+    assertThat(cluster.leader()).isNotEqualTo(leader);
+    cluster.write(5);
+
+    cluster.node(leader).disk().heal();
+    assertHeals();
+    assertThat(cluster.count(leader, "copies")).isZero();
+  }
+
+  @Test
+  void storesThatFailEverywhereForLongLoseNothing() {
+    cluster.write(500);
+    cluster.founders.forEach(node -> cluster.node(node).disk().breakStores());
+    cluster.world.runFor(ofSeconds(60));
+    cluster.founders.forEach(node -> cluster.node(node).disk().heal());
+    assertHeals();
+    assertThat(cluster.replica(cluster.leader()).machine().head().count()).isEqualTo(502);
+  }
+
+  @Test
+  void damagedOnlyCopyServesOnAndSaysSoButDoesNotStartAgain() {
+    cluster = new TestCluster(new World(1), 1, GROUP);
+    cluster.write(5);
+    cluster.node(id(0)).disk().damageStores(STORES);
+    awaitProblem(id(0), "has no other copy");
+    cluster.write(1);
+
+    cluster.start(id(0));
+    assertThatThrownBy(() -> cluster.world.runFor(ofSeconds(5)))
+        .hasStackTraceContaining("has no other copy");
+  }
+}
