@@ -222,7 +222,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       then(() -> services.log().reload(stored, services.stores().worker()), trouble::note);
     } else if (!trouble.exists()) {
       openStore();
-    } else if (trouble.takeTurn()) {
+    } else {
       repairStore();
     }
   }
@@ -231,11 +231,11 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (trouble.isDamage() && trouble.isOnlyCopy()) {
       throw new IllegalStateException(trouble.describe());
     }
-    NodeId source = trouble.nextSource();
+    NodeId source = trouble.takeTurnToCopy();
     if (source != null) {
       copyFrom(source, stored.state().getHistory());
     }
-    if (!trouble.isDamage()) {
+    if (trouble.takeTurnToOpen()) {
       openStore();
     }
   }

@@ -28,7 +28,9 @@ final class StoreTrouble {
   /** Since the store was last verified whole. */
   private int failures;
 
-  private long nextAttemptAt;
+  private long nextOpenAt;
+  private long nextCopyAt;
+  private boolean copying;
   private int copiesTried;
   private @Nullable NodeId heard;
 
@@ -36,7 +38,8 @@ final class StoreTrouble {
     this.services = services;
     this.stored = stored;
     this.episodes = services.env().meters().counter("freshet.raft.store.failures");
-    this.nextAttemptAt = services.loop().nanoTime();
+    this.nextOpenAt = services.loop().nanoTime();
+    this.nextCopyAt = nextOpenAt;
   }
 
   void note(Throwable failure) {
@@ -86,12 +89,12 @@ final class StoreTrouble {
     return sources().isEmpty();
   }
 
-  /** Whether it is time for another attempt, which the caller then makes. */
-  boolean takeTurn() {
+  /** Whether it is time to open the store again, which the caller then does. */
+  boolean takeTurnToOpen() {
     long now = services.loop().nanoTime();
-    boolean due = now - nextAttemptAt >= 0;
+    boolean due = !damaged && now - nextOpenAt >= 0;
     if (due) {
-      nextAttemptAt = now + PAUSE_NANOS;
+      nextOpenAt = now + PAUSE_NANOS;
     }
     return due;
   }
@@ -101,12 +104,26 @@ final class StoreTrouble {
     heard = peer;
   }
 
-  /** The peer to copy from in this attempt, or null if a copy is not called for. */
-  @Nullable NodeId nextSource() {
+  /**
+   * The peer from which the caller is to copy now, or null. A pause follows the end of each
+   * attempt, so that a group which cannot be copied leaves the node's one copy at a time to the
+   * others.
+   */
+  @Nullable NodeId takeTurnToCopy() {
+    long now = services.loop().nanoTime();
+    boolean busy = services.copyTarget().isBusy();
+    copying &= busy;
+    if (copying) {
+      nextCopyAt = now + PAUSE_NANOS;
+    }
     List<NodeId> sources = sources();
-    if (sources.isEmpty() || (!damaged && failures < FAILURES_BEFORE_A_COPY)) {
+    if (busy
+        || now - nextCopyAt < 0
+        || sources.isEmpty()
+        || (!damaged && failures < FAILURES_BEFORE_A_COPY)) {
       return null;
     }
+    copying = true;
     NodeId source = heard != null ? heard : sources.get(copiesTried++ % sources.size());
     heard = null;
     return source;

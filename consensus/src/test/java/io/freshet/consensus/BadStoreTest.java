@@ -73,6 +73,29 @@ class BadStoreTest {
   }
 
   @Test
+  void groupWithoutASoundStoreThatKeptUpStaysDownAndHoldsUpNoOther() {
+    cluster = new TestCluster(new World(1), 3, "a-lost", GROUP);
+    cluster.write(1);
+    cluster.world.runFor(ofSeconds(2));
+    cluster.node(id(0)).kill();
+    cluster.world.runFor(ofSeconds(2));
+    cluster.world.await(cluster.propose(cluster.awaitLeader("a-lost"), "a-lost", 10));
+    cluster.world.runFor(ofSeconds(1));
+    for (NodeId node : List.of(id(1), id(2))) {
+      cluster.world.await(cluster.consensus(node).close());
+      cluster.node(node).kill();
+      cluster.node(node).disk().damageStores(STORES + "/a-lost");
+    }
+    cluster.founders.forEach(cluster::start);
+    cluster.assertConverges();
+    cluster.node(id(1)).disk().damageStores(STORES);
+
+    cluster.world.runUntil(() -> cluster.count(id(1), "copies") == 1);
+    cluster.assertConverges();
+    assertThat(cluster.leaders("a-lost")).isEmpty();
+  }
+
+  @Test
   void failingLeaderHandsOverAndResumesWithoutACopy() {
     cluster.write(500);
     NodeId leader = cluster.leader();

@@ -45,6 +45,8 @@ final class Nemesis {
     OLD_DISK,
     OLD_FOLDER,
     CORRUPT_DISK,
+    FAILING_STORES,
+    DAMAGED_STORES,
     DESTROYED_MACHINE,
     CLOCK_JUMP,
     DRAIN,
@@ -206,6 +208,8 @@ final class Nemesis {
       case OLD_DISK -> restore(victim, victim.disk()::restore);
       case OLD_FOLDER -> restore(victim, victim.disk()::restoreFiles);
       case CORRUPT_DISK -> corrupt(victim);
+      case FAILING_STORES -> forAWhile(victim, victim.disk()::breakStores, victim.disk()::heal);
+      case DAMAGED_STORES -> damageStores(victim);
       case DESTROYED_MACHINE ->
           hasSpareMachine() ? loseDisk(victim, () -> cluster.destroy(victim)) : null;
       case CLOCK_JUMP ->
@@ -250,6 +254,11 @@ final class Nemesis {
               damaged.add(victim.disk().corruptAnyFile());
             });
     return details == null ? null : details + ", " + damaged.getFirst();
+  }
+
+  /** It counts as a lost disk, though the log survives. */
+  private @Nullable String damageStores(SimulatedNode victim) {
+    return loseDisk(victim, () -> victim.disk().damageStores("raft/stores"));
   }
 
   private boolean hasSpareMachine() {
