@@ -362,7 +362,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     }
     halt();
     enrolment.join(history, copy.store().id(), at);
-    trouble.forget();
+    trouble.end();
     then(() -> services.log().sync().thenCompose(_ -> run(copy.store())), _ -> {});
   }
 
