@@ -27,6 +27,14 @@ public final class Change {
     return new Change(line(id, group).putPOJO("version", version).putPOJO("fields", fields), false);
   }
 
+  /**
+   * A put of the owner group that also starts a new item, if the id was deleted below the version.
+   */
+  public static Change create(String id, String group, Version version, Object fields) {
+    ObjectNode line = line(id, group).put("create", true);
+    return new Change(line.putPOJO("version", version).putPOJO("fields", fields), false);
+  }
+
   /** Says that the source holds this version, for Freshet to look up. */
   public static Change announce(String id, String group, Version version) {
     return new Change(line(id, group).putPOJO("announce", version), false);

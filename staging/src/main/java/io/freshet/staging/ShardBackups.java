@@ -22,12 +22,14 @@ public final class ShardBackups {
    * Some of the seqs that a shard has applied for a writer.
    *
    * @param floor whether a lower seq was applied is no longer known
+   * @param fingerprints of each seq's write; empty in a backup from before they were kept
    */
-  public record Window(String writer, long floor, List<Long> seqs) {
+  public record Window(String writer, long floor, List<Long> seqs, List<Integer> fingerprints) {
     public Window {
       if (writer == null
           || seqs == null
           || floor < 0
+          || fingerprints.stream().anyMatch(print -> print == null || print < 0)
           || seqs.stream().anyMatch(seq -> seq == null || seq < floor)) {
         throw new InvalidInputException(
             "a window needs a writer, a floor, and seqs at or above it");
@@ -74,7 +76,8 @@ public final class ShardBackups {
           WriterWindow.newBuilder()
               .setWriter(window.writer())
               .setFloor(window.floor())
-              .addAllSeqs(window.seqs()));
+              .addAllSeqs(window.seqs())
+              .addAllFingerprints(window.fingerprints()));
     }
     return client
         .submit(shard, "restore", batch)
@@ -90,7 +93,12 @@ public final class ShardBackups {
         reply.getSequence(),
         ReadReplies.toPage(reply).items(),
         reply.getWritersList().stream()
-            .map(window -> new Window(window.getWriter(), window.getFloor(), window.getSeqsList()))
+            .map(window ->
+                new Window(
+                    window.getWriter(),
+                    window.getFloor(),
+                    window.getSeqsList(),
+                    window.getFingerprintsList()))
             .toList(),
         reply.hasCursor() ? HexFormat.of().formatHex(reply.getCursor().toByteArray()) : null);
   }

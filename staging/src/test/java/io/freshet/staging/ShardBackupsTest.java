@@ -38,7 +38,10 @@ class ShardBackupsTest {
 
     ShardBackups.Page windows = export(rows.next()).orElseThrow();
     assertThat(rows.items().getFirst().row().cell(group).version()).isEqualTo(Version.of(2));
-    assertThat(windows.windows()).containsExactly(new ShardBackups.Window("w", 0, List.of(1L, 2L)));
+    List<Integer> fingerprints = windows.windows().getFirst().fingerprints();
+    assertThat(fingerprints).hasSize(2).doesNotContain(0);
+    assertThat(windows.windows())
+        .containsExactly(new ShardBackups.Window("w", 0, List.of(1L, 2L), fingerprints));
     assertThat(windows.next()).isNull();
   }
 
@@ -57,8 +60,8 @@ class ShardBackupsTest {
         backups.restore(
             shard(),
             List.of(
-                new ShardBackups.Window("w", 4, List.of(4L, 7L)),
-                new ShardBackups.Window("w", 0, List.of(1L, 5L)))));
+                new ShardBackups.Window("w", 4, List.of(4L, 7L), List.of()),
+                new ShardBackups.Window("w", 0, List.of(1L, 5L), List.of()))));
     assertThat(
             cluster.world.await(
                 cluster

@@ -75,6 +75,30 @@ class SplitTest {
   }
 
   @Test
+  void idsThatAreDeletedAndUsedAgainThroughoutASplitKeepTheirFloorsAndNothingElse() {
+    List<ItemId> ids = IntStream.range(0, 60).mapToObj(i -> ItemId.of("item" + i)).toList();
+    Fields old = Fields.of("old".repeat(30));
+    cluster.write(ids.stream().map(id -> new Change.Put(id, 1, Version.of(5), old)).toList());
+    cluster.requestShards(6);
+    for (long round = 1; !cluster.isSplitInto(6) || round % 2 == 0; round++) {
+      Version version = Version.of(round);
+      boolean deletes = round % 2 == 1;
+      cluster.write(
+          ids.stream()
+              .<Change>map(id ->
+                  deletes
+                      ? new Change.Delete(id, 0, version)
+                      : new Change.Create(id, 0, version, Fields.of("new")))
+              .toList());
+    }
+    cluster.write(ids.stream().map(id -> new Change.Put(id, 1, Version.of(5), old)).toList());
+
+    assertThat(cluster.world.await(cluster.staging().rows(ids)).values())
+        .allMatch(row -> Fields.of("new").equals(row.cell(0).fields()))
+        .allMatch(row -> row.cell(1).version() == null);
+  }
+
+  @Test
   void rowLargerThanAnEntryMovesWhole() {
     ItemId id = movedBy(6, "item");
     String text = "x".repeat(1 << 20);

@@ -36,6 +36,7 @@ public final class ExplainCommand extends RemoteCommand {
     if (item.has("deleted_at")) {
       say("It was deleted at version " + TextTable.text(item.path("deleted_at")) + ".");
     }
+    item.path("groups").forEachEntry(this::describePast);
     out().println();
     new TextTable()
         .properties(
@@ -53,5 +54,21 @@ public final class ExplainCommand extends RemoteCommand {
                 .map(group -> ((ObjectNode) group.getValue()).put("group", group.getKey()))
                 .toList(),
             out());
+  }
+
+  private void describePast(String name, JsonNode group) {
+    if (group.has("source_version")) {
+      say(
+          "The source gave %s version %s. It is served at a higher one, so that no read goes back."
+              .formatted(name, TextTable.text(group.path("source_version"))));
+    }
+    if (group.has("withdrawn")) {
+      say("The source of %s was found to have no row for it.".formatted(name));
+    }
+    if (group.has("floor")) {
+      say(
+          "A deleted item left %s at version %s, so only a higher one counts."
+              .formatted(name, TextTable.text(group.path("floor"))));
+    }
   }
 }

@@ -83,6 +83,7 @@ public final class Holds {
   /** A value that conflicted with the stored one is, by the operator's word, its correction. */
   private Change winningTies(Change.Versioned change, boolean withheld) {
     return withheld
+            && !cell.isWithdrawn()
             && change instanceof Change.Valued value
             && !(change instanceof Change.Amend)
             && value.version().equals(cell.sourceVersion())

@@ -94,7 +94,7 @@ record SourceRules(Step step, Cell cell) {
   private Decision lose(Version version, @Nullable Version to) {
     Marks marks = cell.marks();
     boolean isNews =
-        step.keepsMarks() && cell.bulk() && !step.bulk() && version.isAfter(marks.streamed());
+        step.keepsMarks() && cell.bulk() && !step.bulk() && version.isAfter(highestStreamed());
     return isNews
         ? step.set(
             Outcome.SUPERSEDED,
@@ -237,12 +237,14 @@ record SourceRules(Step step, Cell cell) {
       return Decision.invalid("the fence is ahead of this cluster, so it was taken on another");
     }
     Version version = correct.version();
-    Version wrong = step.bulk() ? cell.sourceVersion() : cell.latest();
-    // A live correction also drops a debt, so that must be older than the fence too.
-    long wrongSince = step.bulk() || cell.owed() == null ? writtenAt() : cell.changedAt();
+    Version wrong = step.bulk() ? cell.sourceVersion() : Version.max(bar(), cell.owed());
+    // A live correction also ends a debt or a withdrawal, so that must be older than the fence too.
+    boolean onlyAValue = cell.owed() == null && !cell.isWithdrawn();
+    long wrongSince =
+        step.bulk() || onlyAValue ? writtenAt() : Math.max(writtenAt(), cell.changedAt());
     if (wrong == null
         || version.isAfter(wrong)
-        || cell.isWithdrawn()
+        || (step.bulk() && cell.isWithdrawn())
         || wrongSince > correct.fence()
         || !wrong.equals(requireNonNullElse(correct.replaces(), wrong))) {
       return put(version, correct.fields());
@@ -252,7 +254,8 @@ record SourceRules(Step step, Cell cell) {
       return version.equals(wrong) ? tie(version, correct.fields(), 0) : lose(version, wrong);
     }
     if (version.equals(cell.latest())
-        && cell.owed() == null
+        && onlyAValue
+        && cell.bulk() == step.bulk()
         && step.asConfigured(cell.group(), correct.fields()).equals(step.valueOf(cell))) {
       return Decision.unchanged(Outcome.DUPLICATE, version);
     }

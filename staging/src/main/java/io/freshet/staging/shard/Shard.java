@@ -199,6 +199,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (!entry.getConfiguration().isEmpty()) {
       configure(Configuration.decode(entry.getConfiguration()), now);
     }
+    Conflicts conflicts = new Conflicts();
     List<ByteString> decisions = new ArrayList<>(entry.getBatchesCount());
     for (Batch batch : entry.getBatchesList()) {
       if (batch.hasSplit()) {
@@ -216,7 +217,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         }
         rows.warm(next);
         for (Change change : next) {
-          ChangeCodec.write(out, apply(change, batch.getBulk(), edition, now));
+          ChangeCodec.write(out, conflicts.bounded(apply(change, batch.getBulk(), edition, now)));
         }
         rows.shrinkTo(budget);
       }
@@ -276,10 +277,19 @@ public final class Shard implements StateMachine<List<ByteString>> {
     Rows.Held held = rows.get(change.id());
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
+    int fingerprint =
+        once == null || edition == Edition.WITHOUT_MARKS
+            ? Fingerprints.UNKNOWN
+            : Fingerprints.of(change, current.group(change.group()));
     WriterWindows.Standing standing =
-        once == null ? WriterWindows.Standing.NEW : writers.standing(once);
+        once == null ? WriterWindows.Standing.NEW : writers.standing(once, fingerprint);
     if (standing == WriterWindows.Standing.APPLIED) {
       return Decision.unchanged(Outcome.DUPLICATE, row.cell(change.group()).version());
+    }
+    if (standing == WriterWindows.Standing.TAKEN) {
+      return Decision.invalid(
+          "this writer has already used this seq for a different write; a writer whose seqs start"
+              + " again needs a new name");
     }
     if (standing == WriterWindows.Standing.FORGOTTEN) {
       return Decision.invalid(
@@ -305,7 +315,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
           requireNonNull(decision.version()),
           now);
       if (once != null) {
-        writers.markApplied(once);
+        writers.markApplied(once, fingerprint);
       }
     }
     return decision;

@@ -2,8 +2,8 @@ package io.freshet.staging.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -12,15 +12,16 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.wire.WriterWindow;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The seqs of each writer that a shard has applied, so that a resend is applied once, in whatever
- * order it comes. At least the highest {@link #REMEMBERED} of a writer are kept.
+ * order it comes. At least the highest {@link #REMEMBERED} of a writer are kept. Each has its
+ * write's {@link Fingerprints fingerprint}, which tells a resend from a seq that is used again.
  */
 final class WriterWindows {
   static final int REMEMBERED = 32_768;
@@ -33,6 +34,8 @@ final class WriterWindows {
   enum Standing {
     NEW,
     APPLIED,
+    /** It was applied for a different write. */
+    TAKEN,
     FORGOTTEN
   }
 
@@ -43,16 +46,20 @@ final class WriterWindows {
     this.keys = keys;
   }
 
-  Standing standing(Change.WriterSeq once) {
+  Standing standing(Change.WriterSeq once, int fingerprint) {
     Window window = window(once.writer());
     if (once.seq() < window.floor) {
       return Standing.FORGOTTEN;
     }
-    return window.find(once.seq()) >= 0 ? Standing.APPLIED : Standing.NEW;
+    int at = window.find(once.seq());
+    if (at < 0) {
+      return Standing.NEW;
+    }
+    return Fingerprints.differ(window.prints[at], fingerprint) ? Standing.TAKEN : Standing.APPLIED;
   }
 
-  void markApplied(Change.WriterSeq once) {
-    window(once.writer()).add(once.seq());
+  void markApplied(Change.WriterSeq once, int fingerprint) {
+    window(once.writer()).add(once.seq(), fingerprint);
   }
 
   /** Adds a backup's piece of a window. Where floors differ, the higher one holds. */
@@ -79,16 +86,17 @@ final class WriterWindows {
             return false;
           }
           Window window = new Window(value);
-          for (List<Long> seqs :
-              Lists.partition(Longs.asList(window.seqs).subList(0, window.size), SEQS_PER_PIECE)) {
+          for (int first = 0; first < window.size; first += SEQS_PER_PIECE) {
+            int end = Math.min(window.size, first + SEQS_PER_PIECE);
             out.accept(
                 WriterWindow.newBuilder()
                     .setWriter(writer)
                     .setFloor(window.floor)
-                    .addAllSeqs(seqs)
+                    .addAllSeqs(Longs.asList(window.seqs).subList(first, end))
+                    .addAllFingerprints(Ints.asList(window.prints).subList(first, end))
                     .build());
           }
-          bytes[0] += key.length + (long) window.size * Long.BYTES;
+          bytes[0] += key.length + (long) window.size * (Long.BYTES + Integer.BYTES);
           return true;
         });
     return next[0];
@@ -108,19 +116,28 @@ final class WriterWindows {
     return Bytes.concat(new byte[] {KEY}, writer.getBytes(UTF_8));
   }
 
-  /** The applied seqs at or above {@code floor}, ascending. Stored as the floor and the gaps. */
+  /**
+   * The applied seqs at or above {@code floor}, ascending. Stored as a mark, the floor, and each
+   * gap with its fingerprint. Without the mark, as 0.2.0 stored it, there are no fingerprints.
+   */
   private static final class Window {
+    /** No number is written this way, so no unmarked window starts with it. */
+    private static final byte[] MARK = {(byte) 0x80, 0};
+
     private long floor;
     private long[] seqs = new long[4];
+    private int[] prints = new int[4];
     private int size;
 
     Window(byte @Nullable [] stored) {
       if (stored != null) {
+        boolean marked = stored[0] == MARK[0] && stored[1] == MARK[1];
         ByteReader in = new ByteReader(stored);
+        in.skip(marked ? MARK.length : 0);
         floor = in.varint();
         for (long seq = floor; in.hasMore(); ) {
           seq += in.varint();
-          insert(size, seq);
+          insert(size, seq, marked ? in.varint32() : Fingerprints.UNKNOWN);
         }
       }
     }
@@ -129,23 +146,28 @@ final class WriterWindows {
       return Arrays.binarySearch(seqs, 0, size, seq);
     }
 
-    void add(long seq) {
-      insert(-find(seq) - 1, seq);
+    void add(long seq, int print) {
+      insert(-find(seq) - 1, seq, print);
       forgetOldest();
     }
 
     void merge(WriterWindow piece) {
       floor = Math.max(floor, piece.getFloor());
-      long[] all =
-          LongStream.concat(
-                  Arrays.stream(seqs, 0, size),
-                  piece.getSeqsList().stream().mapToLong(Long::longValue))
-              .filter(seq -> seq >= floor)
-              .sorted()
-              .distinct()
-              .toArray();
-      size = all.length;
-      seqs = Arrays.copyOf(all, size + 1);
+      SortedMap<Long, Integer> all = new TreeMap<>();
+      for (int i = 0; i < size; i++) {
+        all.put(seqs[i], prints[i]);
+      }
+      for (int i = 0; i < piece.getSeqsCount(); i++) {
+        int print =
+            i < piece.getFingerprintsCount() ? piece.getFingerprints(i) : Fingerprints.UNKNOWN;
+        // Two old shards may have applied one seq to different writes.
+        all.merge(
+            piece.getSeqs(i),
+            print,
+            (one, other) -> one.equals(other) ? one : Fingerprints.UNKNOWN);
+      }
+      size = 0;
+      all.tailMap(floor).forEach((seq, print) -> insert(size, seq, print));
       forgetOldest();
     }
 
@@ -153,23 +175,27 @@ final class WriterWindows {
       if (size >= 2 * REMEMBERED) {
         floor = seqs[size - REMEMBERED - 1] + 1;
         System.arraycopy(seqs, size - REMEMBERED, seqs, 0, REMEMBERED);
+        System.arraycopy(prints, size - REMEMBERED, prints, 0, REMEMBERED);
         size = REMEMBERED;
       }
     }
 
-    private void insert(int at, long seq) {
+    private void insert(int at, long seq, int print) {
       if (size == seqs.length) {
         seqs = Arrays.copyOf(seqs, 2 * size);
+        prints = Arrays.copyOf(prints, 2 * size);
       }
       System.arraycopy(seqs, at, seqs, at + 1, size - at);
+      System.arraycopy(prints, at, prints, at + 1, size - at);
       seqs[at] = seq;
+      prints[at] = print;
       size++;
     }
 
     byte[] encode() {
-      ByteWriter out = new ByteWriter(size + 16).varint(floor);
+      ByteWriter out = new ByteWriter(5 * size + 16).raw(MARK, 0, MARK.length).varint(floor);
       for (int i = 0; i < size; i++) {
-        out.varint(seqs[i] - (i == 0 ? floor : seqs[i - 1]));
+        out.varint(seqs[i] - (i == 0 ? floor : seqs[i - 1])).varint(prints[i]);
       }
       return out.toByteArray();
     }

@@ -2,7 +2,6 @@ package io.freshet.staging.rules;
 
 import static io.freshet.staging.Fixtures.A;
 import static io.freshet.staging.Fixtures.CATALOG;
-import static io.freshet.staging.Fixtures.CONFIGURATION;
 import static io.freshet.staging.Fixtures.ENGAGEMENT;
 import static io.freshet.staging.Fixtures.MODERATION;
 import static io.freshet.staging.Fixtures.TOKENS;
@@ -26,36 +25,9 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class WriteRulesTest {
-  private Row row = Row.EMPTY;
-  private long sequence;
+  private final Item item = new Item();
 
   private record Write(Change change, boolean bulk) {}
-
-  private WriteRules.Decision decide(Change change, boolean bulk) {
-    WriteRules.Decision decision =
-        new WriteRules(
-                CONFIGURATION,
-                row,
-                group -> {
-                  throw new AssertionError("the row is whole");
-                },
-                bulk,
-                sequence + 1)
-            .decide(change);
-    if (decision.row() != null) {
-      row = decision.row();
-      sequence++;
-    }
-    return decision;
-  }
-
-  private Outcome live(Change change) {
-    return decide(change, false).outcome();
-  }
-
-  private Outcome bulk(Change change) {
-    return decide(change, true).outcome();
-  }
 
   @Property(tries = 2000, seed = "20270105")
   void anyOrderAndDuplicationOfVersionedWritesGivesTheSameRow(@ForAll long seed) {
@@ -82,11 +54,11 @@ class WriteRulesTest {
   }
 
   private List<Object> valuesAfter(List<Write> writes) {
-    row = Row.EMPTY;
-    writes.forEach(write -> decide(write.change(), write.bulk()));
+    item.row = Row.EMPTY;
+    writes.forEach(write -> item.decide(write.change(), write.bulk()));
     List<Object> values = new ArrayList<>();
-    values.add(row.deletedAt());
-    for (Cell cell : List.of(row.cell(CATALOG), row.cell(MODERATION))) {
+    values.add(item.row.deletedAt());
+    for (Cell cell : List.of(item.row.cell(CATALOG), item.row.cell(MODERATION))) {
       values.addAll(Arrays.asList(cell.version(), cell.owed(), cell.fields()));
     }
     return values;
@@ -94,57 +66,59 @@ class WriteRulesTest {
 
   @Test
   void aPutAppliesOnlyAboveTheStoredVersion() {
-    assertThat(live(put(CATALOG, 7, "rye"))).isEqualTo(Outcome.APPLIED);
-    assertThat(live(put(CATALOG, 7, "rye"))).isEqualTo(Outcome.DUPLICATE);
-    assertThat(live(put(CATALOG, 6, "old"))).isEqualTo(Outcome.SUPERSEDED);
-    WriteRules.Decision clash = decide(put(CATALOG, 7, "spelt"), false);
+    assertThat(item.live(put(CATALOG, 7, "rye"))).isEqualTo(Outcome.APPLIED);
+    assertThat(item.live(put(CATALOG, 7, "rye"))).isEqualTo(Outcome.DUPLICATE);
+    assertThat(item.live(put(CATALOG, 6, "old"))).isEqualTo(Outcome.SUPERSEDED);
+    WriteRules.Decision clash = item.decide(put(CATALOG, 7, "spelt"), false);
     assertThat(clash.outcome()).isEqualTo(Outcome.CONFLICT);
     assertThat(clash.current()).isEqualTo(Fields.of("rye"));
   }
 
   @Test
   void bulkLoadCannotReplaceANewerOrEqualStreamValue() {
-    assertThat(bulk(put(CATALOG, 7, "from the file"))).isEqualTo(Outcome.APPLIED);
-    assertThat(live(put(CATALOG, 7, "from the stream"))).isEqualTo(Outcome.APPLIED);
-    assertThat(bulk(put(CATALOG, 7, "from the file"))).isEqualTo(Outcome.SUPERSEDED);
-    assertThat(bulk(put(CATALOG, 6, "older"))).isEqualTo(Outcome.SUPERSEDED);
-    assertThat(row.cell(CATALOG).fields()).isEqualTo(Fields.of("from the stream"));
+    assertThat(item.bulk(put(CATALOG, 7, "from the file"))).isEqualTo(Outcome.APPLIED);
+    assertThat(item.live(put(CATALOG, 7, "from the stream"))).isEqualTo(Outcome.APPLIED);
+    assertThat(item.bulk(put(CATALOG, 7, "from the file"))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(item.bulk(put(CATALOG, 6, "older"))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(item.row.cell(CATALOG).fields()).isEqualTo(Fields.of("from the stream"));
   }
 
   @Test
   void anAnnouncedVersionStaysOwedUntilAValueReachesIt() {
-    assertThat(live(new Change.Announce(A, MODERATION, Version.of(9)))).isEqualTo(Outcome.APPLIED);
-    assertThat(live(new Change.Announce(A, MODERATION, Version.of(8))))
+    assertThat(item.live(new Change.Announce(A, MODERATION, Version.of(9))))
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(item.live(new Change.Announce(A, MODERATION, Version.of(8))))
         .isEqualTo(Outcome.SUPERSEDED);
-    live(put(MODERATION, 8, "ok"));
-    assertThat(row.cell(MODERATION).owed()).isEqualTo(Version.of(9));
-    live(put(MODERATION, 9, "taken_down"));
-    assertThat(row.cell(MODERATION).owed()).isNull();
+    item.live(put(MODERATION, 8, "ok"));
+    assertThat(item.row.cell(MODERATION).owed()).isEqualTo(Version.of(9));
+    item.live(put(MODERATION, 9, "taken_down"));
+    assertThat(item.row.cell(MODERATION).owed()).isNull();
   }
 
   @Test
   void aDeletedItemTakesNoWriteFromAnySource() {
-    live(put(CATALOG, 7, "rye"));
-    assertThat(live(new Change.Delete(A, CATALOG, Version.of(7)))).isEqualTo(Outcome.SUPERSEDED);
-    assertThat(live(new Change.Delete(A, CATALOG, Version.of(8)))).isEqualTo(Outcome.APPLIED);
-    assertThat(live(put(CATALOG, 99, "back"))).isEqualTo(Outcome.DELETED);
-    assertThat(bulk(put(MODERATION, 99, "ok"))).isEqualTo(Outcome.DELETED);
-    assertThat(live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1))))
+    item.live(put(CATALOG, 7, "rye"));
+    assertThat(item.live(new Change.Delete(A, CATALOG, Version.of(7))))
+        .isEqualTo(Outcome.SUPERSEDED);
+    assertThat(item.live(new Change.Delete(A, CATALOG, Version.of(8)))).isEqualTo(Outcome.APPLIED);
+    assertThat(item.live(put(CATALOG, 99, "back"))).isEqualTo(Outcome.DELETED);
+    assertThat(item.bulk(put(MODERATION, 99, "ok"))).isEqualTo(Outcome.DELETED);
+    assertThat(item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1))))
         .isEqualTo(Outcome.DELETED);
   }
 
   @Test
   void expectAddAndPatchCountVersionsUp() {
-    assertThat(live(new Change.Expect(A, ENGAGEMENT, Version.of(1), Fields.of(5L), null)))
+    assertThat(item.live(new Change.Expect(A, ENGAGEMENT, Version.of(1), Fields.of(5L), null)))
         .isEqualTo(Outcome.CONFLICT);
-    assertThat(live(new Change.Expect(A, ENGAGEMENT, null, Fields.of(5L, "new"), null)))
+    assertThat(item.live(new Change.Expect(A, ENGAGEMENT, null, Fields.of(5L, "new"), null)))
         .isEqualTo(Outcome.APPLIED);
-    live(new Change.Add(A, ENGAGEMENT, Fields.of(2L), once(1)));
-    live(new Change.Patch(A, ENGAGEMENT, Fields.of(null, Fields.Marker.CLEAR), once(2)));
-    assertThat(live(new Change.Add(A, ENGAGEMENT, Fields.of(Long.MAX_VALUE), once(3))))
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(2L), once(1)));
+    item.live(new Change.Patch(A, ENGAGEMENT, Fields.of(null, Fields.Marker.CLEAR), once(2)));
+    assertThat(item.live(new Change.Add(A, ENGAGEMENT, Fields.of(Long.MAX_VALUE), once(3))))
         .isEqualTo(Outcome.INVALID);
     WriteRules.Decision late =
-        decide(new Change.Expect(A, ENGAGEMENT, Version.of(1), Fields.of(6L), null), false);
+        item.decide(new Change.Expect(A, ENGAGEMENT, Version.of(1), Fields.of(6L), null), false);
     assertThat(late.outcome()).isEqualTo(Outcome.CONFLICT);
     assertThat(late.version()).isEqualTo(Version.of(3));
     assertThat(late.current()).isEqualTo(Fields.of(7L));
@@ -152,53 +126,53 @@ class WriteRulesTest {
 
   @Test
   void anAsOfRowLosesToLaterWritesAndLaterFences() {
-    live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)));
-    long early = sequence;
-    live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(2)));
-    long middle = sequence;
-    live(put(MODERATION, 1, "ok"));
-    long late = sequence;
-    assertThat(bulk(new Change.AsOf(A, ENGAGEMENT, early, Fields.of(10L))))
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)));
+    long early = item.sequence;
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(2)));
+    long middle = item.sequence;
+    item.live(put(MODERATION, 1, "ok"));
+    long late = item.sequence;
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, early, Fields.of(10L))))
         .isEqualTo(Outcome.SUPERSEDED);
-    assertThat(bulk(new Change.AsOf(A, ENGAGEMENT, late, Fields.of(30L))))
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, late, Fields.of(30L))))
         .isEqualTo(Outcome.APPLIED);
-    assertThat(bulk(new Change.AsOf(A, ENGAGEMENT, late, Fields.of(30L))))
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, late, Fields.of(30L))))
         .isEqualTo(Outcome.DUPLICATE);
-    assertThat(bulk(new Change.AsOf(A, ENGAGEMENT, middle, Fields.of(20L))))
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, middle, Fields.of(20L))))
         .isEqualTo(Outcome.SUPERSEDED);
-    assertThat(bulk(new Change.AsOf(A, ENGAGEMENT, sequence + 1, Fields.of(40L))))
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, item.sequence + 1, Fields.of(40L))))
         .isEqualTo(Outcome.INVALID);
-    assertThat(row.cell(ENGAGEMENT).fields()).isEqualTo(Fields.of(30L));
+    assertThat(item.row.cell(ENGAGEMENT).fields()).isEqualTo(Fields.of(30L));
   }
 
   @Test
   void aGroupTakesOnlyItsOwnKindOfWrite() {
-    assertThat(live(put(ENGAGEMENT, 1, 1L))).isEqualTo(Outcome.INVALID);
-    assertThat(live(new Change.Patch(A, CATALOG, Fields.of("rye"), once(1))))
+    assertThat(item.live(put(ENGAGEMENT, 1, 1L))).isEqualTo(Outcome.INVALID);
+    assertThat(item.live(new Change.Patch(A, CATALOG, Fields.of("rye"), once(1))))
         .isEqualTo(Outcome.INVALID);
-    assertThat(live(new Change.Announce(A, TOKENS, Version.of(1)))).isEqualTo(Outcome.INVALID);
-    assertThat(row).isEqualTo(Row.EMPTY);
+    assertThat(item.live(new Change.Announce(A, TOKENS, Version.of(1)))).isEqualTo(Outcome.INVALID);
+    assertThat(item.row).isEqualTo(Row.EMPTY);
   }
 
   @Test
   void aSlowResultForAnOldInputLoses() {
-    live(put(CATALOG, 7, "rye"));
-    live(put(CATALOG, 8, "spelt"));
-    live(put(CATALOG, 9, "spelt", "only the description changed"));
-    assertThat(row.cell(TOKENS).owed()).isEqualTo(Version.of(8, 0));
-    assertThat(live(new Change.Put(A, TOKENS, Version.of(7, 0), Fields.of("rye"))))
+    item.live(put(CATALOG, 7, "rye"));
+    item.live(put(CATALOG, 8, "spelt"));
+    item.live(put(CATALOG, 9, "spelt", "only the description changed"));
+    assertThat(item.row.cell(TOKENS).owed()).isEqualTo(Version.of(8, 0));
+    assertThat(item.live(new Change.Put(A, TOKENS, Version.of(7, 0), Fields.of("rye"))))
         .isEqualTo(Outcome.SUPERSEDED);
-    assertThat(live(new Change.Put(A, TOKENS, Version.of(8, 0), Fields.of("spelt"))))
+    assertThat(item.live(new Change.Put(A, TOKENS, Version.of(8, 0), Fields.of("spelt"))))
         .isEqualTo(Outcome.APPLIED);
-    assertThat(row.cell(TOKENS).owed()).isNull();
+    assertThat(item.row.cell(TOKENS).owed()).isNull();
   }
 
   @Test
   void aStreamValueThatWinsATieIsDerivedAgain() {
-    bulk(put(CATALOG, 7, "from the file"));
-    live(new Change.Put(A, TOKENS, Version.of(7, 0), Fields.of("file")));
-    live(put(CATALOG, 7, "from the stream"));
-    assertThat(row.cell(TOKENS).owed())
+    item.bulk(put(CATALOG, 7, "from the file"));
+    item.live(new Change.Put(A, TOKENS, Version.of(7, 0), Fields.of("file")));
+    item.live(put(CATALOG, 7, "from the stream"));
+    assertThat(item.row.cell(TOKENS).owed())
         .isGreaterThan(Version.of(7, 0))
         .isLessThan(Version.of(8, 0));
   }
@@ -207,13 +181,13 @@ class WriteRulesTest {
   void anAmendmentNeedsACurrentValueToKeepFieldsFrom() {
     Change amend =
         new Change.Amend(A, CATALOG, Version.of(9), Fields.of("spelt", Fields.Marker.KEEP));
-    assertThat(live(amend)).isEqualTo(Outcome.CONFLICT);
-    live(put(CATALOG, 7, "rye", "old"));
-    live(new Change.Announce(A, CATALOG, Version.of(8)));
-    assertThat(live(amend)).isEqualTo(Outcome.CONFLICT);
-    live(put(CATALOG, 8, "rye", "long text"));
-    assertThat(live(amend)).isEqualTo(Outcome.APPLIED);
-    assertThat(live(amend)).isEqualTo(Outcome.DUPLICATE);
-    assertThat(row.cell(CATALOG).fields()).isEqualTo(Fields.of("spelt", "long text"));
+    assertThat(item.live(amend)).isEqualTo(Outcome.CONFLICT);
+    item.live(put(CATALOG, 7, "rye", "old"));
+    item.live(new Change.Announce(A, CATALOG, Version.of(8)));
+    assertThat(item.live(amend)).isEqualTo(Outcome.CONFLICT);
+    item.live(put(CATALOG, 8, "rye", "long text"));
+    assertThat(item.live(amend)).isEqualTo(Outcome.APPLIED);
+    assertThat(item.live(amend)).isEqualTo(Outcome.DUPLICATE);
+    assertThat(item.row.cell(CATALOG).fields()).isEqualTo(Fields.of("spelt", "long text"));
   }
 }

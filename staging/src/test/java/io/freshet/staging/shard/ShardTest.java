@@ -19,6 +19,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.simulation.World;
@@ -27,6 +28,7 @@ import io.freshet.staging.Staging;
 import io.freshet.staging.client.ReadReplies;
 import io.freshet.staging.leader.LeaderReads;
 import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.Holds;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.FetchReply;
@@ -42,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +130,10 @@ class ShardTest {
     checkScan(model, 0);
     assertThat(shard.items())
         .isEqualTo(
-            model.values().stream().filter(row -> row.cell(CATALOG).version() != null).count());
+            model.values().stream()
+                .map(row -> row.cell(CATALOG))
+                .filter(owner -> owner.version() != null && !owner.isWithdrawn())
+                .count());
     List<byte[]> largeValues = new ArrayList<>();
     store.scan(new byte[] {'v'}, new byte[] {'w'}, (key, _) -> largeValues.add(key));
     assertThat(largeValues)
@@ -135,6 +141,52 @@ class ShardTest {
             model.values().stream()
                 .mapToInt(row -> (int) row.cells().stream().filter(Cell::carriesLargeValue).count())
                 .sum());
+  }
+
+  @Test
+  void aSeqThatIsUsedAgainForAnotherWriteIsRefusedAndNotCalledADuplicate() {
+    Change first = new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1));
+    apply(first, false);
+    reopen();
+    assertThat(apply(first, false)).isEqualTo(Outcome.DUPLICATE);
+    for (Change other :
+        List.of(
+            new Change.Add(A, ENGAGEMENT, Fields.of(500L), once(1)),
+            new Change.Add(ItemId.of("z"), ENGAGEMENT, Fields.of(1L), once(1)),
+            new Change.Patch(A, ENGAGEMENT, Fields.of(1L), once(1)))) {
+      assertThat(apply(other, false)).isEqualTo(Outcome.INVALID);
+    }
+  }
+
+  @Test
+  void aWindowStoredWithoutFingerprintsStillKnowsItsSeqs() {
+    // A floor of 128, and the seqs 130 and 131.
+    shard.sideKeys.put(new byte[] {WriterWindows.KEY, 'w'}, new byte[] {(byte) 0x80, 1, 2, 1});
+    assertThat(
+            LongStream.of(127, 131, 129)
+                .mapToObj(
+                    seq -> apply(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(seq)), false)))
+        .containsExactly(Outcome.INVALID, Outcome.DUPLICATE, Outcome.APPLIED);
+  }
+
+  @Test
+  void theConflictsOfOneEntryCarryABoundedAmountOfStoredValues() {
+    budget = Long.MAX_VALUE / 4;
+    apply(new Change.Expect(A, ENGAGEMENT, null, Fields.of(1L, "x".repeat(1 << 20)), null), false);
+    ByteWriter changes = new ByteWriter(16);
+    LogEntry.Builder entry = LogEntry.newBuilder().setFormat(ShardFormat.VERSION);
+    ChangeCodec.write(changes, new Change.Expect(A, ENGAGEMENT, null, Fields.of(2L), null));
+    for (int batch = 0; batch < 50; batch++) {
+      entry.addBatches(Batch.newBuilder().setCount(1).setChanges(changes.toByteString()));
+    }
+    List<WriteResult> results =
+        shard.apply(++index, entry.build().toByteString()).stream()
+            .map(bytes -> ChangeCodec.readResult(new ByteReader(bytes), 0, 0))
+            .toList();
+    assertThat(results).allMatch(result -> result.outcome() == Outcome.CONFLICT);
+    assertThat(results.subList(0, 4)).allMatch(result -> result.current() != null);
+    assertThat(results.subList(4, 50))
+        .allMatch(result -> result.current() == null && result.version() == null);
   }
 
   @Test
@@ -175,6 +227,16 @@ class ShardTest {
     Version version = Version.of(step + random.nextInt(60));
     Fields text = Fields.of("t".repeat(random.nextInt(80)));
     Version owedTokens = row.cell(TOKENS).owed();
+    if (random.nextInt(8) == 0) {
+      int group = random.nextInt(2);
+      return switch (random.nextInt(5)) {
+        case 0 -> new Change.Withdraw(id, group, row.cell(group).version(), null);
+        case 1 -> new Change.Withhold(id, group, version, step + 1);
+        case 2 -> new Change.Release(id, group, Holds.stampOf(row.cell(group)));
+        case 3 -> new Change.Correct(id, group, version, text, row.sequence(), null);
+        default -> new Change.Create(id, CATALOG, version, text);
+      };
+    }
     return switch (random.nextInt(100) / 12) {
       case 0, 1 -> new Change.Put(id, CATALOG, version, text);
       case 2, 3 -> new Change.Put(id, MODERATION, version, text);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +61,8 @@ final class BackupState {
     }
   }
 
-  private record Seqs(Range hashes, long floor, List<Long> seqs) {}
+  private record Seqs(
+      Range hashes, long floor, List<Long> seqs, @Nullable List<Integer> fingerprints) {}
 
   private final Backend backend;
 
@@ -72,7 +74,8 @@ final class BackupState {
     return new Entry(
         WRITER,
         window.writer(),
-        Bodies.MAPPER.valueToTree(new Seqs(hashes, window.floor(), window.seqs())));
+        Bodies.MAPPER.valueToTree(
+            new Seqs(hashes, window.floor(), window.seqs(), window.fingerprints())));
   }
 
   /**
@@ -158,7 +161,12 @@ final class BackupState {
     if (saved.hashes() == null) {
       throw new InvalidInputException("a writer's entry needs its hashes");
     }
-    ShardBackups.Window window = new ShardBackups.Window(entry.name(), saved.floor(), saved.seqs());
+    ShardBackups.Window window =
+        new ShardBackups.Window(
+            entry.name(),
+            saved.floor(),
+            saved.seqs(),
+            Objects.requireNonNullElse(saved.fingerprints(), List.of()));
     ClusterMap map = backend.map();
     for (Placement shard : map.shards()) {
       if (Range.of(map, shard.shard()).overlaps(saved.hashes())) {

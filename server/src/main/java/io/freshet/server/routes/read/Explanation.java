@@ -11,6 +11,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.ItemLookup;
+import io.freshet.staging.rules.Holds;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
@@ -59,6 +60,9 @@ record Explanation(
     writeVersion(out, "staged", cell.version());
     RecordWriter.writeMarks(out, cell);
     writeVersion(out, "served", servedRow.cell(group.id()).version());
+    if (cell.version() == null) {
+      writeVersion(out, "floor", cell.marks().given());
+    }
     if (cell.latest() != null) {
       out.writeStringProperty("arrived", cell.bulk() ? "bulk" : "live");
       out.writeNumberProperty("sequence", cell.changedAt());
@@ -68,16 +72,19 @@ record Explanation(
       out.writeStringProperty("changed_at", time.toString());
     }
     if (cell.owed() != null) {
-      out.writeStringProperty("waits_for", creditor(group));
+      out.writeStringProperty("waits_for", creditor(group, cell));
     }
   }
 
-  private static String creditor(GroupSpec group) {
+  private static String creditor(GroupSpec group, Cell cell) {
     if (group.derive() != null) {
       return "derivation";
     }
     if (group.link() != null) {
       return "link";
+    }
+    if (Holds.stampOf(cell) != 0) {
+      return "dead_letter";
     }
     return group.lookup() != null ? "lookup" : "source";
   }
