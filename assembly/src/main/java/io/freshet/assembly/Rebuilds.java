@@ -73,9 +73,27 @@ public final class Rebuilds {
     return plan(yaml).thenCompose(this::install);
   }
 
+  /** As {@link #plan}, for the configuration that the present one replaced. */
+  public CompletableFuture<Plan> planRollback() {
+    return admin.planRollback().thenCompose(this::sample);
+  }
+
   /** As {@link #apply}, for the configuration that the present one replaced. */
   public CompletableFuture<Plan> rollBack() {
-    return admin.planRollback().thenCompose(this::sample).thenCompose(this::install);
+    return planRollback().thenCompose(this::install);
+  }
+
+  /** How many of the items that are hidden now a plan would serve. */
+  public CompletableFuture<Reveals.Count> reveals(Plan plan) {
+    return Futures.onLoop(
+        env.loop(),
+        () ->
+            Reveals.count(
+                env.loop(),
+                staging,
+                plan.next(),
+                plan.target(),
+                shards().stream().map(Placement::shard).toList()));
   }
 
   /** Gives up the index that is being built. */
@@ -137,7 +155,8 @@ public final class Rebuilds {
     return plan;
   }
 
-  private CompletableFuture<Plan> install(Plan plan) {
+  /** As {@link #apply}, for a plan that was made already. */
+  public CompletableFuture<Plan> install(Plan plan) {
     return admin.install(plan.next()).thenApply(_ -> plan);
   }
 

@@ -1,16 +1,25 @@
 package io.freshet.model;
 
+import com.google.common.base.Ascii;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * A sequence for each of some shards: a write's token, a bulk job's as-of fence, or the cut. As
  * text it is {@code shard.sequence} pairs joined by {@code _}.
+ *
+ * <p>Sequences begin again in a restored cluster, so there each pair is {@code
+ * epoch-shard.sequence}. The epoch is added and checked where a fence leaves or enters the cluster.
  */
 public record Fence(SortedMap<Integer, Long> sequences) {
   public static final Fence NONE = new Fence(new TreeMap<>());
+
+  private static final Pattern PAIR =
+      Pattern.compile("([0-9a-f]{1,16}-|)([0-9]{1,9})\\.([0-9]{1,18})");
 
   public Fence {
     sequences = com.google.common.collect.ImmutableSortedMap.copyOf(sequences);
@@ -20,23 +29,41 @@ public record Fence(SortedMap<Integer, Long> sequences) {
     return new Fence(new TreeMap<>(Map.of(shard, sequence)));
   }
 
-  /** Reads one fence, or the merge of several that were joined by {@code _}. */
+  /** Reads what {@link #toString()} wrote. */
   public static Fence parse(String text) {
+    return parse(text, 0);
+  }
+
+  /**
+   * Reads one fence, or the merge of several that were joined by {@code _}.
+   *
+   * @throws InvalidInputException also if it was given out in another epoch
+   */
+  public static Fence parse(String text, long epoch) {
     SortedMap<Integer, Long> sequences = new TreeMap<>();
-    for (String pair : text.split("_", -1)) {
-      if (!pair.matches("[0-9]{1,9}\\.[0-9]{1,18}")) {
-        throw new InvalidInputException(
-            "'"
-                + com.google.common.base.Ascii.truncate(text, 60, "...")
-                + "' is not a token or a fence that Freshet gave out");
+    for (String part : text.split("_", -1)) {
+      Matcher pair = PAIR.matcher(part);
+      if (!pair.matches()) {
+        throw refusal(text, "is not a token or a fence that Freshet gave out");
       }
-      int dot = pair.indexOf('.');
-      sequences.merge(
-          Integer.parseInt(pair.substring(0, dot)),
-          Long.parseLong(pair.substring(dot + 1)),
-          Math::max);
+      if (!pair.group(1).equals(prefix(epoch))) {
+        throw refusal(
+            text,
+            "is from another cluster, or from before this one was restored. Take a new token or"
+                + " fence, or read the feed again without a cursor");
+      }
+      sequences.merge(Integer.parseInt(pair.group(2)), Long.parseLong(pair.group(3)), Math::max);
     }
     return new Fence(sequences);
+  }
+
+  /** What stands before each pair in an epoch. */
+  public static String prefix(long epoch) {
+    return epoch == 0 ? "" : Long.toHexString(epoch) + "-";
+  }
+
+  private static InvalidInputException refusal(String text, String why) {
+    return new InvalidInputException("'" + Ascii.truncate(text, 60, "...") + "' " + why);
   }
 
   /** The shard's sequence; 0 if the fence does not name the shard. */
@@ -59,8 +86,14 @@ public record Fence(SortedMap<Integer, Long> sequences) {
 
   @Override
   public String toString() {
+    return toString(0);
+  }
+
+  /** The text that users get in an epoch. */
+  public String toString(long epoch) {
+    String prefix = prefix(epoch);
     return sequences.entrySet().stream()
-        .map(at -> at.getKey() + "." + at.getValue())
+        .map(at -> prefix + at.getKey() + "." + at.getValue())
         .collect(Collectors.joining("_"));
   }
 }

@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "backup",
-    header = "Copies a serving cluster to a folder. A later run adds only what changed.",
+    header = "Copies a serving cluster to a folder. Each later run adds a restore point.",
     description = "Example: freshet backup /backups/freshet")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class BackupCommand extends RemoteCommand {
@@ -39,13 +41,20 @@ public final class BackupCommand extends RemoteCommand {
   @Parameters(paramLabel = "DIR")
   private Path folder;
 
-  @Option(
-      names = "--full",
-      description = "Copies everything again, and then drops the earlier parts.")
+  @Option(names = "--full", description = "Copies everything again, not only what changed.")
   private boolean full;
+
+  @Option(
+      names = "--keep-days",
+      paramLabel = "N",
+      description = "Keeps the restore points that cover the last N days (default: 14).")
+  private int keepDays = 14;
 
   @Override
   protected int run(FreshetClient client) throws IOException {
+    if (keepDays < 0) {
+      throw new InvalidInputException("--keep-days cannot be negative");
+    }
     requireOwnFolder(client.call(START));
     Files.createDirectories(folder);
     try (FileChannel lock =
@@ -58,9 +67,10 @@ public final class BackupCommand extends RemoteCommand {
       // The checkpoints come first, so that the rows hold every event that they have passed.
       List<Manifest.Part> state = copyState(patient);
       for (int tries = 0; tries < TRIES; tries++) {
+        Instant takenAt = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode start = patient.call(START);
         Optional<Manifest> base = Manifest.read(folder).filter(last -> canAddTo(last, start));
-        Optional<Manifest> taken = take(patient, start, base, state);
+        Optional<Manifest> taken = take(patient, takenAt, start, base, state);
         if (taken.isPresent()) {
           return finish(taken.get(), base);
         }
@@ -71,15 +81,17 @@ public final class BackupCommand extends RemoteCommand {
   }
 
   private int finish(Manifest taken, Optional<Manifest> base) throws IOException {
-    taken.write(folder);
-    PartFile.deleteAllBut(folder, taken.allParts());
+    RestorePoints points = new RestorePoints(folder);
+    points.add(taken);
+    points.dropBefore(Instant.now().minus(Duration.ofDays(keepDays)));
     long added = taken.lines() - base.map(Manifest::lines).orElse(0L);
     JsonNode summary =
         Json.MAPPER
             .createObjectNode()
             .put("incremental", base.isPresent())
             .put("lines", added)
-            .put("fence", taken.fence());
+            .put("fence", taken.fence())
+            .put("taken_at", taken.takenAt().toString());
     return print(
         summary,
         _ ->
@@ -109,11 +121,11 @@ public final class BackupCommand extends RemoteCommand {
   /** Empty if the configuration or the shards changed meanwhile. */
   private Optional<Manifest> take(
       FreshetClient client,
+      Instant takenAt,
       JsonNode start,
       Optional<Manifest> base,
       List<Manifest.Part> sourcesState)
       throws IOException {
-    Instant takenAt = Instant.now();
     Fence through = Fence.parse(start.get("fence").asString());
     Fence after = base.map(manifest -> Fence.parse(manifest.fence())).orElse(Fence.NONE);
     List<Callable<Copy>> copies = new ArrayList<>();
@@ -148,8 +160,14 @@ public final class BackupCommand extends RemoteCommand {
             end.get("epoch").asString(),
             takenAt,
             start.get("shards"),
+            itemsOf(client),
             runs,
             state));
+  }
+
+  private static @Nullable Long itemsOf(FreshetClient client) {
+    JsonNode status = client.call(Request.of("GET", "/v1/status"));
+    return status.get("partial").asBoolean() ? null : status.get("items").asLong();
   }
 
   private List<Manifest.Part> copyState(FreshetClient client) throws IOException {

@@ -14,18 +14,20 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * What a backup folder holds.
+ * One point that a backup can be restored to.
  *
  * @param configuration the version of {@code yaml}, under which every part was written
  * @param fence the parts hold every write up to here
  * @param epoch of the connectors, at or past that of every row
  * @param shards the hash ranges under which the fence was taken
+ * @param items about how many the cluster had; null if the backup does not say
  * @param runs the parts of change lines that each run added, the oldest run first
  * @param state checkpoints, keys, dead letters and writers' windows, all from the last run
  */
@@ -38,6 +40,7 @@ record Manifest(
     String epoch,
     Instant takenAt,
     JsonNode shards,
+    @Nullable Long items,
     List<List<Part>> runs,
     List<Part> state) {
   static final int FORMAT = 2;
@@ -75,7 +78,7 @@ record Manifest(
     ArrayNode runs = json.putArray("runs");
     json.path("parts").forEach(part -> runs.addArray().add(part));
     json.putNull("shards").putArray("state");
-    json.remove("parts");
+    json.put("format", 2).remove("parts");
   }
 
   void write(Path folder) throws IOException {

@@ -7,6 +7,7 @@ import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import io.freshet.client.WriteResult.Outcome;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
@@ -97,13 +98,35 @@ public final class ImportCommand extends RemoteCommand {
     JsonNode done;
     try (FreshetClient patient = connect(PATIENCE);
         Input input = new Input(path, target.columns(), options, bar::note)) {
-      job = new JobRecord(patient, jobName(input, target), group, path.toAbsolutePath().toString());
+      job =
+          new JobRecord(
+              patient, client, jobName(input, target), group, path.toAbsolutePath().toString());
       done = new Importer(patient, input, target, job, bar).run();
     } finally {
       bar.clear();
     }
     print(done, this::describe);
-    return job.failures() == 0 ? 0 : 1;
+    boolean lost = isLost(job);
+    if (lost) {
+      err()
+          .println(
+              "The import changed next to nothing: its rows lost to stored values"
+                  + (job.lostTo() == null ? "" : ", such as one at version " + job.lostTo())
+                  + ", or their items are deleted.");
+    }
+    return job.failures() == 0 && !lost ? 0 : 1;
+  }
+
+  /**
+   * Whether every row lost. Under one version for all rows, nine in ten are enough: the rows of new
+   * items apply even where the rest of the group is stuck at a mistyped version.
+   */
+  private boolean isLost(JobRecord job) {
+    long stored = job.count(Outcome.APPLIED) + job.count(Outcome.DUPLICATE);
+    long superseded = job.count(Outcome.SUPERSEDED);
+    return stored == 0
+        ? superseded + job.count(Outcome.DELETED) > 0
+        : version != null && superseded > 9 * stored;
   }
 
   private @Nullable JsonNode parseVersion() {

@@ -48,6 +48,8 @@ final class Importer {
   private final long resumedAt;
   private long reportedAt = System.nanoTime();
   private int reportedRows;
+  private double progress;
+  private boolean cancelled;
   private @Nullable InvalidInputException unreadable;
 
   Importer(FreshetClient client, Input input, Target target, JobRecord job, ProgressBar bar) {
@@ -69,22 +71,43 @@ final class Importer {
       first = input.next();
     }
     job.reportStart();
-    for (Row row = first; row != null; ) {
+    boolean finished;
+    try {
+      finished = sendFrom(first);
+    } catch (RuntimeException e) {
+      job.reportFailure(progress, e);
+      throw e;
+    }
+    if (!finished) {
+      job.reportProgress(progress);
+      throw stopped("the job was cancelled");
+    }
+    return job.reportDone();
+  }
+
+  /** Says whether it came to the end. A cancelled job still settles what it has sent. */
+  private boolean sendFrom(@Nullable Row first) {
+    Row row = first;
+    while (row != null && !cancelled) {
       row = sendBatch(row);
-      while (underWay.size() >= BATCHES_UNDER_WAY || (row == null && !underWay.isEmpty())) {
+      if (underWay.size() >= BATCHES_UNDER_WAY) {
         settle(underWay.remove());
       }
     }
+    while (!underWay.isEmpty()) {
+      settle(underWay.remove());
+    }
     if (unreadable != null) {
-      job.reportProgress(input.progress());
       throw new InvalidInputException(
           "%s. The %,d rows before that were sent.".formatted(unreadable.getMessage(), job.rows()));
     }
     String token = job.token();
-    if (token != null) {
-      client.awaitSearchable(token);
+    if (row == null && token != null) {
+      await(
+          CompletableFuture.runAsync(
+              () -> client.awaitSearchable(token), Thread::startVirtualThread));
     }
-    return job.reportDone();
+    return row == null;
   }
 
   /** Sends a batch that begins with this row, and gives the row after it. */
@@ -128,7 +151,12 @@ final class Importer {
   }
 
   private void settle(Batch batch) {
-    List<WriteResult> answers = await(batch);
+    List<WriteResult> answers = await(batch.answers());
+    for (WriteResult answer : answers) {
+      if (answer.outcome().asksForResend()) {
+        throw stopped("the cluster takes no rows (" + answer.reason() + ")");
+      }
+    }
     Iterator<WriteResult> answer = answers.iterator();
     for (Place place : batch.places()) {
       WriteResult result =
@@ -140,42 +168,38 @@ final class Importer {
         reportBadRow(place, result);
       }
     }
-    bar.show(batch.progress(), job.rows(), job.rows() - resumedAt);
+    progress = batch.progress();
+    bar.show(progress, job.rows(), job.rows() - resumedAt);
     if (System.nanoTime() - reportedAt > REPORT_PERIOD.toNanos()) {
-      if (!job.reportProgress(batch.progress())) {
-        throw stopped("the job was cancelled");
-      }
-      reportedAt = System.nanoTime();
+      report();
     }
   }
 
-  private List<WriteResult> await(Batch batch) {
-    List<WriteResult> answers;
+  private void report() {
+    cancelled |= !job.reportProgress(progress);
+    reportedAt = System.nanoTime();
+  }
+
+  /** Goes on reporting meanwhile, since a job that is silent counts as failed. */
+  private <T> T await(CompletableFuture<T> work) {
+    for (int waits = 0; !endsWithin(work, LONG_WAIT); waits++) {
+      if (waits == 0) {
+        bar.note(
+            "The cluster is holding rows back, and the import waits. `freshet status` says why.");
+      }
+      report();
+    }
     try {
-      noteIfHeldBack(batch);
-      answers = batch.answers().join();
+      return work.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    for (WriteResult answer : answers) {
-      if (answer.outcome().asksForResend()) {
-        throw stopped("the cluster takes no rows (" + answer.reason() + ")");
-      }
-    }
-    return answers;
   }
 
-  private void noteIfHeldBack(Batch batch) {
-    boolean answered =
-        batch
-            .answers()
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, LONG_WAIT.toSeconds(), TimeUnit.SECONDS)
-            .join();
-    if (!answered) {
-      bar.note(
-          "The cluster is holding rows back, and the import waits. `freshet status` says why.");
-    }
+  private static boolean endsWithin(CompletableFuture<?> work, Duration limit) {
+    return work.handle((_, _) -> true)
+        .completeOnTimeout(false, limit.toSeconds(), TimeUnit.SECONDS)
+        .join();
   }
 
   private void reportBadRow(Place place, WriteResult result) {

@@ -1,7 +1,7 @@
 package io.freshet.cli.bulk;
 
-import com.google.common.collect.Streams;
 import io.freshet.cli.files.Column;
+import io.freshet.cli.files.DataFiles;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Row;
 import io.freshet.cli.files.TypedRows;
@@ -9,7 +9,6 @@ import io.freshet.model.InvalidInputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -18,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a file, or of all the files under a folder in the order of their names. */
@@ -33,7 +31,7 @@ final class Input implements Closeable {
 
   Input(Path path, List<Column> columns, FileOptions options, Consumer<String> notes)
       throws IOException {
-    this.files = list(path);
+    this.files = DataFiles.under(path, columns);
     this.columns = columns;
     this.options = options;
     this.notes = notes;
@@ -98,32 +96,5 @@ final class Input implements Closeable {
               + ", so its rows leave that empty");
     }
     return true;
-  }
-
-  private static List<Path> list(Path path) throws IOException {
-    if (!Files.exists(path)) {
-      throw new InvalidInputException("there is no file or folder " + path);
-    }
-    if (!Files.isDirectory(path)) {
-      return List.of(path);
-    }
-    try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-      List<Path> files =
-          all.filter(Files::isRegularFile)
-              .filter(file -> !isBookkeeping(path.relativize(file)))
-              .sorted()
-              .toList();
-      if (files.isEmpty()) {
-        throw new InvalidInputException("the folder " + path + " holds no files");
-      }
-      return files;
-    }
-  }
-
-  /** Such as {@code _SUCCESS}, {@code .part-0.crc} and all under {@code _temporary}. */
-  private static boolean isBookkeeping(Path relative) {
-    return Streams.stream(relative)
-        .map(Path::toString)
-        .anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
   }
 }

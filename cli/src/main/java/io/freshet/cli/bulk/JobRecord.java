@@ -1,8 +1,10 @@
 package io.freshet.cli.bulk;
 
 import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.client.Tokens;
+import io.freshet.client.Version;
 import io.freshet.client.WriteResult;
 import io.freshet.model.json.Json;
 import java.util.EnumMap;
@@ -15,14 +17,21 @@ import tools.jackson.databind.node.ObjectNode;
 /** What a job has settled so far, and its copy in the cluster. */
 final class JobRecord {
   private final FreshetClient client;
+  private final FreshetClient hasty;
   private final String name;
   private final String group;
   private final String input;
   private final Map<WriteResult.Outcome, Long> outcomes = new EnumMap<>(WriteResult.Outcome.class);
   private final Tokens tokens = new Tokens();
+  private @Nullable Version lostTo;
 
-  /** Takes up where an earlier run of the job stopped, unless that one finished. */
-  JobRecord(FreshetClient client, String name, String group, String input) {
+  /**
+   * Takes up where an earlier run of the job stopped, unless that one finished.
+   *
+   * @param hasty gives up soon, for the last word of a run that may have lost its cluster
+   */
+  JobRecord(FreshetClient client, FreshetClient hasty, String name, String group, String input) {
+    this.hasty = hasty;
     this.client = client;
     this.name = name;
     this.group = group;
@@ -56,6 +65,15 @@ final class JobRecord {
         .sum();
   }
 
+  long count(WriteResult.Outcome outcome) {
+    return outcomes.getOrDefault(outcome, 0L);
+  }
+
+  /** The stored version that this run's first losing or conflicting row met. */
+  @Nullable Version lostTo() {
+    return lostTo;
+  }
+
   /** What a search waits for to see those rows. */
   @Nullable String token() {
     return tokens.merged();
@@ -64,6 +82,11 @@ final class JobRecord {
   void settle(WriteResult result) {
     outcomes.merge(result.outcome(), 1L, Long::sum);
     tokens.add(result.token());
+    if (lostTo == null
+        && (result.outcome() == WriteResult.Outcome.SUPERSEDED
+            || result.outcome() == WriteResult.Outcome.CONFLICT)) {
+      lostTo = result.version();
+    }
   }
 
   void reportStart() {
@@ -73,6 +96,15 @@ final class JobRecord {
   /** Says whether the job should go on, which it should not once someone has cancelled it. */
   boolean reportProgress(double progress) {
     return !send(report(progress)).path("state").asString().equals("cancelled");
+  }
+
+  void reportFailure(double progress, RuntimeException cause) {
+    try {
+      hasty.call(request(report(progress).put("error", String.valueOf(cause.getMessage()))));
+    } catch (FreshetException unreachable) {
+      // The cluster marks the job as failed by itself, once it has been silent for a while.
+      cause.addSuppressed(unreachable);
+    }
   }
 
   /** Gives the finished job as the API shows it. */
@@ -96,6 +128,10 @@ final class JobRecord {
   }
 
   private JsonNode send(ObjectNode report) {
-    return client.call(Request.of("PUT", "/v1/jobs/%s", name).withJson(report));
+    return client.call(request(report));
+  }
+
+  private Request request(ObjectNode report) {
+    return Request.of("PUT", "/v1/jobs/%s", name).withJson(report);
   }
 }

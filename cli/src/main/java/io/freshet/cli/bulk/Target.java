@@ -4,9 +4,11 @@ import io.freshet.cli.files.Column;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Row;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Version;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
+import io.freshet.model.json.VersionJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +52,7 @@ record Target(
                   + group
                   + " is numbered by its source, so it takes --version or --version-column: the version at which the rows were read");
     }
+    requireOrdered(group, spec.path("connector").stringValue(null), version);
     List<Column> columns = new ArrayList<>(List.of(Column.id(options)));
     if (versionColumn != null) {
       columns.add(Column.version(versionColumn));
@@ -60,6 +63,25 @@ record Target(
                 Column.field(
                     name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options)));
     return new Target(group, columns, version, versionColumn != null, asOf);
+  }
+
+  /**
+   * A connector's versions are its source's own, so one number chosen for a whole file could lie
+   * above newer ones. Only 0 is below them all.
+   */
+  private static void requireOrdered(
+      String group, @Nullable String connector, @Nullable JsonNode version) {
+    if ("postgres".equals(connector)) {
+      throw new InvalidInputException(
+          "group "
+              + group
+              + " is filled from PostgreSQL, and no export can be ordered against its log. The connector reads the whole table by itself, so load the rows there");
+    }
+    if (connector != null && version != null && VersionJson.read(version).isAfter(Version.of(0))) {
+      throw new InvalidInputException(
+          "group %s takes its versions from its %s source, so one --version for all rows could beat newer values. Name each row's own version with --version-column, or give --version 0 to fill only the items that have no value"
+              .formatted(group, connector));
+    }
   }
 
   /** The row as a line for {@code /v1/changes}. */

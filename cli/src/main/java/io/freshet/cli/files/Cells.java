@@ -32,7 +32,7 @@ final class Cells {
   Cells(Table table, FileOptions options) {
     typed = table.isTyped();
     numbers = new Numbers(options.decimal, table.impliesDecimalPoint());
-    times = new Times(options.dateOrder, options.timeZone);
+    times = new Times(options);
     String separator = options.listSeparator;
     lists =
         separator == null || separator.isEmpty()
@@ -44,7 +44,7 @@ final class Cells {
    * @param type null for a version
    * @return null if the cell holds no value
    */
-  @Nullable JsonNode convert(JsonNode cell, @Nullable FieldType type) {
+  @Nullable JsonNode convert(JsonNode cell, @Nullable FieldType type, String column) {
     if (type == FieldType.TEXT || type == FieldType.KEYWORD) {
       return type == FieldType.KEYWORD && cell.isString() ? keywords(cell) : asWords(cell);
     }
@@ -62,15 +62,18 @@ final class Cells {
               : NODES.numberNode(numbers.read(text, true));
       case LONG, DOUBLE -> NODES.numberNode(numbers.read(text, type == FieldType.LONG));
       case BOOLEAN -> NODES.booleanNode(flag(text));
-      case TIMESTAMP -> NODES.stringNode(times.read(text).toString());
+      case TIMESTAMP -> NODES.stringNode(times.read(text, column).toString());
       case VECTOR, JSON, TEXT, KEYWORD -> JsonLinesTable.parseJson(text);
     };
   }
 
-  /** Ids and categories are often stored as integers. */
+  /** Ids and categories are often stored as integers, or as decimals without places. */
   private static JsonNode asWords(JsonNode cell) {
     if (cell.isArray()) {
       return NODES.arrayNode().addAll(cell.valueStream().map(Cells::asWords).toList());
+    }
+    if (cell.isBigDecimal() && cell.decimalValue().scale() == 0) {
+      return NODES.stringNode(cell.decimalValue().toPlainString());
     }
     return cell.isIntegralNumber() || cell.isBoolean() ? NODES.stringNode(cell.asString()) : cell;
   }

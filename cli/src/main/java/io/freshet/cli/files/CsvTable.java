@@ -1,5 +1,7 @@
 package io.freshet.cli.files;
 
+import com.google.common.base.Splitter;
+import io.freshet.cli.files.FileOptions.Quotes;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.io.IOException;
@@ -8,13 +10,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.StringNode;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
@@ -24,6 +26,8 @@ import tools.jackson.dataformat.csv.CsvSchema;
 final class CsvTable implements Table {
   private static final String DELIMITERS = ",;\t|";
   private static final int MAX_LINES_ABOVE_HEADER = 50;
+  private static final Splitter TABS = Splitter.on('\t').trimResults();
+  private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
   private static final CsvMapper CSV =
       CsvMapper.builder().enable(CsvReadFeature.TRIM_SPACES).build();
 
@@ -33,10 +37,17 @@ final class CsvTable implements Table {
   private final Header header;
   private final JsonParser parser;
 
-  CsvTable(TextFile file, Column id) throws IOException {
+  /** Whether quotes are taken to enclose cells only for want of a sign that they do not. */
+  private final boolean quotesAssumed;
+
+  CsvTable(TextFile file, Column id, @Nullable Quotes told) throws IOException {
     this.file = file;
     header = findHeader(id);
-    parser = reader(header.delimiter()).createParser(file.text);
+    boolean inDoubt = told == null && header.delimiter() == '\t';
+    boolean plain = told == Quotes.NONE || (inDoubt && showsPlainQuotes());
+    quotesAssumed = inDoubt && !plain;
+    CsvSchema schema = schema(header.delimiter());
+    parser = CSV.reader(plain ? schema.withoutQuoteChar() : schema).createParser(file.text);
   }
 
   @Override
@@ -51,6 +62,12 @@ final class CsvTable implements Table {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         line = header.line() + parser.currentLocation().getLineNr();
         List<String> cells = readCells(parser);
+        if (quotesAssumed && cells.stream().anyMatch(CsvTable::holdsRows)) {
+          throw new InvalidInputException(
+              "line "
+                  + line
+                  + ": a quote opens a cell that runs over what look like other rows; say what quotes mean with --quotes none or --quotes csv");
+        }
         // Files that were joined together repeat their header.
         if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
           return toRow(line, cells);
@@ -65,7 +82,7 @@ final class CsvTable implements Table {
               + line
               + ": the quotes do not match, so the rest of the file cannot be read ("
               + e.getOriginalMessage()
-              + ")");
+              + "). If quotes are only text in this file, say so with --quotes none");
     }
   }
 
@@ -87,6 +104,24 @@ final class CsvTable implements Table {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /**
+   * Spreadsheets quote the cells of tab-separated text, and databases do not. A file is of the
+   * second kind if its first lines are all whole rows, and some cell begins with a quote that does
+   * not enclose it.
+   */
+  private boolean showsPlainQuotes() throws IOException {
+    List<List<String>> rows =
+        file.peekLines().stream().filter(line -> !line.isBlank()).map(TABS::splitToList).toList();
+    return rows.stream().allMatch(cells -> cells.size() == header.names().size())
+        && rows.stream()
+            .flatMap(List::stream)
+            .anyMatch(cell -> cell.startsWith("\"") && !QUOTED.matcher(cell).matches());
+  }
+
+  private static boolean holdsRows(String cell) {
+    return cell.indexOf('\t') >= 0 && (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0);
   }
 
   private Row toRow(long line, List<String> cells) {
@@ -145,7 +180,7 @@ final class CsvTable implements Table {
 
   /** The cells of one line; none if the line is not CSV with this delimiter. */
   private static List<String> split(String line, char delimiter) {
-    try (JsonParser in = reader(delimiter).createParser(line)) {
+    try (JsonParser in = CSV.reader(schema(delimiter)).createParser(line)) {
       return in.nextToken() == JsonToken.START_ARRAY ? readCells(in) : List.of();
     } catch (JacksonException e) {
       return List.of();
@@ -160,7 +195,7 @@ final class CsvTable implements Table {
     return cells;
   }
 
-  private static ObjectReader reader(char delimiter) {
-    return CSV.reader(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+  private static CsvSchema schema(char delimiter) {
+    return CsvSchema.emptySchema().withColumnSeparator(delimiter);
   }
 }

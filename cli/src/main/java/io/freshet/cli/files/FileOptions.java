@@ -29,6 +29,16 @@ public final class FileOptions {
     MDY
   }
 
+  enum DateDigits {
+    CALENDAR,
+    EPOCH
+  }
+
+  enum Quotes {
+    CSV,
+    NONE
+  }
+
   @Option(
       names = "--format",
       order = 50,
@@ -79,10 +89,33 @@ public final class FileOptions {
       description = "Splits keyword cells into lists. A JSON array needs none.")
   @Nullable String listSeparator;
 
+  @Option(
+      names = "--date-digits",
+      order = 57,
+      paramLabel = "KIND",
+      description = "calendar or epoch: says whether 2026031510 is a date and hour, or seconds.")
+  @Nullable DateDigits dateDigits;
+
+  @Option(
+      names = "--quotes",
+      order = 58,
+      paramLabel = "RULE",
+      description = "csv or none: says whether a quote encloses a cell, or is part of its text.")
+  @Nullable Quotes quotes;
+
   /** Every setting, so that a job read one way is never resumed in another. */
   @Override
   public String toString() {
-    return Arrays.asList(format, columns, encoding, decimal, dateOrder, timeZone, listSeparator)
+    return Arrays.asList(
+            format,
+            columns,
+            encoding,
+            decimal,
+            dateOrder,
+            timeZone,
+            listSeparator,
+            dateDigits,
+            quotes)
         .toString();
   }
 }

@@ -58,6 +58,11 @@ final class JsonLinesTable implements Table {
   }
 
   @Override
+  public boolean namesColumnsByRow() {
+    return true;
+  }
+
+  @Override
   public double progress() {
     return file.progress();
   }

@@ -74,7 +74,7 @@ public final class Sample {
     }
     List<JsonNode> values =
         cells.stream()
-            .map(cell -> requireNonNull(reader.convert(cell, FieldType.KEYWORD)))
+            .map(cell -> requireNonNull(reader.convert(cell, FieldType.KEYWORD, "")))
             .toList();
     boolean prose =
         values.stream()
@@ -89,7 +89,7 @@ public final class Sample {
 
   private static boolean fits(JsonNode cell, FieldType type, Cells reader) {
     try {
-      JsonNode value = reader.convert(cell, type);
+      JsonNode value = reader.convert(cell, type, "");
       if (value == null) {
         return true;
       }

@@ -38,6 +38,11 @@ interface Table extends Closeable {
     return true;
   }
 
+  /** Whether each row names its own columns, and so may spell them in its own way. */
+  default boolean namesColumnsByRow() {
+    return false;
+  }
+
   /** Whether 1.234 may be taken as a fraction without further evidence. */
   default boolean impliesDecimalPoint() {
     return true;
@@ -59,7 +64,7 @@ interface Table extends Closeable {
     return switch (Objects.requireNonNullElse(options.format, byName)) {
       case PARQUET -> new ParquetTable(file, wanted);
       case JSONL -> new JsonLinesTable(new TextFile(file, options.encoding));
-      case CSV -> new CsvTable(new TextFile(file, options.encoding), id);
+      case CSV -> new CsvTable(new TextFile(file, options.encoding), id, options.quotes);
     };
   }
 

@@ -11,9 +11,11 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** The text of a file, which may be gzipped. */
@@ -22,6 +24,7 @@ final class TextFile implements Closeable {
   static final char UNDECODABLE = '\uFFFF';
 
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int PEEK_CHARS = 1 << 20;
 
   final BufferedReader text;
   private final CountingInputStream bytes;
@@ -51,6 +54,16 @@ final class TextFile implements Closeable {
                     .onUnmappableCharacter(CodingErrorAction.REPLACE)
                     .replaceWith(String.valueOf(UNDECODABLE))),
             BUFFER_BYTES);
+  }
+
+  /** The whole lines in the next million characters, which are left to be read again. */
+  List<String> peekLines() throws IOException {
+    char[] ahead = new char[PEEK_CHARS];
+    text.mark(PEEK_CHARS + 2);
+    int length = IOUtils.read(text, ahead);
+    text.reset();
+    List<String> lines = new String(ahead, 0, length).lines().toList();
+    return length < PEEK_CHARS ? lines : lines.subList(0, lines.size() - 1);
   }
 
   String encodingProblem() {

@@ -1,12 +1,16 @@
 package io.freshet.cli.files;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.freshet.cli.files.FileOptions.DateDigits;
 import io.freshet.cli.files.FileOptions.DateOrder;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -31,7 +35,7 @@ final class Times {
   private static final Pattern YEAR_FIRST = Pattern.compile("(\\d{4})([-/.])(\\d\\d?)\\2(\\d\\d?)");
   private static final Pattern YEAR_LAST =
       Pattern.compile("(\\d\\d?)([-/.]) ?(\\d\\d?)\\2 ?(\\d{4}|\\d\\d)");
-  private static final Pattern DIGITS = Pattern.compile("\\d{8,13}");
+  private static final Pattern DIGITS = Pattern.compile("\\d{8,14}");
   private static final Pattern ORNAMENTS =
       Pattern.compile(
           "(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*|(?<=\\d)(st|nd|rd|th)\\b|(?<=sep)t\\b");
@@ -44,24 +48,37 @@ final class Times {
           .toFormatter(Locale.ENGLISH)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  private static final DateTimeFormatter COMPACT =
+      new DateTimeFormatterBuilder()
+          .appendValue(ChronoField.YEAR, 4)
+          .appendPattern("MMdd[HH[mm[ss]]]")
+          .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   /** Two-digit years run from this one, as in POSIX. */
   private static final int FIRST_SHORT_YEAR = 1969;
 
   private final @Nullable DateOrder told;
+  private final @Nullable DateDigits toldDigits;
   private final ZoneId zone;
 
   /** The orders of the dates that can be read in only one way. */
   private final Set<DateOrder> evidence = EnumSet.noneOf(DateOrder.class);
 
-  Times(@Nullable DateOrder told, ZoneId zone) {
-    this.told = told;
-    this.zone = zone;
+  /** By column, the lengths of the runs of digits that can only be counts since 1970. */
+  private final SetMultimap<String, Integer> epochLengths = HashMultimap.create();
+
+  Times(FileOptions options) {
+    told = options.dateOrder;
+    toldDigits = options.dateDigits;
+    zone = options.timeZone;
   }
 
-  Instant read(String text) {
+  Instant read(String text, String column) {
     try {
       if (DIGITS.matcher(text).matches()) {
-        return fromDigits(text);
+        return fromDigits(text, column);
       }
       Matcher clock = CLOCK.matcher(text);
       return clock.find()
@@ -76,14 +93,36 @@ final class Times {
     }
   }
 
-  /** 20260301, or seconds or milliseconds since 1970, which their length tells apart. */
-  private Instant fromDigits(String digits) {
-    return switch (digits.length()) {
-      case 8 ->
-          LocalDate.parse(digits, DateTimeFormatter.BASIC_ISO_DATE).atStartOfDay(zone).toInstant();
-      case 9, 10 -> Instant.ofEpochSecond(Long.parseLong(digits));
-      default -> Instant.ofEpochMilli(Long.parseLong(digits));
-    };
+  /**
+   * A date such as 20260301, perhaps with its hour, minute and second; or else seconds or
+   * milliseconds since 1970, which their length tells apart.
+   */
+  private Instant fromDigits(String digits, String column) {
+    int length = digits.length();
+    if (length == 8 || length == 14 || toldDigits == DateDigits.CALENDAR) {
+      return LocalDateTime.parse(digits, COMPACT).atZone(zone).toInstant();
+    }
+    if (toldDigits == null && !isCompactDate(digits)) {
+      epochLengths.put(column, length);
+    } else if (toldDigits == null && !epochLengths.containsEntry(column, length)) {
+      throw new AmbiguityException(
+          Names.quote(digits)
+              + " can be a date with its time, or a count since 1970; say which with --date-digits calendar or --date-digits epoch");
+    }
+    long count = Long.parseLong(digits);
+    return length <= 10 ? Instant.ofEpochSecond(count) : Instant.ofEpochMilli(count);
+  }
+
+  private static boolean isCompactDate(String digits) {
+    if (digits.length() % 2 != 0 || !(digits.startsWith("19") || digits.startsWith("20"))) {
+      return false;
+    }
+    try {
+      COMPACT.parse(digits);
+      return true;
+    } catch (DateTimeException e) {
+      return false;
+    }
   }
 
   private LocalDate date(String text) {

@@ -26,6 +26,7 @@ public final class TypedRows implements Closeable {
   private final Cells cells;
   private final Deque<Row> sample = new ArrayDeque<>();
   private int[] places = {};
+  private List<int[]> spellings = List.of();
   private int headersSeen;
 
   private TypedRows(Table table, List<Column> columns, FileOptions options) {
@@ -154,18 +155,52 @@ public final class TypedRows implements Closeable {
   }
 
   private @Nullable JsonNode convert(Row raw, int column) {
-    JsonNode cell = raw.cell(places[column]);
+    JsonNode cell =
+        table.namesColumnsByRow() ? underAnySpelling(raw, column) : raw.cell(places[column]);
     if (cell == null) {
       return null;
     }
     FieldType type = columns.get(column).type();
     return type == FieldType.JSON && cell.isString() && table.holdsJsonText(places[column])
         ? JsonLinesTable.parseJson(cell.stringValue())
-        : cells.convert(cell, type);
+        : cells.convert(cell, type, columns.get(column).name());
+  }
+
+  /** In each row a column's own spelling wins, and two others leave it unclear. */
+  private @Nullable JsonNode underAnySpelling(Row raw, int column) {
+    JsonNode found = null;
+    for (int place : spellings.get(column)) {
+      JsonNode cell = raw.cell(place);
+      if (cell != null && table.header().get(place).equals(columns.get(column).header())) {
+        return cell;
+      }
+      if (cell != null && found != null) {
+        throw new InvalidInputException("the row has it under more than one spelling");
+      }
+      found = cell != null ? cell : found;
+    }
+    return found;
+  }
+
+  /** The places of the headers that name a column, its own first. Another's own is never one. */
+  private int[] spellingsOf(Column column) {
+    List<String> header = table.header();
+    IntStream others =
+        IntStream.range(0, header.size())
+            .filter(place -> column.isCalled(header.get(place)))
+            .filter(
+                place -> columns.stream().noneMatch(any -> any.header().equals(header.get(place))));
+    int own = column.header().isEmpty() ? ABSENT : header.indexOf(column.header());
+    return (own == ABSENT ? others : IntStream.concat(IntStream.of(own), others)).toArray();
   }
 
   private void findColumns() {
     headersSeen = table.header().size();
+    if (table.namesColumnsByRow()) {
+      spellings = columns.stream().map(this::spellingsOf).toList();
+      places = spellings.stream().mapToInt(all -> all.length == 0 ? ABSENT : all[0]).toArray();
+      return;
+    }
     places = columns.stream().mapToInt(this::place).toArray();
   }
 

@@ -1,13 +1,16 @@
 package io.freshet.cli.remote;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.assembly.Reveals;
 import io.freshet.cli.CommandException;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -43,6 +46,14 @@ public final class ConfigCommand extends CommandGroup {
       if (plan.path("steps").isEmpty()) {
         say("Nothing changes.");
       }
+      if (!reveals(plan).equals(Reveals.Count.NONE)) {
+        say("Take care: " + reveals(plan).describe() + ".");
+      }
+    }
+
+    static Reveals.Count reveals(JsonNode plan) {
+      JsonNode count = plan.path("reveals");
+      return new Reveals.Count(count.path("items").asLong(0), count.path("exact").asBoolean(true));
     }
 
     final int printChange(JsonNode change) {
@@ -80,7 +91,36 @@ public final class ConfigCommand extends CommandGroup {
     @Option(names = "--no-wait", description = "Returns once a new index has begun to be built.")
     private boolean noWait;
 
-    final int follow(JsonNode plan) throws IOException {
+    @Option(names = "--yes", description = "Goes ahead even if hidden items would be revealed.")
+    private boolean yes;
+
+    /** Shows the plan, asks for a yes if it needs one, and then makes the change. */
+    final int apply(FreshetClient client, Request preview, Request change) throws IOException {
+      JsonNode plan = client.call(preview);
+      print(plan, this::saySteps);
+      Reveals.Count reveals = reveals(plan);
+      boolean revealing = !reveals.equals(Reveals.Count.NONE);
+      if (revealing && !yes) {
+        requireYes(reveals);
+      }
+      return follow(client.call(revealing || yes ? change.with("reveal", true) : change));
+    }
+
+    private void requireYes(Reveals.Count reveals) {
+      out().flush();
+      if (Optional.ofNullable(System.console())
+          .filter(Console::isTerminal)
+          .map(console -> console.readLine("Type yes to reveal them: "))
+          .filter("yes"::equals)
+          .isEmpty()) {
+        throw new CommandException(
+            "nothing was applied, because "
+                + reveals.describe()
+                + ". If that is meant, confirm it with --yes");
+      }
+    }
+
+    private int follow(JsonNode plan) throws IOException {
       try (FreshetClient client = connect(PATIENCE)) {
         String told = "";
         JsonNode change = client.call(Request.of("GET", CHANGE));
@@ -113,8 +153,7 @@ public final class ConfigCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) throws IOException {
       byte[] yaml = Files.readAllBytes(file);
-      print(client.call(PLAN.withBody(yaml)), this::saySteps);
-      return follow(client.call(Request.of("PUT", "/v1/config").withBody(yaml)));
+      return apply(client, PLAN.withBody(yaml), Request.of("PUT", "/v1/config").withBody(yaml));
     }
   }
 
@@ -125,9 +164,10 @@ public final class ConfigCommand extends CommandGroup {
   static final class Rollback extends Applying {
     @Override
     protected int run(FreshetClient client) throws IOException {
-      JsonNode plan = client.call(Request.of("POST", "/v1/config/rollback"));
-      print(plan, this::saySteps);
-      return follow(plan);
+      return apply(
+          client,
+          Request.of("POST", "/v1/config/rollback/plan").safeToRepeat(),
+          Request.of("POST", "/v1/config/rollback"));
     }
   }
 

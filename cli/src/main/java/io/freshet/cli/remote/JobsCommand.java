@@ -22,7 +22,7 @@ public final class JobsCommand extends CommandGroup {
           new TextTable()
               .properties("name", "group", "state")
               .column("progress", job -> Math.round(100 * job.path("progress").asDouble()) + "%")
-              .properties("rows", "outcomes", "updated_at", "input");
+              .properties("rows", "outcomes", "updated_at", "input", "error");
       return print(
           client.call(Request.of("GET", "/v1/jobs")),
           reply -> table.print(reply.path("jobs"), out()));

@@ -258,6 +258,90 @@ class TypedRowsTest {
     assertThat(read).isGreaterThan(3000);
   }
 
+  @Test
+  void quotesInTabSeparatedTextAreTextUnlessTheyEncloseCells() throws IOException {
+    String dump = "id\tt\tn\na\t\"Open\t1\nb\t\"Big\" Joe\t2\nc\t7\"\t3\n";
+    assertThat(read(write("a.tsv", dump), "t:text", "n:long"))
+        .containsExactly(
+            "[\"a\", \"\\\"Open\", 1]", "[\"b\", \"\\\"Big\\\" Joe\", 2]", "[\"c\", \"7\\\"\", 3]");
+    String sheet = "id\tt\na\t\"two\nlines\"\nb\t\"7\"\"\"\n";
+    assertThat(read(write("b.tsv", sheet), "t:text"))
+        .containsExactly("[\"a\", \"two\\nlines\"]", "[\"b\", \"7\\\"\"]");
+  }
+
+  @Test
+  void strayQuoteFarDownStopsTheImportUntilItIsExplained() throws IOException {
+    int sound = 150_000;
+    Path file = write("a.tsv", "id\tt\n" + "a\tplain\n".repeat(sound) + "b\t\"Open\nc\t7\"\n");
+    assertThatThrownBy(() -> read(file, "t:text"))
+        .hasMessageContainingAll("line " + (sound + 2), "--quotes none");
+    options.quotes = FileOptions.Quotes.NONE;
+    assertThat(read(file, "t:text")).hasSize(sound + 2);
+  }
+
+  @Test
+  void eachJsonLineMaySpellItsKeysInItsOwnWay() throws IOException {
+    String lines =
+        """
+        {"id":"a","n":1}
+        {"ID":"b","N":2}
+        {"id":"c","N":0,"n":3}
+        {"id":"d","N":4,"n_":5}
+        """;
+    assertThat(read(write("a.jsonl", lines), "n:long"))
+        .containsExactly(
+            "[\"a\", 1]",
+            "[\"b\", 2]",
+            "[\"c\", 3]",
+            "line 4: n: the row has it under more than one spelling");
+  }
+
+  @Test
+  void digitsThatCouldBeADateOrACountAreNotGuessed() throws IOException {
+    Path file = write("a.csv", "id,at,seen\na,2025123123,1773597909\nb,202512312359,1773597909\n");
+    assertThatThrownBy(() -> read(file, "seen:timestamp", "at:timestamp"))
+        .hasMessageContainingAll("line 2", "--date-digits");
+    assertThat(
+            read(
+                write("b.csv", "id,at\na,2025123123\nb,2025999999\nc,20251231235958"),
+                "at:timestamp"))
+        .satisfiesExactly(
+            row -> assertThat(row).contains("2034-"),
+            row -> assertThat(row).contains("2034-"),
+            row -> assertThat(row).contains("2025-12-31T23:59:58Z"));
+    options.dateDigits = FileOptions.DateDigits.CALENDAR;
+    assertThat(read(file, "at:timestamp"))
+        .containsExactly("[\"a\", \"2025-12-31T23:00:00Z\"]", "[\"b\", \"2025-12-31T23:59:00Z\"]");
+  }
+
+  @Test
+  void deltaTableGivesOnlyItsPresentRowsAndADecimalIdIsText() throws Exception {
+    List<String> rows = new ArrayList<>();
+    for (Path file : DataFiles.under(resource("delta"), List.of())) {
+      rows.addAll(read(file, "score:double"));
+    }
+    assertThat(rows).containsExactlyInAnyOrder("[\"10\", 0.5]", "[\"20\", 0.9]", "[\"30\", 0.3]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          _delta_log/3.json         | {}                                                             | lacks version 0
+          _delta_log/0.json         | {"add":{"path":"../a.csv"}}                                    | not in the folder
+          _delta_log/0.json         | {"add":{"path":"a.csv","deletionVector":{"storageType":"u"}}}  | deletion vectors
+          metadata/v1.metadata.json | {}                                                             | Iceberg
+          .hoodie/hoodie.properties | a=b                                                            | Hudi
+          """)
+  void tableWhoseFilesAreNotItsRowsIsRefused(String name, String text, String why)
+      throws IOException {
+    Files.createDirectories(folder.resolve("t").resolve(name).getParent());
+    write("t/" + name, text);
+    write("t/a.csv", "id,n\na,1\n");
+    assertThatThrownBy(() -> DataFiles.under(folder, List.of())).hasMessageContaining(why);
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }

@@ -6,6 +6,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.InvalidInputException;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,6 +18,7 @@ import tools.jackson.databind.JsonNode;
  * @param sources each connector's settings by its name; the sources module reads them
  * @param yaml the text that the user applied, which may hold secrets
  * @param fieldIdsUsed for each group id ever given, how many field ids were given in that group
+ * @param epoch of the cluster's sequences: 0, unless it was restored from a backup
  */
 public record Configuration(
     long version,
@@ -26,8 +28,10 @@ public record Configuration(
     String yaml,
     List<Integer> fieldIdsUsed,
     Indexing indexing,
-    Transition transition) {
+    Transition transition,
+    long epoch) {
   private static final int FORMAT = 2;
+  private static final int FORMAT_WITH_EPOCH = 3;
 
   public @Nullable GroupSpec group(String name) {
     for (GroupSpec group : groups) {
@@ -54,7 +58,7 @@ public record Configuration(
    * @throws InvalidInputException naming the cause and the place
    */
   public static Configuration parse(String yaml) {
-    return ConfigurationReader.read(1, yaml, new Ids());
+    return ConfigurationReader.read(1, yaml, new Ids(), 0);
   }
 
   /** Whether it has a setting that a node of release 0.1.0 could not read. */
@@ -68,6 +72,17 @@ public record Configuration(
                             || group.lookup().has("audit_per_second")
                             || group.lookup().has("ca_file")))
                     || (group.derive() != null && group.derive().settings().has("ca_file")));
+  }
+
+  /** The type of the source that fills a group, {@code lookup}, or null if it has neither. */
+  public @Nullable String connectorOf(GroupSpec group) {
+    for (JsonNode source : sources.values()) {
+      if (Stream.concat(Stream.of(source), source.path("tables").valueStream())
+          .anyMatch(feed -> group.name().equals(feed.path("group").asString("")))) {
+        return source.path("type").asString("");
+      }
+    }
+    return group.lookup() == null ? null : "lookup";
   }
 
   /** The number of the index that queries use. */
@@ -121,7 +136,11 @@ public record Configuration(
    * @throws InvalidInputException naming the cause and the place
    */
   public Plan next(String nextYaml) {
-    return next(nextYaml, new Ids(this));
+    Configuration previous = transition.previous();
+    // Applying the earlier file again is a rollback too.
+    return previous != null && previous.yaml.equals(nextYaml)
+        ? next(nextYaml, new Ids(this).withThoseOf(previous))
+        : next(nextYaml, new Ids(this));
   }
 
   /**
@@ -134,7 +153,24 @@ public record Configuration(
     if (previous == null) {
       throw new InvalidInputException("there is no earlier configuration to return to");
     }
-    return next(previous.yaml, new Ids(this).withFieldsOf(previous));
+    return next(previous.yaml);
+  }
+
+  /**
+   * The next configuration, under which no fence of another epoch is taken.
+   *
+   * @throws InvalidInputException while an index is being built or retired
+   */
+  public Configuration inEpoch(long newEpoch) {
+    requireSettled();
+    return at(version + 1, indexing, Transition.NONE, newEpoch);
+  }
+
+  private void requireSettled() {
+    if (transition.second() != null) {
+      throw new InvalidInputException(
+          "another change is under way; wait for it, or end it with `freshet config cancel`");
+    }
   }
 
   private Plan next(String nextYaml, Ids ids) {
@@ -145,11 +181,8 @@ public record Configuration(
     if (building == null && nextYaml.equals(yaml)) {
       return new Plan(this, List.of());
     }
-    if (transition.second() != null) {
-      throw new InvalidInputException(
-          "another change is under way; wait for it, or end it with `freshet config cancel`");
-    }
-    Configuration target = ConfigurationReader.read(version + 1, nextYaml, ids);
+    requireSettled();
+    Configuration target = ConfigurationReader.read(version + 1, nextYaml, ids, epoch);
     List<Plan.Step> steps = Differences.between(this, target);
     return new Plan(
         steps.stream().anyMatch(Plan.Step::needsRebuild)
@@ -160,31 +193,49 @@ public record Configuration(
 
   /** The same groups and sources at another point of the cluster's history. */
   Configuration at(long newVersion, Indexing newIndexing, Transition newTransition) {
+    return at(newVersion, newIndexing, newTransition, epoch);
+  }
+
+  private Configuration at(
+      long newVersion, Indexing newIndexing, Transition newTransition, long newEpoch) {
     return new Configuration(
-        newVersion, owner, groups, sources, yaml, fieldIdsUsed, newIndexing, newTransition);
+        newVersion,
+        owner,
+        groups,
+        sources,
+        yaml,
+        fieldIdsUsed,
+        newIndexing,
+        newTransition,
+        newEpoch);
   }
 
   /** Reads what {@link #encode} wrote. */
   public static Configuration decode(ByteString encoded) {
     ByteReader in = new ByteReader(encoded);
     long format = in.varint();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FORMAT_WITH_EPOCH) {
       throw new IllegalStateException(
-          "the stored configuration has format " + format + ", but this release reads " + FORMAT);
+          "the stored configuration has format "
+              + format
+              + ", but this release reads "
+              + FORMAT
+              + " and "
+              + FORMAT_WITH_EPOCH);
     }
-    return readFrom(in);
+    return readFrom(in, format == FORMAT ? 0 : in.varint());
   }
 
   /** The configuration with its version and ids, for logs and the network. */
   public ByteString encode() {
-    ByteWriter out = new ByteWriter(2 * yaml.length()).varint(FORMAT);
-    writeTo(out);
+    ByteWriter out = new ByteWriter(2 * yaml.length());
+    writeTo(epoch == 0 ? out.varint(FORMAT) : out.varint(FORMAT_WITH_EPOCH).varint(epoch));
     return out.toByteString();
   }
 
-  static Configuration readFrom(ByteReader in) {
-    Configuration read = ConfigurationReader.read(in.varint(), in.string(), new Ids(in));
-    return read.at(read.version, Indexing.readFrom(in), Transition.readFrom(in));
+  static Configuration readFrom(ByteReader in, long epoch) {
+    Configuration read = ConfigurationReader.read(in.varint(), in.string(), new Ids(in), epoch);
+    return read.at(read.version, Indexing.readFrom(in), Transition.readFrom(in, epoch));
   }
 
   void writeTo(ByteWriter out) {

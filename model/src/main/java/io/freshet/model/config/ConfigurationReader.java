@@ -54,7 +54,7 @@ final class ConfigurationReader {
     }
   }
 
-  static Configuration read(long version, String yaml, Ids ids) {
+  static Configuration read(long version, String yaml, Ids ids, long epoch) {
     Setting root = Setting.root(yaml);
     root.allowOnly("owner", "groups", "sources");
     ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids);
@@ -72,7 +72,8 @@ final class ConfigurationReader {
         yaml,
         ids.fieldIdsUsed(),
         Indexing.FIRST,
-        Transition.NONE);
+        Transition.NONE,
+        epoch);
   }
 
   private static SortedMap<String, JsonNode> sources(Setting sources) {

@@ -43,6 +43,8 @@ final class Differences {
       if (was != null) {
         options(was, group);
         fields(was, group, before);
+      } else if (group.id() < before.fieldIdsUsed().size()) {
+        rebuildIf(true, "restore group " + group.name());
       } else if (group.required()) {
         rebuildIf(true, "add required group " + group.name());
       } else {

@@ -35,11 +35,14 @@ final class Ids {
   }
 
   /**
-   * Gives removed fields their old ids, and so their stored values. A removed group stays new: its
-   * writes were refused meanwhile, so what is stored of it may be stale.
+   * Gives removed groups and fields their old ids, and so their stored values. A removed derived
+   * group stays new, since it is computed again from inputs that may have changed meanwhile.
    */
-  Ids withFieldsOf(Configuration earlier) {
+  Ids withThoseOf(Configuration earlier) {
     for (GroupSpec group : earlier.groups()) {
+      if (group.derive() == null) {
+        byName.putIfAbsent(group.name(), group.id());
+      }
       if (byName.getOrDefault(group.name(), -1) == group.id()) {
         group
             .fields()

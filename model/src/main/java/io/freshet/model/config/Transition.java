@@ -60,8 +60,8 @@ public record Transition(
     return configuration.at(configuration.version(), configuration.indexing(), NONE);
   }
 
-  static Transition readFrom(ByteReader in) {
-    return new Transition(readOptional(in), readOptional(in), in.string());
+  static Transition readFrom(ByteReader in, long epoch) {
+    return new Transition(readOptional(in, epoch), readOptional(in, epoch), in.string());
   }
 
   void writeTo(ByteWriter out) {
@@ -70,8 +70,8 @@ public record Transition(
     out.string(abandoned);
   }
 
-  private static @Nullable Configuration readOptional(ByteReader in) {
-    return in.varint() == 0 ? null : Configuration.readFrom(in);
+  private static @Nullable Configuration readOptional(ByteReader in, long epoch) {
+    return in.varint() == 0 ? null : Configuration.readFrom(in, epoch);
   }
 
   private static void writeOptional(ByteWriter out, @Nullable Configuration configuration) {

@@ -208,6 +208,26 @@ class ConfigurationTest {
   }
 
   @Test
+  void applyingTheEarlierFileAgainBringsARemovedGroupBack() {
+    Configuration wide =
+        FIRST.next(edited("groups:\n", "groups:\n  more: {fields: {n: long}}\n")).next();
+    Configuration narrow = Transition.retire(Transition.switchOver(wide.next(YAML).next()));
+    Plan back = narrow.next(wide.yaml());
+
+    assertThat(back.steps()).containsExactly(new Plan.Step("restore group more", true));
+    assertThat(back.target().groups()).isEqualTo(wide.groups());
+  }
+
+  @Test
+  void anEpochOutlastsChangesAndEncoding() {
+    Configuration building = FIRST.inEpoch(77).next(edited(", raw: json", "")).next();
+    Configuration switched = Transition.switchOver(building);
+
+    assertThat(Configuration.decode(switched.encode())).isEqualTo(switched);
+    assertThat(switched.indexes()).extracting(Configuration::epoch).containsExactly(77L, 77L);
+  }
+
+  @Test
   void aModelOnlyRisesAndMustWhenInputsChange() {
     assertThatThrownBy(() -> FIRST.next(edited("model: 2", "model: 1")))
         .hasMessageContaining("can only rise");

@@ -68,7 +68,7 @@ public record SearchResult(
     if (next != null) {
       out.writeStringProperty("next", next);
     }
-    out.writeStringProperty("cut", cut.toString());
+    out.writeStringProperty("cut", cut.toString(configuration.epoch()));
     writeShards(out, "partial", "missing_shards", missingShards);
     writeShards(out, "lagging", "lagging_shards", laggingShards);
     out.writeEndObject();

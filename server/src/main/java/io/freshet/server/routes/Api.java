@@ -49,7 +49,7 @@ public final class Api {
       gateway.addAll(new StagingRoutes(backend).routes());
       gateway.addAll(new ExplainRoutes(backend).routes());
       gateway.addAll(new FeedRoutes(backend).routes());
-      gateway.addAll(new JobRoutes(backend.metadata()).routes());
+      gateway.addAll(new JobRoutes(backend).routes());
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());

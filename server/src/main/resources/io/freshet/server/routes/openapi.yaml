@@ -292,6 +292,7 @@ paths:
                 input: {type: string}
                 start: {type: boolean, description: Set on a run's first report. It takes a cancelled job up again.}
                 done: {type: boolean}
+                error: {type: string, description: Set on the last report of a run that failed.}
                 rows: {type: integer}
                 progress: {type: number}
                 outcomes: {type: object, additionalProperties: {type: integer}}
@@ -325,6 +326,7 @@ paths:
       operationId: applyConfiguration
       summary: Applies a configuration. Answers once it is in force, or its index is being built.
       x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/reveal"}]
       requestBody: {$ref: "#/components/requestBodies/Configuration"}
       responses:
         "200": {$ref: "#/components/responses/Plan"}
@@ -350,6 +352,16 @@ paths:
     post:
       operationId: rollBackConfiguration
       summary: Applies the configuration that the present one replaced.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/reveal"}]
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config/rollback/plan:
+    post:
+      operationId: planRollback
+      summary: What a rollback would do.
       x-roles: [admin]
       responses:
         "200": {$ref: "#/components/responses/Plan"}
@@ -516,7 +528,7 @@ paths:
   /v1/backup/epoch:
     put:
       operationId: restoreEpoch
-      summary: Makes a restored cluster's connectors count their epochs on from a backup's.
+      summary: Starts a restored cluster's epoch of fences, and makes its connectors count on from a backup's.
       x-roles: [admin]
       requestBody:
         required: true
@@ -710,6 +722,7 @@ components:
     key: {type: http, scheme: bearer}
 
   parameters:
+    reveal: {name: reveal, in: query, schema: {type: boolean}, description: Confirms a change that would serve items that are hidden now.}
     id: {name: id, in: path, required: true, schema: {type: string}, description: Percent-encoded.}
     name: {name: name, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: "Its address, as host:port."}
@@ -785,6 +798,10 @@ components:
                   type: object
                   required: [description, needs_rebuild]
                   properties: {description: {type: string}, needs_rebuild: {type: boolean}}
+              reveals:
+                type: object
+                description: In a preview, how many hidden items would be served. If the count is not exact, there may be more.
+                properties: {items: {type: integer}, exact: {type: boolean}}
 
   schemas:
     BackupState:
@@ -916,7 +933,8 @@ components:
         name: {type: string}
         group: {type: string}
         input: {type: string}
-        state: {enum: [running, done, cancelled]}
+        state: {enum: [running, done, cancelled, failed]}
+        error: {type: string}
         rows: {type: integer}
         progress: {type: number, minimum: 0, maximum: 1}
         outcomes: {type: object, additionalProperties: {type: integer}}
@@ -936,6 +954,7 @@ components:
             additionalProperties: false
             properties:
               versions: {enum: [source, staging]}
+              connector: {type: string, description: "The type of the source that fills the group, or lookup."}
               fields:
                 type: object
                 additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, vector, json]}

@@ -11,6 +11,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.LinkRules;
+import io.freshet.staging.rules.Parents;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
@@ -60,7 +61,10 @@ final class LinkApplier {
             spread.getLimit());
     for (ItemId item : items) {
       Rows.Held held = shard.rows.get(item);
-      commit(held, LinkRules.spread(held.row, group, parent, shard.sequence() + 1));
+      // While a group is removed its links are not kept, so after a rollback some are stale.
+      if (id(spread.getParent()).equals(Parents.of(held.row, group, held))) {
+        commit(held, LinkRules.spread(held.row, group, parent, shard.sequence() + 1));
+      }
     }
     return items.size() < spread.getLimit() ? new byte[0] : items.getLast().utf8();
   }

@@ -3,14 +3,15 @@ package io.freshet.testbed.api;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.MoreFiles;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.json.Json;
 import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -95,10 +96,11 @@ class BackupTest {
       assertThat(node.command("backup", backup).err()).contains("another cluster");
 
       Path part =
-          MoreFiles.listFiles(backup).stream()
-              .filter(file -> file.toString().endsWith(".gz"))
-              .findFirst()
-              .orElseThrow();
+          backup.resolve(
+              Json.MAPPER
+                  .readTree(backup.resolve("manifest.json"))
+                  .at("/runs/0/0/file")
+                  .asString());
       Files.write(part, new byte[] {1});
       assertThat(node.command("restore", backup).err()).contains("is damaged");
     }
@@ -125,6 +127,67 @@ class BackupTest {
       assertThat(node.command("restore", backup).err()).isEmpty();
       assertThat(node.write(adds).outcomes()).hasSize(40).containsOnly("duplicate");
     }
+  }
+
+  @Test
+  void anEarlierPointOutlastsTheBackupOfAMistakeAndItsClusterRefusesTheOldFences()
+      throws Exception {
+    Path backup = dir.resolve("backup");
+    String token;
+    String good;
+    try (LocalCluster old = start("old", YAML, 1)) {
+      Caller node = new Caller(old.url(0));
+      token = node.write(put("i0", "catalog", 1, "{'title':'good'}")).token();
+      good = takenAt(node.command("backup", backup, "--json"));
+      node.write("{'id':'i0','delete':true,'version':2}");
+      assertThat(node.command("backup", backup).exitCode()).isZero();
+      assertThat(node.command("backup", backup, "--full").exitCode()).isZero();
+      assertThat(node.command("restore", backup, "--list").out()).contains(good).hasLineCount(4);
+    }
+    try (LocalCluster fresh = start("new", YAML, 1)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup, "--at", "2001-01-01T00:00:00Z").err())
+          .contains("no restore point");
+      assertThat(node.command("restore", backup, "--at", good).exitCode()).isZero();
+      assertThat(node.get("/v1/items/i0").body()).contains("good");
+
+      Caller.Answer written = node.write(add(1));
+      assertThat(written.lines().getFirst().get("token").asString()).isEqualTo(written.token());
+      List<String> own =
+          List.of(
+              written.token(),
+              node.command("fence").out().strip(),
+              node.get("/v1/cut").json().get("cut").asString(),
+              node.send("POST", "/v1/search", "{}").json().get("cut").asString(),
+              node.get("/v1/feed/records").json().get("cursor").asString());
+      own.forEach(fence -> assertThat(uses(node, fence)).allMatch(use -> use.status() == 200));
+      assertThat(uses(node, token))
+          .allMatch(
+              use -> use.status() == 400 && use.body().contains("before this one was restored"));
+
+      Path next = dir.resolve("next");
+      node.command("backup", next);
+      node.write(add(2));
+      String last = takenAt(node.command("backup", next, "--full", "--keep-days=0", "--json"));
+      assertThat(node.command("restore", next, "--list").out()).contains(last).hasLineCount(2);
+      assertThat(next.toFile().list((_, name) -> name.endsWith(".gz"))).hasSize(2);
+    }
+  }
+
+  private static String takenAt(Caller.Run backup) {
+    return Json.MAPPER.readTree(backup.out()).get("taken_at").asString();
+  }
+
+  private static List<Caller.Answer> uses(Caller node, String fence) {
+    return List.of(
+        node.get("/v1/items/i0?wait_for=" + fence),
+        node.get("/v1/cut?wait_for=" + fence),
+        node.get("/v1/feed/notices?cursor=" + fence),
+        node.send("POST", "/v1/search", "{'wait_for':'" + fence + "'}"),
+        node.send(
+            "POST",
+            "/v1/changes?bulk=views&as_of=" + fence,
+            "{'id':'other','group':'engagement','fields':{'views':1}}"));
   }
 
   @Test

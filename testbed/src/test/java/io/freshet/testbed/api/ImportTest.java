@@ -108,8 +108,13 @@ class ImportTest {
     } while (!job.path("input").asString("").endsWith("many.csv"));
     assertThat(node.command("jobs", "cancel", job.get("name").asString()).exitCode()).isZero();
     assertThat(first.join().err()).contains("the job was cancelled");
-    assertThat(node.get("/v1/jobs/" + job.get("name").asString()).json().get("rows").asInt())
-        .isBetween(1, rows - 1);
+    JsonNode cancelled = node.get("/v1/jobs/" + job.get("name").asString()).json();
+    assertThat(cancelled.get("state").asString()).isEqualTo("cancelled");
+    String fence = node.command("fence").out().strip();
+    String all = "{'q':'resumable','count':true,'timeout_ms':30000,'wait_for':'" + fence + "'}";
+    assertThat(cancelled.get("rows").asInt())
+        .isBetween(1, rows - 1)
+        .isEqualTo(node.send("POST", "/v1/search", all).json().get("total").asInt());
 
     Run second = command.get();
     assertThat(second.err()).contains("Resuming job");
@@ -120,6 +125,70 @@ class ImportTest {
                 .get("total")
                 .asInt())
         .isEqualTo(rows);
+  }
+
+  @Test
+  void importWhoseRowsAllLoseFailsButOneRunTwiceDoesNot() throws IOException {
+    Path file = Files.writeString(folder.resolve("late.csv"), "id,score\nlate,0.5\n");
+    assertThat(importScores(file, 9).exitCode()).isZero();
+    assertThat(importScores(file, 9).exitCode()).isZero();
+    Run late = importScores(file, 8);
+    assertThat(late.exitCode()).isEqualTo(1);
+    assertThat(late.err()).contains("at version 9");
+  }
+
+  @Test
+  void jobThatStopsOnAnErrorHasFailed() throws IOException {
+    Path parts = Files.createDirectory(folder.resolve("broken"));
+    Files.writeString(parts.resolve("a.csv"), "id,score\nsound,0.5\n");
+    Files.writeString(parts.resolve("b.csv"), "id,score\ntorn,\"0.5\n");
+    assertThat(importScores(parts, 1).exitCode()).isEqualTo(2);
+    JsonNode job = node.get("/v1/jobs").json().at("/jobs/0");
+    assertThat(job.get("state").asString()).isEqualTo("failed");
+    assertThat(job.get("error").asString()).contains("b.csv", "quotes");
+  }
+
+  @Test
+  void exportCannotBeatTheValuesOfAConnector() throws IOException {
+    // The node lacks the source role, so no connector runs.
+    String yaml =
+        Caller.YAML
+            + """
+            sources:
+              db: {type: postgres, url: "postgresql://db.invalid/shop", tables: [{table: v, group: catalog}]}
+              scores: {type: kafka, brokers: "broker.invalid:9092", topic: scores, group: quality}
+            """;
+    Path file = Files.writeString(folder.resolve("old.csv"), "id,v,title,score\na,3,old,0.5\n");
+    try (LocalCluster fed =
+        LocalCluster.builder(folder.resolve("fed"))
+            .nodes(1)
+            .yaml(yaml)
+            .nodeFlags("--roles=control,staging,assembler,search,gateway")
+            .jvmOptions("-Xmx512m")
+            .start()) {
+      Caller gateway = new Caller(fed.url(0));
+      assertThat(gateway.command("import", file, "--group=catalog", "--version-column=v").err())
+          .contains("filled from PostgreSQL");
+      assertThat(
+              gateway
+                  .send("POST", "/v1/changes?bulk=old", put("a", "catalog", 99, "{}"))
+                  .outcomes())
+          .containsExactly("invalid");
+      assertThat(gateway.command("import", file, "--group=quality", "--version=20260301").err())
+          .contains("could beat newer values");
+      assertThat(gateway.get("/v1/staging/a").status()).isEqualTo(404);
+      assertThat(
+              gateway.command("import", file, "--group=quality", "--version-column=v").exitCode())
+          .isZero();
+    }
+  }
+
+  private static Run importScores(Path file, long version, String... flags) {
+    return node.command(
+        Stream.concat(
+                Stream.of("import", file, "--group=quality", "--version=" + version),
+                Stream.of(flags))
+            .toArray());
   }
 
   @Test

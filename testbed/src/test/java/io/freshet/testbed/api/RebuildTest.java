@@ -73,12 +73,10 @@ class RebuildTest {
     assertThat(node.write(put("old", "catalog", 1, "{'year':999}")).outcomes())
         .containsExactly("duplicate");
 
-    assertThat(node.command("config", "rollback").exitCode()).isZero();
+    assertThat(node.command("config", "rollback", "--yes").exitCode()).isZero();
     cluster.restart(0);
     cluster.awaitServing();
-    assertThat(search("{'filter':{'catalog.shelf':'top'}}"))
-        .contains("\"0999\"")
-        .doesNotContain("kept");
+    assertThat(search("{'filter':{'catalog.shelf':'top'}}")).contains("\"0999\"", "kept", "Top");
     assertThat(node.get("/v1/items/new").status()).isEqualTo(200);
     assertThat(cluster.data(0).resolve("search").toFile().list()).hasSize(1);
   }
@@ -138,6 +136,33 @@ class RebuildTest {
 
     assertThat(node.command("config", "rollback").exitCode()).isZero();
     assertThat(search(baked)).contains("\"total\":0");
+  }
+
+  @Test
+  void revealingHiddenItemsNeedsAYesAndARollbackHidesThemAgain() throws IOException {
+    String moderated = YAML + "  verdict: {fields: {state: keyword}, hide_when: {state: [down]}}\n";
+    assertThat(apply(moderated).exitCode()).isZero();
+    for (String id : List.of("a", "b", "c")) {
+      node.write(
+          put(id, "catalog", 1, "{}"),
+          put(id, "verdict", 1, id.equals("c") ? "{'state':'ok'}" : "{'state':'down'}"));
+    }
+    String renamed = moderated.replace("verdict", "ruling");
+    for (String revealing : List.of(YAML, renamed, moderated.replace("[down]", "[gone]"))) {
+      Run refused = apply(revealing);
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.err()).contains("would reveal 2 hidden items", "--yes");
+      assertThat(node.send("PUT", "/v1/config", revealing).status()).isEqualTo(409);
+    }
+    assertThat(node.command("config", "rollback").err()).contains("would reveal 2 hidden items");
+    assertThat(node.send("POST", "/v1/config/rollback", "").status()).isEqualTo(409);
+    assertThat(search("{'count':true}")).contains("\"total\":1");
+
+    Path file = Files.writeString(folder.resolve("renamed.yaml"), renamed);
+    assertThat(node.command("config", "apply", file, "--yes").exitCode()).isZero();
+    assertThat(search("{'count':true}")).contains("\"total\":3");
+    assertThat(node.command("config", "rollback").out()).contains("restore group verdict");
+    assertThat(search("{'count':true}")).contains("\"total\":1", "\"ok\"");
   }
 
   private Run apply(String yaml) throws IOException {

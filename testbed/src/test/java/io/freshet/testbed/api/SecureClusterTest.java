@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes with credentials, which speak TLS to each other and to their clients. */
 @Timeout(180)
@@ -168,9 +170,11 @@ class SecureClusterTest {
     }
   }
 
-  @Test
-  void restoredClusterKnowsTheKeysOfItsBackup(@TempDir Path other) throws IOException {
-    String key = createKey("survivor", "--role", "search");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredClusterKnowsTheKeysOfItsBackupOnlyWhenAsked(boolean asked, @TempDir Path other)
+      throws IOException {
+    String key = createKey("survivor-" + asked, "--role", "search");
     String backup = other.resolve("backup").toString();
     assertThat(asAdmin(URLS.get(0), "backup", backup).err()).isEmpty();
     int[] ports = freePorts(2);
@@ -188,7 +192,13 @@ class SecureClusterTest {
         FreshetClient survivor =
             FreshetClient.builder(url).trust(dir.resolve("ca.pem")).apiKey(key).build()) {
       assertRefused(() -> survivor.search(Map.of()), "unauthenticated");
-      assertThat(asAdmin(url, "restore", backup).err()).isEmpty();
+      if (!asked) {
+        assertThat(asAdmin(url, "restore", backup).err()).contains("No API key was restored");
+        assertThat(asAdmin(url, "keys", "list").out()).doesNotContain("survivor");
+        assertRefused(() -> survivor.search(Map.of()), "unauthenticated");
+        return;
+      }
+      assertThat(asAdmin(url, "restore", backup, "--keys").err()).isEmpty();
       assertThat(survivor.search(Map.of("q", "secret")).hits()).isEmpty();
       assertRefused(() -> survivor.stagingRow("banned"), "forbidden");
     }

@@ -104,7 +104,7 @@ public final class RequestParser {
         body.optional("facets").map(new FacetParser(configuration)::parse).orElse(List.of());
     facets.forEach(facet -> search.addFacets(FacetParser.toWire(facet)));
 
-    Optional<Fence> waitFor = body.optional("wait_for").map(RequestParser::fence);
+    Optional<Fence> waitFor = body.optional("wait_for").map(this::fence);
     Duration timeout =
         body.optional("timeout_ms")
             .map(at -> Duration.ofMillis(at.integer(1, Limits.TIMEOUT_MILLIS)))
@@ -130,12 +130,12 @@ public final class RequestParser {
     return offset;
   }
 
-  private static Fence fence(Input tokens) {
+  private Fence fence(Input tokens) {
     SortedMap<Integer, Long> highest = new TreeMap<>();
     for (Input token : tokens.elements(Limits.FILTER_VALUES)) {
       String text = token.text();
       token
-          .placed(() -> Fence.parse(text))
+          .placed(() -> Fence.parse(text, configuration.epoch()))
           .sequences()
           .forEach((shard, sequence) -> highest.merge(shard, sequence, Math::max));
     }

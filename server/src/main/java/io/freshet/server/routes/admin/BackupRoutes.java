@@ -31,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -127,16 +128,26 @@ public final class BackupRoutes {
             });
   }
 
+  /** Starts an epoch of sequences, and takes over that of the backup's connectors. */
   private CompletableFuture<Reply> restore(Epoch given) {
-    if (given.epoch() == null
-        || !given.epoch().matches(HEX)
+    String connectors = given.epoch();
+    if (connectors == null
+        || !(connectors.isEmpty() || connectors.matches(HEX))
         || !backend.configuration().sources().isEmpty()) {
       throw new InvalidInputException(
           "this takes a backup's epoch, on a cluster that has no sources yet");
     }
+    // It is random, so that two clusters restored from one backup differ too.
+    long epoch = ThreadLocalRandom.current().nextLong(1L << 28, 1L << 32);
     return backend
-        .metadata()
-        .put(LAST_EPOCH, ByteString.fromHex(given.epoch()))
+        .admin()
+        .configuration()
+        .thenCompose(present -> backend.admin().install(present.inEpoch(epoch)))
+        .thenCompose(_ ->
+            connectors.isEmpty()
+                ? CompletableFuture.allOf()
+                : CompletableFuture.allOf(
+                    backend.metadata().put(LAST_EPOCH, ByteString.fromHex(connectors))))
         .thenApply(_ -> Reply.value(given));
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
 import io.freshet.assembly.Rebuilds;
+import io.freshet.assembly.Reveals;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
@@ -33,8 +34,14 @@ public final class ConfigRoutes {
 
   /**
    * @param index the one that serves the planned configuration; a new one if a step needs that
+   * @param reveals in a preview, the hidden items that the plan would serve
    */
-  private record Outline(long version, boolean applied, long index, List<Plan.Step> steps) {}
+  private record Outline(
+      long version,
+      boolean applied,
+      long index,
+      List<Plan.Step> steps,
+      Reveals.@Nullable Count reveals) {}
 
   private final Backend backend;
 
@@ -47,19 +54,19 @@ public final class ConfigRoutes {
         Route.get("/v1/config", _ -> completedFuture(schema(backend.configuration())))
             .allowAnyKey(),
         Route.put(
-            "/v1/config",
-            call -> yaml(call).thenCompose(backend.rebuilds()::apply).thenCompose(this::applied)),
+                "/v1/config", call -> apply(call, yaml(call).thenCompose(backend.rebuilds()::plan)))
+            .taking("reveal"),
+        Route.post("/v1/config/rollback", call -> apply(call, backend.rebuilds().planRollback()))
+            .taking("reveal"),
         Route.post(
-            "/v1/config/rollback", _ -> backend.rebuilds().rollBack().thenCompose(this::applied)),
+            "/v1/config/rollback/plan",
+            _ -> backend.rebuilds().planRollback().thenCompose(this::preview)),
         Route.get("/v1/config/change", _ -> change()).allow(Permission.MONITOR, Permission.ADMIN),
         Route.delete(
             "/v1/config/change", _ -> backend.rebuilds().cancel().thenCompose(_ -> change())),
         Route.post(
             "/v1/config/plan",
-            call ->
-                yaml(call)
-                    .thenCompose(backend.rebuilds()::plan)
-                    .thenApply(plan -> outline(plan, false))));
+            call -> yaml(call).thenCompose(backend.rebuilds()::plan).thenCompose(this::preview)));
   }
 
   private static CompletableFuture<String> yaml(Call call) {
@@ -69,6 +76,40 @@ public final class ConfigRoutes {
             throw new InvalidInputException("the configuration is not valid UTF-8");
           }
           return new String(body, UTF_8);
+        });
+  }
+
+  private CompletableFuture<Reply> preview(Plan plan) {
+    return reveals(plan).thenApply(count -> outline(plan, false, count));
+  }
+
+  /** A change that is under way already has had its yes. */
+  private CompletableFuture<Reveals.Count> reveals(Plan plan) {
+    Configuration present = backend.map().configuration();
+    return present != null && present.equals(plan.next())
+        ? completedFuture(Reveals.Count.NONE)
+        : backend.rebuilds().reveals(plan);
+  }
+
+  private CompletableFuture<Reply> apply(Call call, CompletableFuture<Plan> planned) {
+    boolean mayReveal = "true".equals(call.parameter("reveal"));
+    return planned
+        .thenCompose(plan -> mayReveal ? completedFuture(plan) : requireNoReveals(plan))
+        .thenCompose(backend.rebuilds()::install)
+        .thenCompose(this::applied);
+  }
+
+  private CompletableFuture<Plan> requireNoReveals(Plan plan) {
+    return reveals(plan)
+        .thenApply(count -> {
+          if (!count.equals(Reveals.Count.NONE)) {
+            throw new Refusal(
+                ErrorCode.CONFLICT,
+                "nothing was applied, because "
+                    + count.describe()
+                    + ". If that is meant, confirm it with --yes, or with ?reveal=true");
+          }
+          return plan;
         });
   }
 
@@ -122,7 +163,7 @@ public final class ConfigRoutes {
         .thenCompose(statuses -> {
           if (statuses.stream()
               .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {
-            return completedFuture(outline(plan, plan.next().building() == null));
+            return completedFuture(outline(plan, plan.next().building() == null, null));
           }
           if (backend.environment().loop().nanoTime() - deadline > 0) {
             throw new Refusal(
@@ -135,9 +176,9 @@ public final class ConfigRoutes {
         });
   }
 
-  private static Reply outline(Plan plan, boolean applied) {
+  private static Reply outline(Plan plan, boolean applied, Reveals.@Nullable Count reveals) {
     return Reply.value(
-        new Outline(plan.next().version(), applied, plan.target().index(), plan.steps()));
+        new Outline(plan.next().version(), applied, plan.target().index(), plan.steps(), reveals));
   }
 
   /** Groups and fields only: the settings of sources and lookups may hold secrets. */
@@ -147,14 +188,19 @@ public final class ConfigRoutes {
       out.writeStringProperty(
           "owner", requireNonNull(configuration.group(configuration.owner())).name());
       out.writeObjectPropertyStart("groups");
-      configuration.groups().forEach(group -> writeGroup(out, group));
+      configuration
+          .groups()
+          .forEach(group -> writeGroup(out, group, configuration.connectorOf(group)));
       out.writeEndObject();
     });
   }
 
-  private static void writeGroup(JsonGenerator out, GroupSpec group) {
+  private static void writeGroup(JsonGenerator out, GroupSpec group, @Nullable String connector) {
     out.writeObjectPropertyStart(group.name());
     out.writeStringProperty("versions", group.numberedByStaging() ? "staging" : "source");
+    if (connector != null) {
+      out.writeStringProperty("connector", connector);
+    }
     out.writeObjectPropertyStart("fields");
     for (FieldSpec field : group.fields()) {
       out.writeStringProperty(field.name(), field.type().name().toLowerCase(Locale.ROOT));

@@ -32,12 +32,12 @@ record FeedCursor(Fence read, @Nullable Scan scan) {
       Pattern.compile(
           "([0-9]{1,9})\\.([0-9]{1,18})\\.((?:[0-9a-f]{2}){1," + ItemId.MAX_BYTES + "})");
 
-  static FeedCursor parse(@Nullable String text) {
+  static FeedCursor parse(@Nullable String text, long epoch) {
     if (text == null) {
       return new FeedCursor(Fence.NONE, null);
     }
     String[] parts = text.split("~", 2);
-    Fence read = Fence.parse(parts[0]);
+    Fence read = Fence.parse(parts[0], epoch);
     if (parts.length == 1) {
       return new FeedCursor(read, null);
     }
@@ -71,11 +71,10 @@ record FeedCursor(Fence read, @Nullable Scan scan) {
     return new FeedCursor(new Fence(places), scan);
   }
 
-  @Override
-  public String toString() {
+  String toString(long epoch) {
     return scan == null || scan.from() == null
-        ? read.toString()
-        : read
+        ? read.toString(epoch)
+        : read.toString(epoch)
             + "~"
             + scan.shard()
             + "."

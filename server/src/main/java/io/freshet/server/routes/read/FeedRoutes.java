@@ -14,6 +14,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +81,7 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Feed.Page> page(Call call, int maxLimit) {
-    FeedCursor cursor = FeedCursor.parse(call.parameter("cursor"));
+    FeedCursor cursor = FeedCursor.parse(call.parameter("cursor"), Fences.epoch(backend.map()));
     int limit = call.number("limit", MAX_RECORDS, 1, maxLimit);
     long wait = TimeUnit.MILLISECONDS.toNanos(call.number("wait_ms", 0, 0, MAX_WAIT_MILLIS));
     if (!readers.tryAcquire()) {
@@ -99,12 +100,12 @@ public final class FeedRoutes {
                 : completedFuture(page));
   }
 
-  private static Reply reply(Feed.Page page, Consumer<JsonGenerator> entries) {
+  private Reply reply(Feed.Page page, Consumer<JsonGenerator> entries) {
     return Reply.object(out -> {
       out.writeArrayPropertyStart("entries");
       entries.accept(out);
       out.writeEndArray();
-      out.writeStringProperty("cursor", page.next().toString());
+      out.writeStringProperty("cursor", page.next().toString(Fences.epoch(backend.map())));
     });
   }
 

@@ -12,6 +12,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +63,7 @@ public final class QueryRoutes {
     String id = call.path("id");
     return backend
         .queries()
-        .get(ItemId.of(id), call.fence("wait_for"))
+        .get(ItemId.of(id), Fences.read(backend.map(), call.parameter("wait_for")))
         .thenApply(found -> {
           ItemRecord record = found.record();
           if (record == null) {
@@ -78,7 +79,7 @@ public final class QueryRoutes {
     Duration timeout = Duration.ofMillis(call.number("timeout_ms", 5_000, 1, 60_000));
     return backend
         .queries()
-        .await(call.fence("wait_for"), timeout)
-        .thenApply(cut -> Reply.value(Map.of("cut", cut.toString())));
+        .await(Fences.read(backend.map(), call.parameter("wait_for")), timeout)
+        .thenApply(cut -> Reply.value(Map.of("cut", Fences.write(backend.map(), cut))));
   }
 }

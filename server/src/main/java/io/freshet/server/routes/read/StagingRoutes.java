@@ -14,6 +14,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import java.util.List;
@@ -81,6 +82,6 @@ public final class StagingRoutes {
     return backend
         .staging()
         .fence()
-        .thenApply(fence -> Reply.value(Map.of("fence", fence.toString())));
+        .thenApply(fence -> Reply.value(Map.of("fence", Fences.write(backend.map(), fence))));
   }
 }

@@ -29,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -68,6 +69,11 @@ final class ChangeBatch {
   private final Configuration configuration;
   private final ChangeReader reader;
   private final boolean bulk;
+  private final String tokenPrefix;
+
+  /** For bulk rows, the groups whose versions are places in a log, which no export knows. */
+  private final Set<Integer> closedToBulk;
+
   private final LineSplitter splitter = new LineSplitter(this::add);
   private final List<Line> lines = new ArrayList<>();
   private int lineNumber;
@@ -80,6 +86,12 @@ final class ChangeBatch {
     this.configuration = configuration;
     this.reader = reader;
     this.bulk = bulk;
+    closedToBulk =
+        configuration.groups().stream()
+            .filter(group -> bulk && "postgres".equals(configuration.connectorOf(group)))
+            .map(GroupSpec::id)
+            .collect(Collectors.toSet());
+    tokenPrefix = Fence.prefix(configuration.epoch());
   }
 
   /** Parses the body as it arrives, and gives the lines that hold a change. */
@@ -148,6 +160,12 @@ final class ChangeBatch {
       throw new InvalidInputException(
           "a bulk row cannot have \"create\", since an old export would bring deleted items back");
     }
+    if (closedToBulk.contains(change.group())) {
+      throw new InvalidInputException(
+          "group "
+              + groupOf(change).name()
+              + " is filled from PostgreSQL, and no bulk row can be ordered against its log");
+    }
     if (bulk
         && (change instanceof Change.Expect
             || change instanceof Change.Add
@@ -176,7 +194,7 @@ final class ChangeBatch {
     tally.accept(counts);
     Map<String, String> headers = new TreeMap<>(Map.of("Freshet-Failed", Integer.toString(failed)));
     if (!token.isEmpty()) {
-      headers.put("Freshet-Token", new Fence(token).toString());
+      headers.put("Freshet-Token", new Fence(token).toString(configuration.epoch()));
     }
     return new Reply(
         status(counts.keySet()),
@@ -205,7 +223,7 @@ final class ChangeBatch {
     RecordWriter.writeVersion(out, "version", result.version());
     if (result.sequence() > 0) {
       // The text of result.token(), without a map for each line.
-      out.writeStringProperty("token", result.shard() + "." + result.sequence());
+      out.writeStringProperty("token", tokenPrefix + result.shard() + "." + result.sequence());
     }
     if (result.current() != null && line.change != null) {
       out.writeName("fields");

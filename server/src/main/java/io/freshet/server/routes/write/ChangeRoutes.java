@@ -14,6 +14,7 @@ import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
@@ -49,7 +50,7 @@ public final class ChangeRoutes {
   private CompletableFuture<Reply> write(Call call) {
     Configuration configuration = backend.configuration();
     Origin origin = origin(call);
-    Fence asOf = call.fence("as_of");
+    Fence asOf = Fences.read(backend.map(), call.parameter("as_of"));
     ChangeReader reader =
         BackupRoutes.RESTORE_JOB.equals(call.parameter("bulk"))
                 && call.grant().isAdmin()

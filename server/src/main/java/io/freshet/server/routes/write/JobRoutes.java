@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Metadata;
-import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Outcome;
 import io.freshet.model.config.Names;
@@ -16,6 +15,8 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import java.time.Instant;
@@ -47,6 +48,7 @@ public final class JobRoutes {
    * What an importer sends.
    *
    * @param start set on a run's first report, which alone may take up a cancelled job again
+   * @param error set on the last report of a run that failed
    */
   private record Report(
       @Nullable String group,
@@ -56,12 +58,15 @@ public final class JobRoutes {
       @Nullable Long rows,
       @Nullable Double progress,
       @Nullable SortedMap<String, Long> outcomes,
-      @Nullable String token) {}
+      @Nullable String token,
+      @Nullable String error) {}
 
+  private final Backend backend;
   private final Metadata metadata;
 
-  public JobRoutes(Metadata metadata) {
-    this.metadata = metadata;
+  public JobRoutes(Backend backend) {
+    this.backend = backend;
+    metadata = backend.metadata();
   }
 
   public List<Route> routes() {
@@ -175,7 +180,7 @@ public final class JobRoutes {
                 .toList());
   }
 
-  private static Job toJob(String name, Report report) {
+  private Job toJob(String name, Report report) {
     SortedMap<String, Long> outcomes =
         Objects.requireNonNullElse(report.outcomes(), new TreeMap<>());
     List<String> known = Stream.of(Outcome.values()).map(Outcome::label).toList();
@@ -188,12 +193,17 @@ public final class JobRoutes {
         name,
         Call.groupName(report.group()),
         Ascii.truncate(Objects.requireNonNullElse(report.input(), ""), MAX_TEXT_CHARS, "..."),
-        Boolean.TRUE.equals(report.done()) ? Job.DONE : Job.RUNNING,
+        Boolean.TRUE.equals(report.done())
+            ? Job.DONE
+            : report.error() != null ? Job.FAILED : Job.RUNNING,
         Math.max(0, Objects.requireNonNullElse(report.rows(), 0L)),
         Math.clamp(Objects.requireNonNullElse(report.progress(), 0.0), 0, 1),
         outcomes,
-        report.token() == null ? null : Fence.parse(report.token()).toString(),
-        Instant.now());
+        report.token() == null
+            ? null
+            : Fences.write(backend.map(), Fences.read(backend.map(), report.token())),
+        Instant.now(),
+        report.error() == null ? null : Ascii.truncate(report.error(), MAX_TEXT_CHARS, "..."));
   }
 
   private static boolean maySee(Grant grant, Job job) {
@@ -209,7 +219,7 @@ public final class JobRoutes {
   }
 
   private static Job decode(Metadata.Entry entry) {
-    return Bodies.MAPPER.readValue(entry.value().toByteArray(), Job.class);
+    return Bodies.MAPPER.readValue(entry.value().toByteArray(), Job.class).asSeenAt(Instant.now());
   }
 
   private static Refusal absent(String name) {

@@ -19,7 +19,7 @@ class FeedCursorTest {
 
   @Test
   void textGivesTheSameCursor() {
-    assertThat(FeedCursor.parse(SCANNING.toString())).isEqualTo(SCANNING);
+    assertThat(FeedCursor.parse(SCANNING.toString(7), 7)).isEqualTo(SCANNING);
   }
 
   @Test
@@ -27,15 +27,15 @@ class FeedCursorTest {
     Random random = new Random(1);
     int refused = 0;
     for (int round = 0; round < 20_000; round++) {
-      StringBuilder text = new StringBuilder(SCANNING.toString());
+      StringBuilder text = new StringBuilder(SCANNING.toString(0));
       int at = random.nextInt(text.length());
       text.replace(
           at,
           at + random.nextInt(3),
           String.valueOf("9._~f-\n".charAt(random.nextInt(7))).repeat(random.nextInt(22)));
       try {
-        FeedCursor cursor = FeedCursor.parse(text.toString());
-        assertThat(FeedCursor.parse(cursor.toString())).isEqualTo(cursor);
+        FeedCursor cursor = FeedCursor.parse(text.toString(), 0);
+        assertThat(FeedCursor.parse(cursor.toString(0), 0)).isEqualTo(cursor);
       } catch (InvalidInputException e) {
         refused++;
       }
@@ -62,9 +62,9 @@ class FeedCursorTest {
             null,
             new TreeMap<>());
 
-    assertThat(FeedCursor.parse("0.49").admitting(map).read()).hasToString("0.49");
-    assertThat(FeedCursor.parse("0.50").admitting(map).read()).hasToString("0.50_1.90");
-    assertThat(FeedCursor.parse("0.20~0.40.61").admitting(map).read()).hasToString("0.20_1.20");
-    assertThat(FeedCursor.parse("0.60_1.95").admitting(map).read()).hasToString("0.60_1.95");
+    assertThat(FeedCursor.parse("0.49", 0).admitting(map).read()).hasToString("0.49");
+    assertThat(FeedCursor.parse("0.50", 0).admitting(map).read()).hasToString("0.50_1.90");
+    assertThat(FeedCursor.parse("0.20~0.40.61", 0).admitting(map).read()).hasToString("0.20_1.20");
+    assertThat(FeedCursor.parse("0.60_1.95", 0).admitting(map).read()).hasToString("0.60_1.95");
   }
 }

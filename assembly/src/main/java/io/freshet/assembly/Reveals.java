@@ -1,0 +1,114 @@
+package io.freshet.assembly;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the items that one configuration hides and another would serve. Runs on the loop. */
+public final class Reveals {
+  private static final Duration TIME_TO_COUNT = Duration.ofSeconds(10);
+  private static final int SHARDS_AT_ONCE = 4;
+  private static final int PAGE_ROWS = 2000;
+
+  /**
+   * @param exact false if time ran out, so that there may be more
+   */
+  public record Count(long items, boolean exact) {
+    public static final Count NONE = new Count(0, true);
+
+    /** What the change would do, as a clause. */
+    public String describe() {
+      String hidden = "%,d hidden item%s".formatted(items, items == 1 ? "" : "s");
+      return exact
+          ? "the change would reveal " + hidden
+          : "the change would reveal "
+              + hidden
+              + " among those counted in time, and may reveal more";
+    }
+  }
+
+  private final Loop loop;
+  private final Staging staging;
+  private final RecordBuilder before;
+  private final RecordBuilder after;
+  private final Deque<Integer> shardsLeft;
+  private final long deadline;
+  private long items;
+  private boolean exact = true;
+
+  private Reveals(
+      Loop loop,
+      Staging staging,
+      Configuration present,
+      Configuration target,
+      Collection<Integer> shards) {
+    this.loop = loop;
+    this.staging = staging;
+    before = new RecordBuilder(present);
+    after = new RecordBuilder(target);
+    shardsLeft = new ArrayDeque<>(shards);
+    deadline = loop.nanoTime() + TIME_TO_COUNT.toNanos();
+  }
+
+  static CompletableFuture<Count> count(
+      Loop loop,
+      Staging staging,
+      Configuration present,
+      Configuration target,
+      Collection<Integer> shards) {
+    if (present.groups().stream().noneMatch(was -> hidesLess(was, target.group(was.id())))) {
+      return completedFuture(Count.NONE);
+    }
+    Reveals reveals = new Reveals(loop, staging, present, target, shards);
+    return Futures.all(Stream.generate(reveals::nextShard).limit(SHARDS_AT_ONCE).toList())
+        .thenApply(_ -> new Count(reveals.items, reveals.exact));
+  }
+
+  private static boolean hidesLess(GroupSpec was, @Nullable GroupSpec now) {
+    if (now == null) {
+      return was.required() || was.canHide();
+    }
+    return (was.required() && !now.required())
+        || (was.canHide() && now.serveStale() && !was.serveStale())
+        || was.hideWhen().entrySet().stream()
+            .anyMatch(rule ->
+                !now.hideWhen().getOrDefault(rule.getKey(), Set.of()).containsAll(rule.getValue()));
+  }
+
+  private CompletableFuture<Boolean> nextShard() {
+    Integer shard = shardsLeft.poll();
+    return shard == null ? completedFuture(true) : scan(shard, null);
+  }
+
+  private CompletableFuture<Boolean> scan(int shard, @Nullable ItemId from) {
+    if (loop.nanoTime() - deadline > 0) {
+      exact = false;
+      return completedFuture(false);
+    }
+    return staging
+        .scan(shard, 0, from, PAGE_ROWS)
+        .thenCompose(page -> {
+          items += page.items().stream().filter(this::isRevealed).count();
+          return page.next() == null ? nextShard() : scan(shard, page.next());
+        });
+  }
+
+  private boolean isRevealed(Staging.Item item) {
+    return before.build(item.id(), item.row()).visibility() == Visibility.HIDDEN
+        && after.build(item.id(), item.row()).visibility() == Visibility.VISIBLE;
+  }
+}
