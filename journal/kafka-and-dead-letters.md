@@ -45,7 +45,8 @@ placeholder could withhold a replayed value for good.
 | Skip a letter while a later one withholds | One replay no longer clears a flood, and an earlier letter may hold the higher version |
 | **A stamp that no other letter has, carried above each replayed value** | Chosen. It costs two reads of rows for each page of letters. |
 
-A race is left: a letter that arrives between a replay's read of that item and its write is not carried.
+A race was left: a letter that arrived between a replay's read of that item and its write was not carried. It struck 1 item of 5,000 in one run.
+No order of reads and writes from outside closes it, so the carrying is now part of staging's write rules.
 
 ## Where letters live
 

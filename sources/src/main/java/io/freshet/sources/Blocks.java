@@ -42,7 +42,7 @@ final class Blocks {
       Source source =
           block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
               ? new PostgresSource(name, block, configuration)
-              : new KafkaSource(block, configuration);
+              : new KafkaSource(name, block, configuration);
       for (GroupSpec group : source.groups()) {
         Source other = writers.put(group.id(), source);
         if (other != null

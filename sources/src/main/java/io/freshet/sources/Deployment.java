@@ -55,9 +55,7 @@ final class Deployment implements Running {
     Function<LookupSettings, Budget> budgets =
         Budget.byPrimary(blocks.lookups.values(), this::share);
     blocks.lookups.forEach((group, settings) ->
-        lookups.put(
-            group,
-            new Lookup(environment, context.configuration(), settings, budgets.apply(settings))));
+        lookups.put(group, new Lookup(environment, context, settings, budgets.apply(settings))));
     blocks.derivations.forEach(
         (group, settings) -> derivers.put(group, new Deriver(settings, meters)));
     audits = new SourceAudits(context, checks(), meters);

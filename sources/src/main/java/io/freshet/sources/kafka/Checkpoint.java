@@ -52,7 +52,7 @@ public final class Checkpoint {
    *
    * @param outsider connects under the group's id without joining it
    */
-  void rewindIfRestored(List<String> topics, Supplier<KafkaConsumer<byte[], byte[]>> outsider)
+  void rewindIfRestored(KafkaSource source, Supplier<KafkaConsumer<byte[], byte[]>> outsider)
       throws InterruptedException {
     Stored<Saved> stored = new Stored<>(context.metadata(), key, Saved.class);
     Saved found = stored.get();
@@ -64,11 +64,7 @@ public final class Checkpoint {
     List<Offset> offsets = found == null ? List.of() : found.offsets();
     KafkaConsumer<byte[], byte[]> consumer = outsider.get();
     try {
-      List<TopicPartition> partitions =
-          topics.stream()
-              .flatMap(topic -> consumer.partitionsFor(topic, KafkaSource.BROKER_PATIENCE).stream())
-              .map(info -> new TopicPartition(info.topic(), info.partition()))
-              .toList();
+      List<TopicPartition> partitions = source.partitions(consumer);
       Map<TopicPartition, OffsetAndMetadata> targets = new HashMap<>();
       consumer
           .beginningOffsets(partitions, KafkaSource.BROKER_PATIENCE)
@@ -76,7 +72,8 @@ public final class Checkpoint {
       for (Offset offset : offsets) {
         targets.replace(
             new TopicPartition(offset.topic(), offset.partition()),
-            new OffsetAndMetadata(offset.next(), offset.metadata()));
+            new OffsetAndMetadata(
+                offset.next(), Bookmark.parse(offset.metadata()).withoutGroup().metadata()));
       }
       consumer.commitSync(targets, KafkaSource.BROKER_PATIENCE);
     } finally {

@@ -88,7 +88,7 @@ final class Envelope {
     if (!Set.of("c", "r", "u", "d").contains(op)) {
       throw new InvalidInputException(
           op.equals("t")
-              ? "the table was truncated. Deletes are final, so no item was removed"
+              ? "the table was truncated. The event names no rows, so no item was removed"
               : "expected Debezium's op to be c, r, u or d, but found " + Names.quote(op));
     }
     if (isDelete(payload)) {
@@ -103,6 +103,10 @@ final class Envelope {
     if (payload.path("after") instanceof ObjectNode row) {
       columnSchemas.forEach((column, schema) -> decodeDecimal(row, column, schema));
     }
+  }
+
+  boolean isCreation() {
+    return text(payload.path("op")).equals("c");
   }
 
   static boolean isDelete(JsonNode payload) {

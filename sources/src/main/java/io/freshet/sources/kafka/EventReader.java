@@ -24,9 +24,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Turns a topic's events into changes to one group. */
 final class EventReader {
-  /** A delete is final whatever follows it, so one that names no version may have the highest. */
-  private static final Version LAST_VERSION = Version.of(Long.MAX_VALUE);
-
   enum Format {
     VALUES,
     ANNOUNCEMENTS,
@@ -52,24 +49,24 @@ final class EventReader {
   }
 
   /**
-   * The event's change, if it stands for one.
+   * The event's change.
    *
    * @throws InvalidInputException if it cannot be used
    */
   Reading read(KafkaEvent event) {
     if (event.value() == null) {
-      // Debezium's tombstone follows a delete event, and is only there for compaction.
-      return Reading.of(
-          event, format == Format.DEBEZIUM ? null : removal(keyId(event), headerVersion(event)));
+      return Reading.of(event, removal(event, tombstoneId(event), headerVersion(event)));
     }
     JsonNode document = object(event.value());
     if (format != Format.DEBEZIUM) {
-      return Reading.of(event, plain(event, document));
+      Change change = plain(event, document);
+      return Reading.of(
+          change instanceof Change.Create ? new OrderedEvent(event, null) : event, change);
     }
     Envelope envelope = new Envelope(document);
     Change change = debezium(event, envelope);
     return new Reading(
-        isDoubtful(change) ? new DoubtfulDelete(event) : event,
+        new OrderedEvent(event, isDoubtful(change) ? OrderedEvent.DOUBTFUL_DELETE : null),
         change,
         null,
         envelope.unsureNulls(mapping, event.keyChanged()));
@@ -79,11 +76,27 @@ final class EventReader {
     ItemId id = id(event, document);
     Version version = version(event, document);
     if (mapping.isDeleted(document)) {
-      return removal(id, version);
+      return removal(event, id, version);
     }
     return format == Format.ANNOUNCEMENTS
         ? new Change.Announce(id, group, required(version))
-        : new Change.Put(id, group, required(version), mapping.fieldsOf(document));
+        : value(id, version, mapping.fieldsOf(document), mapping.isCreation(document));
+  }
+
+  private Change value(ItemId id, @Nullable Version version, Fields fields, boolean created) {
+    return created && group == configuration.owner()
+        ? new Change.Create(id, group, required(version), fields)
+        : new Change.Put(id, group, required(version), fields);
+  }
+
+  /** Whether the event is one of Debezium's tombstones, each of which follows a delete. */
+  boolean followsADelete(KafkaEvent event) {
+    return format == Format.DEBEZIUM && event.value() == null;
+  }
+
+  /** The item that an event is about, however little else of it can be read. */
+  @Nullable ItemId idOf(KafkaEvent event) {
+    return reject(event, "").id();
   }
 
   /** As much as can be read of an event that {@link #read} refused. */
@@ -129,20 +142,25 @@ final class EventReader {
       // A delete carries at best the row's last version, so it goes just above that.
       boolean needsVersion = version != null && group != configuration.owner();
       return removal(
-          id, needsVersion ? required(version).withPart(VersionJson.MAX_SOURCE_PARTS, 1) : null);
+          event,
+          id,
+          needsVersion ? required(version).withPart(VersionJson.MAX_SOURCE_PARTS, 1) : null);
     }
     Fields fields = envelope.fields(mapping);
     return Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)
         ? new Change.Amend(id, group, required(version), fields)
-        : new Change.Put(id, group, required(version), fields);
+        : value(id, version, fields, envelope.isCreation());
   }
 
-  private Change removal(ItemId id, @Nullable Version version) {
-    if (version == null && group != configuration.owner()) {
+  private Change removal(KafkaEvent event, ItemId id, @Nullable Version version) {
+    if (version != null) {
+      return Context.removal(configuration, id, group, version);
+    }
+    if (group != configuration.owner()) {
       throw new InvalidInputException(
           "it empties the group but names no version; give a tombstone a 'version' header");
     }
-    return Context.removal(configuration, id, group, version == null ? LAST_VERSION : version);
+    return new Change.DeleteLatest(id, group, new Change.Place(event.stream(), event.offset()));
   }
 
   private ItemId id(KafkaEvent event, JsonNode document) {
@@ -150,6 +168,19 @@ final class EventReader {
     return inKey && event.key() != null && mapping.id().find(document) == null
         ? keyId(event)
         : mapping.idOf(document);
+  }
+
+  /** Debezium's key is an object of the table's key columns, with its schema or without. */
+  private ItemId tombstoneId(KafkaEvent event) {
+    if (format != Format.DEBEZIUM || idInKey != null || event.key() == null) {
+      return keyId(event);
+    }
+    JsonNode key = object(event.key());
+    JsonNode columns = key.has("schema") ? key.path("payload") : key;
+    if (columns.size() != 1) {
+      throw new InvalidInputException("its key is not just the id; name the id with paths.key");
+    }
+    return mapping.idOf(Json.MAPPER.createObjectNode().set("after", columns));
   }
 
   private ItemId keyId(KafkaEvent event) {

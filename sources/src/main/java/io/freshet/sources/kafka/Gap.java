@@ -5,14 +5,13 @@ import io.freshet.sources.stream.Event;
 import org.apache.kafka.common.TopicPartition;
 import tools.jackson.databind.JsonNode;
 
-/** Events from an offset on that the broker no longer has. */
-record Gap(TopicPartition partition, long offset) implements Event {
+/** Events that the broker no longer has. */
+record Gap(String position) implements Event {
   static final String ADVICE =
       "; reading goes on from the oldest event. Load the group again with an import";
 
-  @Override
-  public String position() {
-    return KafkaEvent.position(partition.topic(), partition.partition(), offset) + "-gap";
+  Gap(TopicPartition partition, long offset) {
+    this(KafkaEvent.position(partition.topic(), partition.partition(), offset) + "-gap");
   }
 
   @Override

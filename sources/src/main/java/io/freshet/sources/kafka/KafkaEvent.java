@@ -7,6 +7,8 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import io.freshet.sources.stream.Event;
 import java.util.Locale;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A record of a topic.
  *
+ * @param stream names its partition in this life of the topic; 0 if that is not known
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
  * @param value null in a tombstone
  * @param keyChanged whether Debezium made this insert from an update of a row's key
@@ -22,12 +25,27 @@ record KafkaEvent(
     String topic,
     int partition,
     long offset,
+    long stream,
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
     byte @Nullable [] value,
     boolean keyChanged,
     boolean canBeReadAgain)
     implements Event {
+
+  static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, long stream, boolean canBeReadAgain) {
+    Header version = record.headers().lastHeader("version");
+    return new KafkaEvent(
+        record.topic(),
+        record.partition(),
+        record.offset(),
+        stream,
+        record.key(),
+        version == null ? null : version.value(),
+        record.value(),
+        record.headers().lastHeader("__debezium.oldkey") != null,
+        canBeReadAgain);
+  }
 
   /** The inverse of {@link #content}, without the position. */
   static KafkaEvent of(JsonNode content) {
@@ -36,6 +54,7 @@ record KafkaEvent(
     }
     return new KafkaEvent(
         "",
+        0,
         0,
         0,
         bytes(content, "key"),

@@ -1,11 +1,18 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
+import io.freshet.model.json.VersionJson;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -28,6 +35,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import tools.jackson.databind.JsonNode;
 
@@ -60,14 +68,22 @@ public final class KafkaSource implements Source {
   final List<String> topics;
   final GroupSpec group;
   final EventReader reader;
+  final boolean isOnlyWriter;
+  private final String name;
   private final Map<String, String> properties;
 
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public KafkaSource(Setting block, Configuration configuration) {
+  public KafkaSource(String name, Setting block, Configuration configuration) {
+    this.name = name;
     block.allowOnly("type", "brokers", "topic", "group", "format", "paths", "properties");
     group = Settings.writtenGroup(block.get("group"), configuration);
+    isOnlyWriter =
+        configuration.sources().values().stream()
+                .filter(each -> each.path("group").equals(block.get("group").json()))
+                .count()
+            == 1;
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
     properties = Settings.textMap(block.get("properties"));
@@ -102,7 +118,7 @@ public final class KafkaSource implements Source {
     }
     Setting paths =
         Settings.optionalBlock(
-            block.get("paths"), "id", "version", "fields", "deleted", "key", "ignore");
+            block.get("paths"), "id", "version", "fields", "deleted", "create", "key", "ignore");
     boolean debezium = format == EventReader.Format.DEBEZIUM;
     if (debezium && !paths.get("version").isGiven()) {
       throw paths.get("version").error("missing; name the row's version, such as after.version");
@@ -127,14 +143,22 @@ public final class KafkaSource implements Source {
 
   @Override
   public Running start(Context context, Activity activity) {
-    return Task.heavy(
-        "kafka-" + activity.name(),
-        activity,
-        () -> {
-          while (true) {
-            new TopicReader(this, context, activity).run();
-          }
-        });
+    Sweep sweep = new Sweep(this, context, activity);
+    Task sweeper = Task.heavy("kafka-sweep-" + name, activity, sweep::run);
+    Task topicReader =
+        Task.heavy(
+            "kafka-" + name,
+            activity,
+            () -> {
+              while (true) {
+                new TopicReader(this, context, activity, sweep).run();
+              }
+            });
+    return () -> {
+      sweeper.interrupt();
+      topicReader.close();
+      sweeper.close();
+    };
   }
 
   @Override
@@ -161,25 +185,63 @@ public final class KafkaSource implements Source {
   @Override
   public List<Change> reread(Context context, JsonNode event) throws InterruptedException {
     Reading reading = reader.read(KafkaEvent.of(event));
-    if (reading.event() instanceof DoubtfulDelete) {
-      throw new InvalidInputException(DoubtfulDelete.REASON);
+    String doubt = reading.event().doubtAboutVersion();
+    if (doubt != null) {
+      throw new InvalidInputException(doubt);
     }
     if (!NullCheck.passed(context, group, List.of(reading)).equals(List.of(reading))) {
       throw new InvalidInputException("a null in it may stand for an unchanged value");
     }
-    Change change = reading.change();
-    return change == null ? List.of() : List.of(change);
+    if (reading.change() instanceof Change.DeleteLatest(ItemId id, int owner, _)) {
+      // A letter has no place in the stream, so its delete takes a version.
+      Cell cell = Task.await(context.read(id, owner)).cell(owner);
+      Version latest = requireNonNullElse(cell.latest(), Version.of(0));
+      int further = VersionJson.MAX_SOURCE_PARTS;
+      return List.of(
+          new Change.Delete(id, owner, latest.withPart(further, latest.part(further) + 1)));
+    }
+    return List.of(requireNonNull(reading.change()));
+  }
+
+  /** Approves the sweep that a dead letter has asked about. */
+  @Override
+  public void resume(Context context) throws InterruptedException {
+    Sweep.approval(context, name)
+        .update(now -> {
+          if (now == null) {
+            throw new InvalidInputException("source " + name + " is not waiting for a decision");
+          }
+          return Sweep.Approval.GIVEN;
+        });
   }
 
   /**
    * @param membership settings that the user's own may replace
    */
   KafkaConsumer<byte[], byte[]> connect(Secrets secrets, Map<String, String> membership) {
+    return new KafkaConsumer<>(consumerSettings(secrets, membership));
+  }
+
+  /** Connects outside the consumer group, even one that the user has named. */
+  KafkaConsumer<byte[], byte[]> connectAlone(Secrets secrets) {
+    Map<String, Object> settings = consumerSettings(secrets, Map.of());
+    settings.keySet().removeIf(key -> key.startsWith("group."));
+    return new KafkaConsumer<>(settings);
+  }
+
+  List<TopicPartition> partitions(KafkaConsumer<byte[], byte[]> consumer) {
+    return topics.stream()
+        .flatMap(topic -> consumer.partitionsFor(topic, BROKER_PATIENCE).stream())
+        .map(info -> new TopicPartition(info.topic(), info.partition()))
+        .toList();
+  }
+
+  private Map<String, Object> consumerSettings(Secrets secrets, Map<String, String> membership) {
     Map<String, Object> settings = new HashMap<>(DEFAULTS);
     settings.putAll(membership);
     settings.putAll(expand(secrets));
     settings.putAll(FIXED);
-    return new KafkaConsumer<>(settings);
+    return settings;
   }
 
   Admin admin(Secrets secrets) {

@@ -10,7 +10,6 @@ import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Rejection;
-import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import java.util.ArrayList;
@@ -28,14 +27,15 @@ final class NullCheck {
    * @param latest that, or a higher one that is owed
    */
   private record Known(@Nullable Fields value, @Nullable Version held, @Nullable Version latest) {
-    Known after(Change change) {
-      Version version = Sink.versionOf(change);
+    Known after(Change.Versioned change) {
+      Version version = change.version();
       Version newest = version.isAfter(latest) ? version : latest;
       if (!version.isAfter(held)) {
         return this;
       }
       return switch (change) {
         case Change.Put put -> new Known(put.fields(), version, newest);
+        case Change.Create create -> new Known(create.fields(), version, newest);
         case Change.Amend amend when isCurrent() -> new Known(amend.fields(), version, newest);
         default -> new Known(value, held, newest);
       };
@@ -48,12 +48,16 @@ final class NullCheck {
 
   private NullCheck() {}
 
+  static boolean isNeeded(Reading reading) {
+    return !reading.unsure().fields().isEmpty();
+  }
+
   /** The readings, with each that might clear a value by mistake withholding it instead. */
   static List<Reading> passed(Context context, GroupSpec group, List<Reading> readings)
       throws InterruptedException {
     List<Target> targets =
         readings.stream()
-            .filter(reading -> !reading.unsure().fields().isEmpty())
+            .filter(NullCheck::isNeeded)
             .map(reading -> Target.of(requireNonNull(reading.change())))
             .toList();
     if (targets.isEmpty()) {
@@ -64,7 +68,7 @@ final class NullCheck {
         .forEach((target, row) -> {
           Cell cell = row.cell(group.id());
           if (!row.isDeleted()) {
-            items.put(target.id(), new Known(cell.fields(), cell.version(), cell.latest()));
+            items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), cell.latest()));
           }
         });
     List<Reading> passed = new ArrayList<>(readings.size());
@@ -82,10 +86,13 @@ final class NullCheck {
           rejection.id(), (_, known) -> new Known(known.value(), known.held(), null));
     }
     Known known = change == null ? null : items.get(change.id());
-    if (change == null || known == null) {
+    if (change instanceof Change.DeleteLatest) {
+      items.remove(change.id());
+    }
+    if (!(change instanceof Change.Versioned versioned) || known == null) {
       return reading;
     }
-    Version version = Sink.versionOf(change);
+    Version version = versioned.version();
     // A letter that is replayed finds its own version owed.
     boolean current =
         known.isCurrent() || (reading.unsure().hasOldRow() && version.equals(known.latest()));
@@ -93,7 +100,8 @@ final class NullCheck {
         version.isAfter(known.held())
             ? reading.unsure().doubt(known.value(), current).orElse(null)
             : null;
-    Change effect = doubt == null ? change : new Change.Announce(change.id(), group.id(), version);
+    Change.Versioned effect =
+        doubt == null ? versioned : new Change.Announce(change.id(), group.id(), version);
     items.put(change.id(), known.after(effect));
     if (doubt == null) {
       return reading;

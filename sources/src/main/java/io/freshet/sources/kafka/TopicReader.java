@@ -1,7 +1,9 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Rejection;
@@ -15,8 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -25,30 +25,36 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.header.Header;
 
 /**
- * One consumer's life. It reads one poll's events while those of the last are being staged, and
- * commits only offsets whose events are durable. A commit that a rebalance loses costs a replay.
+ * One consumer's life. It reads on while earlier events are being staged, and commits only offsets
+ * whose events are durable. A commit that a rebalance loses costs a replay.
  */
 final class TopicReader {
-  private static final Duration POLL = Duration.ofSeconds(1);
-  private static final long COMMIT_GAP_NANOS = Duration.ofMillis(500).toNanos();
-  private static final int SMALL_BATCH = 500;
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final long COMMIT_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
   private final KafkaSource source;
   private final Context context;
   private final Activity activity;
   private final Sink sink;
   private final Sink gaps;
+  private final Sweep sweep;
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Checkpoint checkpoint;
   private final String groupId;
-  private final Map<TopicPartition, OffsetAndMetadata> uncommitted = new HashMap<>();
+  private final Map<TopicPartition, Progress> progress = new HashMap<>();
+
+  /** The offsets to commit next, once {@code staged} has completed. */
+  private Map<TopicPartition, OffsetAndMetadata> reached = Map.of();
+
+  private Future<?> staged = completedFuture(true);
+  private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long committedAt = System.nanoTime();
 
-  TopicReader(KafkaSource source, Context context, Activity activity) {
+  TopicReader(KafkaSource source, Context context, Activity activity, Sweep sweep) {
+    this.sweep = sweep;
     this.source = source;
     this.context = context;
     this.activity = activity;
@@ -68,43 +74,51 @@ final class TopicReader {
 
   /** Reads until something fails, or until a topic is found to have been replaced. */
   void run() throws InterruptedException {
-    ExecutorService stager = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
-    try (Topics topics = new Topics(source.admin(activity.secrets()), source.topics, activity)) {
+    try (sink;
+        Topics topics = new Topics(source.admin(activity.secrets()), source.topics, activity)) {
       checkpoint.rewindIfRestored(
-          source.topics, () -> source.connect(activity.secrets(), Map.of("group.id", groupId)));
+          source, () -> source.connect(activity.secrets(), Map.of("group.id", groupId)));
       consumer.subscribe(
-          source.topics, new StartingPoints(consumer, topics, checkpoint, gaps, source.group.id()));
-      Future<Map<TopicPartition, OffsetAndMetadata>> staging = completedFuture(Map.of());
+          source.topics,
+          new StartingPoints(
+              consumer,
+              topics,
+              checkpoint,
+              gaps,
+              source.group.id(),
+              (partition, start) ->
+                  progress.put(partition, new Progress(partition, start, topics, sweep))));
       while (!topics.isAnyReplaced()) {
-        List<Reading> readings = new ArrayList<>();
-        Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>(poll(POLL, readings));
-        boolean hadToWait = !staging.isDone();
-        commitNowAndThen(Task.await(staging), topics);
-        if (hadToWait && readings.size() < SMALL_BATCH) {
-          // What came meanwhile would otherwise wait for two batches.
-          reached.putAll(poll(Duration.ZERO, readings));
-        }
-        staging = stager.submit(() -> stage(readings, reached));
+        commitNowAndThen(stage(poll()));
         checkpoint.saveNowAndThen(consumer);
-        if (!consumer.assignment().isEmpty()) {
+        if (sweep.isOwed()) {
+          activity.enter("snapshot", "looking for deletes that were compacted away unread");
+        } else if (!consumer.assignment().isEmpty()) {
           activity.enter("running", "");
         }
       }
-      Task.await(staging);
+      sink.flush();
+      // The broker dropped the offsets with the topic. From these, the next reader learns of its
+      // end.
+      consumer.commitSync(Progress.offsets(progress, source.group.id()));
     } catch (AuthenticationException e) {
       throw new UnavailableException(KafkaSource.explain(e));
     } finally {
-      stager.shutdownNow();
       KafkaSource.close(consumer);
     }
   }
 
-  /** Reads the next events, and gives the offsets that follow them. */
-  private Map<TopicPartition, OffsetAndMetadata> poll(Duration wait, List<Reading> readings) {
+  private List<Reading> poll() {
+    List<Reading> readings = new ArrayList<>();
     try {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
-      records.forEach(record -> readings.add(read(record)));
-      return records.nextOffsets();
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      records
+          .nextOffsets()
+          .forEach((partition, next) -> {
+            Progress at = requireNonNull(progress.get(partition));
+            at.pass(records.records(partition), next);
+            records.records(partition).forEach(record -> read(record, at, readings));
+          });
     } catch (OffsetOutOfRangeException e) {
       Rejection missed =
           new Rejection(
@@ -118,53 +132,58 @@ final class TopicReader {
               readings.add(Reading.refused(new Gap(partition, offset), missed)));
       consumer.seekToBeginning(e.partitions());
     }
-    return Map.of();
+    return readings;
   }
 
-  private Reading read(ConsumerRecord<byte[], byte[]> record) {
-    Header version = record.headers().lastHeader("version");
-    KafkaEvent event =
-        new KafkaEvent(
-            record.topic(),
-            record.partition(),
-            record.offset(),
-            record.key(),
-            version == null ? null : version.value(),
-            record.value(),
-            record.headers().lastHeader("__debezium.oldkey") != null,
-            source.group.lookup() != null);
-    try {
-      return source.reader.read(event);
-    } catch (InvalidInputException e) {
-      return Reading.refused(event, source.reader.reject(event, Activity.describe(e)));
+  private void read(ConsumerRecord<byte[], byte[]> record, Progress at, List<Reading> readings) {
+    KafkaEvent event = KafkaEvent.of(record, at.stream, source.group.lookup() != null);
+    boolean followsADelete = source.reader.followsADelete(event);
+    if (followsADelete && at.hasJustDeleted(event.key())) {
+      return;
     }
+    Reading reading;
+    try {
+      reading = source.reader.read(event);
+    } catch (InvalidInputException e) {
+      if (followsADelete) {
+        // Compaction has taken the delete, and its tombstone alone does not say enough.
+        at.missedDeleteAt(record.timestamp());
+        return;
+      }
+      reading = Reading.refused(event, source.reader.reject(event, Activity.describe(e)));
+    }
+    at.after(reading, event.key());
+    readings.add(reading);
   }
 
-  /** Gives the offsets back once the events before them are durable. */
-  private Map<TopicPartition, OffsetAndMetadata> stage(
-      List<Reading> readings, Map<TopicPartition, OffsetAndMetadata> offsets)
-      throws InterruptedException {
+  /** The future completes once these events, and all before them, are durable. */
+  private Future<?> stage(List<Reading> readings) throws InterruptedException {
+    if (readings.stream().anyMatch(NullCheck::isNeeded)) {
+      sink.flush();
+    }
     for (Reading reading : NullCheck.passed(context, source.group, readings)) {
       if (reading.change() != null) {
         sink.add(reading.change(), reading.event());
-      } else if (reading.rejection() != null) {
-        sink.reject(reading.event(), reading.rejection());
+      } else {
+        sink.reject(reading.event(), requireNonNull(reading.rejection()));
       }
     }
-    sink.flush();
-    return offsets;
+    return sink.send();
   }
 
-  private void commitNowAndThen(Map<TopicPartition, OffsetAndMetadata> staged, Topics topics) {
-    staged.forEach((partition, at) ->
-        uncommitted.put(
-            partition,
-            new OffsetAndMetadata(at.offset(), at.leaderEpoch(), topics.stamp(partition.topic()))));
-    if (!uncommitted.isEmpty() && System.nanoTime() - committedAt > COMMIT_GAP_NANOS) {
-      uncommitted.keySet().retainAll(consumer.assignment());
-      consumer.commitAsync(Map.copyOf(uncommitted), null);
-      uncommitted.clear();
-      committedAt = System.nanoTime();
+  private void commitNowAndThen(Future<?> allRead) throws InterruptedException {
+    if (!staged.isDone() || System.nanoTime() - committedAt < COMMIT_GAP_NANOS) {
+      return;
     }
+    Task.await(staged);
+    reached = Map.copyOf(Maps.filterKeys(reached, consumer.assignment()::contains));
+    if (!reached.equals(committed)) {
+      consumer.commitAsync(reached, null);
+      committed = reached;
+    }
+    committedAt = System.nanoTime();
+    progress.keySet().retainAll(consumer.assignment());
+    reached = Progress.offsets(progress, source.group.id());
+    staged = allRead;
   }
 }

@@ -1,22 +1,31 @@
 package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.DELETE_RETENTION_MS_CONFIG;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -28,12 +37,15 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 final class Topics implements AutoCloseable {
   private static final long CHECK_GAP_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int CHECK_PATIENCE_MILLIS = 2000;
+  private static final Duration USUAL_TOMBSTONE_LIFE = Duration.ofDays(1);
   private static final String STAMP = "freshet-topic:";
 
   private final Admin admin;
   private final List<String> names;
   private final Activity activity;
   private final Map<String, String> stamps = new ConcurrentHashMap<>();
+  private final Supplier<Map<String, Config>> settings =
+      Suppliers.memoizeWithExpiration(this::fetchSettings, Duration.ofMinutes(1));
   private long checkedAt = System.nanoTime();
   private volatile boolean replaced;
 
@@ -50,7 +62,7 @@ final class Topics implements AutoCloseable {
 
   /** Whether an offset with this metadata belongs to another life of the topic. */
   boolean isForeign(String topic, String metadata) {
-    return metadata.startsWith(STAMP) && !metadata.equals(stamp(topic));
+    return metadata.startsWith(STAMP) && !Bookmark.parse(metadata).life().equals(stamp(topic));
   }
 
   /**
@@ -64,6 +76,42 @@ final class Topics implements AutoCloseable {
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }
+  }
+
+  /** How long compaction spares a tombstone; for ever in a topic that is not compacted. */
+  long tombstoneMillis(String topic) {
+    Config config = settings.get().get(topic);
+    if (config == null) {
+      return USUAL_TOMBSTONE_LIFE.toMillis();
+    }
+    return config.get(CLEANUP_POLICY_CONFIG).value().contains(CLEANUP_POLICY_COMPACT)
+        ? Long.parseLong(config.get(DELETE_RETENTION_MS_CONFIG).value())
+        : Long.MAX_VALUE;
+  }
+
+  /** Whether every topic is known to keep the last event of each key, however old. */
+  boolean keepEveryKey() {
+    return names.stream()
+        .map(settings.get()::get)
+        .allMatch(config ->
+            config != null
+                && config.get(CLEANUP_POLICY_CONFIG).value().equals(CLEANUP_POLICY_COMPACT));
+  }
+
+  /** Leaves out the topics whose settings the user may not read. */
+  private Map<String, Config> fetchSettings() {
+    Map<String, Config> found = new HashMap<>();
+    for (String name : names) {
+      ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+      try {
+        found.put(name, Task.await(admin.describeConfigs(List.of(topic)).all()).get(topic));
+      } catch (AuthorizationException e) {
+        // Its tombstones are taken to last as long as usual, and it is never swept.
+      } catch (InterruptedException e) {
+        throw new InterruptException(e);
+      }
+    }
+    return found;
   }
 
   /** Starts a check now and then, and says whether one has found a topic replaced. */

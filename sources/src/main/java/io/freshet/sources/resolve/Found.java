@@ -9,7 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version null if the copy named none, in which case the reply proves nothing
  * @param fields null if the copy has no value for the item
+ * @param saysDeleted whether a successful reply says so, which is more than finding nothing
  */
-record Found(@Nullable Version version, @Nullable Fields fields) {
-  static final Found NOTHING = new Found(null, null);
+record Found(@Nullable Version version, @Nullable Fields fields, boolean saysDeleted) {
+  static final Found NOTHING = new Found(null, null, false);
+
+  /**
+   * @param fields null if the reply says that the value is deleted
+   */
+  Found(@Nullable Version version, @Nullable Fields fields) {
+    this(version, fields, fields == null);
+  }
 }

@@ -68,7 +68,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
     try {
       JsonNode document = Json.readTree(body);
       return mapping.idOf(document).equals(id)
-          ? new Found(mapping.versionOf(document), null)
+          ? new Found(mapping.versionOf(document), null, false)
           : Found.NOTHING;
     } catch (InvalidInputException e) {
       return Found.NOTHING;

@@ -1,9 +1,11 @@
 package io.freshet.sources.resolve;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
@@ -28,7 +30,7 @@ public final class Lookup implements Payer, Running {
   /** How long a debt waits for its turn. After that it tries even a replica that is behind. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private final Configuration configuration;
+  private final Context context;
   private final int group;
   private final boolean fenced;
   private final Activity activity;
@@ -39,12 +41,8 @@ public final class Lookup implements Payer, Running {
   /**
    * @param budget this node's, for the group's primary
    */
-  public Lookup(
-      Environment environment,
-      Configuration configuration,
-      LookupSettings settings,
-      Budget budget) {
-    this.configuration = configuration;
+  public Lookup(Environment environment, Context context, LookupSettings settings, Budget budget) {
+    this.context = context;
     group = settings.group.id();
     fenced = environment.has(Defence.LOOKUP_FENCE);
     activity = new Activity(settings.group.name(), "lookup", environment.meters());
@@ -74,7 +72,9 @@ public final class Lookup implements Payer, Running {
       copy = primary;
     }
     return copy.ask(id, Endpoint.Priority.QUICK, QUICK)
-        .thenApply(found -> fence(id, version, found));
+        .thenCompose(found -> fence(id, version, found))
+        // A withdrawal may lose a race, and only a debt would then remember the version.
+        .thenApply(change -> change instanceof Change.Withdraw ? announcement : change);
   }
 
   @Override
@@ -89,7 +89,7 @@ public final class Lookup implements Payer, Running {
         () ->
             fresher
                 .ask(id, claim.priority(), PATIENCE)
-                .thenApply(found -> fence(id, version, found));
+                .thenCompose(found -> fence(id, version, found));
     if (lag.isBehind() && claim.age().compareTo(PATIENCE) < 0) {
       probe(id, version);
       return askPrimary.get();
@@ -102,7 +102,7 @@ public final class Lookup implements Payer, Running {
 
   private CompletableFuture<Change> askReplica(
       ItemId id, Version version, Endpoint.Priority priority) {
-    return replica.ask(id, priority, PATIENCE).thenApply(found -> fence(id, version, found));
+    return replica.ask(id, priority, PATIENCE).thenCompose(found -> fence(id, version, found));
   }
 
   private CompletableFuture<Change> judged(CompletableFuture<Change> replicaAnswer) {
@@ -123,7 +123,7 @@ public final class Lookup implements Payer, Running {
     }
   }
 
-  private Change fence(ItemId id, Version announced, Found found) {
+  private CompletableFuture<Change> fence(ItemId id, Version announced, Found found) {
     Version version = fenced ? found.version() : announced;
     if (version == null || announced.isAfter(version)) {
       throw new UnavailableException(
@@ -133,9 +133,16 @@ public final class Lookup implements Payer, Running {
                   ? "the source does not know the item yet"
                   : "the source's reply names no version");
     }
-    return found.fields() == null
-        ? Context.removal(configuration, id, group, version)
-        : new Change.Put(id, group, version, found.fields());
+    if (found.fields() != null) {
+      return completedFuture(new Change.Put(id, group, version, found.fields()));
+    }
+    if (found.saysDeleted() && group != context.configuration().owner()) {
+      return completedFuture(new Change.Put(id, group, version, Fields.EMPTY));
+    }
+    // The reply's version orders it, so the row may be read after it.
+    return context
+        .read(id, group)
+        .thenApply(row -> new Change.Withdraw(id, group, row.cell(group).version(), version));
   }
 
   @Override

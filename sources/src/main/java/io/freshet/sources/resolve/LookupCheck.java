@@ -20,11 +20,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the values that a lookup holds in a newer version than staging has heard of, and announces
- * those versions. A copy that lags can hide a missed event, but cannot make one up.
+ * those versions. It also brings back a withdrawn value that the lookup has again. A copy that lags
+ * can hide a missed event, but cannot make one up.
  *
  * <p>It never asks the primary. It has requests and a circuit breaker of its own, so that neither
  * its load nor its failures hold up a lookup that is owed.
@@ -69,14 +71,12 @@ public final class LookupCheck implements Check {
         .byId()
         .keySet()
         .forEach(id -> answers.put(id, replica.ask(id, Endpoint.Priority.RETRY, PATIENCE)));
-    List<Change.Announce> newer = new ArrayList<>();
+    List<Change.Versioned> newer = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (Map.Entry<ItemId, Cell> held : cells.byId().entrySet()) {
       try {
-        Version version = Task.await(requireNonNull(answers.get(held.getKey()))).version();
-        if (version != null && version.isAfter(held.getValue().latest())) {
-          newer.add(new Change.Announce(held.getKey(), group.id(), version));
-        }
+        Found found = Task.await(requireNonNull(answers.get(held.getKey())));
+        repair(held.getKey(), held.getValue(), found).ifPresent(newer::add);
       } catch (RuntimeException e) {
         problems.add(describe(e));
       }
@@ -90,15 +90,26 @@ public final class LookupCheck implements Check {
         cells.next());
   }
 
+  private Optional<Change.Versioned> repair(ItemId id, Cell cell, Found found) {
+    Version version = found.version();
+    Version known = Version.max(cell.latest(), cell.marks().absentAt());
+    if (version != null && version.isAfter(known)) {
+      return Optional.of(new Change.Announce(id, group.id(), version));
+    }
+    return cell.isWithdrawn() && found.fields() != null && version != null && version.equals(known)
+        ? Optional.of(new Change.Found(id, group.id(), version, found.fields(), cell.changedAt()))
+        : Optional.empty();
+  }
+
   /** Staging's answer tells a version that was missed from one that has arrived meanwhile. */
-  private List<Missed> announce(List<Change.Announce> newer, List<String> problems)
+  private List<Missed> announce(List<Change.Versioned> newer, List<String> problems)
       throws InterruptedException {
     Thread.sleep(GRACE);
     List<WriteResult> results =
         Task.await(context.writer().write(context.configuration(), Origin.live("audit"), newer));
     List<Missed> missed = new ArrayList<>();
     for (int i = 0; i < newer.size(); i++) {
-      Change.Announce one = newer.get(i);
+      Change.Versioned one = newer.get(i);
       switch (results.get(i).outcome()) {
         case APPLIED ->
             missed.add(new Missed(one.id().toString(), group.name(), one.version().toString()));

@@ -24,15 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One source's dead letters, kept in staging under their positions. None is ever dropped: a source
- * that has used up its room waits. One thread uses it at a time.
+ * that has used up its room waits. Any thread may call.
  */
 public final class DeadLetters {
   static final int PAGE = 500;
   private static final long MAX_BYTES = 8L << 30;
   private static final int MAX_REQUEST_BYTES = 256 << 10;
-
-  /** The stream waits for each call to staging, so the room is read only now and then. */
-  private static final long BYTES_BETWEEN_ROOM_CHECKS = 1 << 20;
 
   private final Context context;
   private final Activity activity;
@@ -40,20 +37,12 @@ public final class DeadLetters {
   private final MetadataLetters earlier;
   private final Placeholders placeholders = new Placeholders();
   private volatile boolean moved;
-  private long bytesSinceRoomCheck;
 
   public DeadLetters(Context context, Activity activity) {
     this.context = context;
     this.activity = activity;
     source = activity.name();
     earlier = new MetadataLetters(context.metadata(), source);
-  }
-
-  /**
-   * Finds out early that no letters have to move, so that the first new one need not wait for it.
-   */
-  void lookAhead() {
-    var _ = earlier.first(1).thenAccept(left -> moved = left.isEmpty());
   }
 
   /** Letters in a shard that does not answer soon are not counted, so that status still comes. */
@@ -83,6 +72,10 @@ public final class DeadLetters {
     var _ = put(store(), letters);
   }
 
+  boolean isEmpty() throws InterruptedException {
+    return Task.await(store().size(source)).letters() == 0;
+  }
+
   Letter find(String position) throws InterruptedException {
     return Task.await(store().get(source, position))
         .map(DeadLetters::decode)
@@ -96,22 +89,24 @@ public final class DeadLetters {
     }
   }
 
-  /**
-   * Stores the letters, however long that takes, and gives the announcements that withhold for
-   * those without a version.
-   */
+  /** Stores the letters, however long that takes, and gives the holds of those that need one. */
   List<Change> keep(Map<Event, Rejection> rejections) throws InterruptedException {
-    List<Change> announcements = new ArrayList<>();
+    List<Change> holds = new ArrayList<>();
     for (List<Map.Entry<Event, Rejection>> page :
         Iterables.partition(rejections.entrySet(), PAGE)) {
       for (Letter letter : keepPatiently(page)) {
         Version placeholder = letter.placeholder();
         if (placeholder != null) {
-          announcements.add(new Change.Announce(letter.target().id(), letter.group(), placeholder));
+          holds.add(
+              new Change.Withhold(
+                  letter.target().id(),
+                  letter.group(),
+                  placeholder,
+                  placeholder.part(Placeholders.STAMP)));
         }
       }
     }
-    return announcements;
+    return holds;
   }
 
   private List<Letter> keepPatiently(List<Map.Entry<Event, Rejection>> page)
@@ -132,33 +127,31 @@ public final class DeadLetters {
     Map<Target, Row> rows =
         Target.read(
             context,
-            page.stream()
-                .flatMap(each -> Stream.ofNullable(withoutVersion(each.getValue())))
-                .toList());
+            page.stream().flatMap(each -> Stream.ofNullable(held(each.getValue()))).toList());
     List<Letter> letters = new ArrayList<>();
     for (Map.Entry<Event, Rejection> each : page) {
       Rejection rejection = each.getValue();
-      Row row = rows.get(withoutVersion(rejection));
+      Row row = rows.get(held(rejection));
       letters.add(
           Letter.of(
               each.getKey(),
               rejection,
-              row == null ? rejection.version() : placeholders.above(row.cell(rejection.group()))));
+              row == null
+                  ? rejection.version()
+                  : placeholders.above(row.cell(rejection.group()), rejection.version())));
     }
     return letters;
   }
 
-  private static @Nullable Target withoutVersion(Rejection rejection) {
-    return rejection.id() == null || rejection.version() != null
+  private static @Nullable Target held(Rejection rejection) {
+    return rejection.id() == null || !rejection.needsHold()
         ? null
         : new Target(rejection.id(), rejection.group());
   }
 
   private List<Letter> keepIfRoom(List<Letter> letters) throws InterruptedException {
     LetterStore store = store();
-    if (bytesSinceRoomCheck >= BYTES_BETWEEN_ROOM_CHECKS) {
-      requireRoom(store);
-    }
+    requireRoom(store);
     List<Letter> stored = put(store, letters);
     List<Letter> displaced = new ArrayList<>();
     List<Letter> kept = new ArrayList<>();
@@ -179,7 +172,6 @@ public final class DeadLetters {
       throw new UnavailableException(
           "there is no room for more dead letters, so the source waits; replay or discard some");
     }
-    bytesSinceRoomCheck = 0;
   }
 
   /** Gives what each letter's position holds afterwards. */
@@ -188,7 +180,6 @@ public final class DeadLetters {
         letters.stream()
             .map(letter -> new LetterStore.Entry(letter.position(), Stored.encode(letter)))
             .toList();
-    bytesSinceRoomCheck += entries.stream().mapToLong(entry -> entry.content().size()).sum();
     List<Letter> stored = new ArrayList<>();
     while (stored.size() < entries.size()) {
       Task.await(store.keep(source, firstRequest(entries.subList(stored.size(), entries.size()))))

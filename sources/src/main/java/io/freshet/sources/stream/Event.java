@@ -14,6 +14,16 @@ public interface Event {
   /** Whether the group's debts get paid, so that announcing the event's version is enough. */
   boolean canBeReadAgain();
 
+  /** Whether the source states that the event starts an item of the owner group. */
+  default boolean isCreation() {
+    return false;
+  }
+
+  /** Whether the event may be of a new item even if its version is below the id's tombstone. */
+  default boolean mayBeOfANewItem() {
+    return false;
+  }
+
   /** Why losing to a higher version would not show that the event is old; null if it would. */
   default @Nullable String doubtAboutVersion() {
     return null;

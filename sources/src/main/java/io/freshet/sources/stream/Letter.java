@@ -4,19 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.Json;
+import io.freshet.sources.support.Context;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A dead letter as it is stored.
  *
- * <p>For an event that names no version, it records the {@linkplain Placeholders placeholder}
- * before that is announced. Reading the event again after a crash then withholds the same version,
- * and not one that has arrived since.
+ * <p>If it needs a hold, it records the {@linkplain Placeholders placeholder} before that is
+ * staged. Reading the event again after a crash then withholds the same version, and not one that
+ * has arrived since.
  *
  * @param withheld the version that the group was made to owe
  * @param event JSON, unless it is not {@code whole}
@@ -37,7 +43,9 @@ public record Letter(
 
   static Letter of(Event event, Rejection rejection, @Nullable Version withheld) {
     return new Letter(
-            event.position(),
+            rejection.kind() == Rejection.Kind.DELETED
+                ? RefusedRows.prefix(requireNonNull(rejection.id())) + event.position()
+                : event.position(),
             rejection.id() == null ? null : rejection.id().toString(),
             rejection.group(),
             withheld == null
@@ -50,7 +58,7 @@ public record Letter(
         .cutTo(MAX_EVENT_BYTES);
   }
 
-  Letter cutTo(int bytes) {
+  private Letter cutTo(int bytes) {
     byte[] content = event.getBytes(UTF_8);
     return content.length <= bytes
         ? this
@@ -67,16 +75,18 @@ public record Letter(
 
   /** Whether this is the other, or what was kept of it. A cut may split the last character. */
   boolean holdsEventOf(Letter other) {
-    return whole
-        ? event.equals(other.event)
-        : other.event.regionMatches(0, event, 0, event.length() - 1);
+    return group == other.group
+        && (whole
+            ? event.equals(other.event)
+            : other.event.regionMatches(0, event, 0, event.length() - 1));
   }
 
   /**
-   * The same letter for a position that another event has had, as in a topic that was made again.
+   * The same letter for a position that another event has had, as in a topic that was made again,
+   * or that the same event has had for another group.
    */
   Letter displaced() {
-    String suffix = Hashing.farmHashFingerprint64().hashString(event, UTF_8).toString();
+    String suffix = Hashing.farmHashFingerprint64().hashString(group + event, UTF_8).toString();
     return new Letter(
         position + "-" + suffix, item, group, withheld, reason, event, whole, atMillis);
   }
@@ -85,15 +95,32 @@ public record Letter(
     return withheld != null && withheld.length > Placeholders.STAMP ? Version.of(withheld) : null;
   }
 
-  /** Whether the owed version is this letter's placeholder, carried or not. */
-  boolean withholdsBy(Version owed) {
-    Version placeholder = placeholder();
-    if (placeholder == null) {
-      return false;
+  /** The stamp under which this letter ends the cell's hold; 0 if that is not its to end. */
+  long stampIn(Cell cell) {
+    Version owed = cell.owed();
+    if (owed != null && owed.size() > Placeholders.STAMP + 1) {
+      // In 0.2.0 a further part marked a hold whose letter was gone.
+      return owed.part(Placeholders.STAMP);
     }
-    long stamp = placeholder.part(Placeholders.STAMP);
+    Version placeholder = placeholder();
+    long stamp = placeholder == null ? 0 : placeholder.part(Placeholders.STAMP);
     // In 0.1.0 a placeholder ended in a small count, which other letters share.
-    return stamp > atMillis ? stamp == owed.part(Placeholders.STAMP) : placeholder.equals(owed);
+    return stamp > atMillis || Objects.equals(placeholder, owed) ? stamp : 0;
+  }
+
+  /** The event's change under the source's present settings; null if it still has none. */
+  @Nullable Change rereadBy(Source source, Context context) throws InterruptedException {
+    try {
+      return whole
+          ? Iterables.getOnlyElement(source.reread(context, Json.MAPPER.readTree(event)))
+          : null;
+    } catch (InvalidInputException e) {
+      return null;
+    }
+  }
+
+  boolean isRefusedRow() {
+    return reason.startsWith(RefusedRows.REASON);
   }
 
   Target target() {

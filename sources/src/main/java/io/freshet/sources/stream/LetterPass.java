@@ -2,27 +2,21 @@ package io.freshet.sources.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
-import io.freshet.model.InvalidInputException;
-import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
-import io.freshet.model.json.Json;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +31,29 @@ public final class LetterPass {
    */
   public record Tally(long removed, long left, @Nullable String next) {}
 
+  /**
+   * @param looksLive whether the letter stays if a tombstone refuses its change
+   */
+  private record Attempt(Letter letter, Change change, boolean looksLive) {}
+
   private final Context context;
   private final Origin origin;
   private final DeadLetters letters;
   private final @Nullable Source source;
+  private final boolean asNew;
+
+  public LetterPass(Context context, Activity activity, @Nullable Source source) {
+    this(context, activity, source, false);
+  }
 
   /**
    * @param source reads the events again; null to discard them
+   * @param asNew whether the rows that tombstones refuse become new items
    */
-  public LetterPass(Context context, Activity activity, @Nullable Source source) {
+  public LetterPass(Context context, Activity activity, @Nullable Source source, boolean asNew) {
     this.context = context;
     this.source = source;
+    this.asNew = asNew;
     // A lane of its own, so that the source's stream does not queue behind the replay.
     origin = Origin.live(activity.name() + " replay");
     letters = new DeadLetters(context, activity);
@@ -75,112 +81,100 @@ public final class LetterPass {
   }
 
   private int settle(List<Letter> page) throws InterruptedException {
-    List<Letter> done = source == null ? page : replay(source, page);
-    release(done);
+    List<Letter> named = page.stream().filter(letter -> letter.item() != null).toList();
+    Map<Target, Row> rows = Target.read(context, named.stream().map(Letter::target).toList());
+    List<Letter> done = source == null ? page : replay(source, page, rows);
+    List<Change> releases = new ArrayList<>();
+    for (Letter letter : done) {
+      long stamp = stampOf(letter, rows);
+      if (stamp != 0) {
+        releases.add(new Change.Release(letter.target().id(), letter.group(), stamp));
+      }
+    }
+    var _ = write(releases);
     letters.remove(done);
     return done.size();
   }
 
   /** Gives the letters that staging has now, or that a newer value has overtaken. */
-  private List<Letter> replay(Source reader, List<Letter> page) throws InterruptedException {
-    List<Change> changes = new ArrayList<>();
-    List<Integer> origins = new ArrayList<>();
-    BitSet failed = new BitSet();
-    for (int i = 0; i < page.size(); i++) {
-      List<Change> read = reread(reader, page.get(i));
-      if (read == null) {
-        failed.set(i);
-      } else {
-        changes.addAll(read);
-        origins.addAll(Collections.nCopies(read.size(), i));
-      }
-    }
-    carryLaterPlaceholders(changes, origins.stream().map(page::get).toList());
-    List<WriteResult> results = write(changes);
-    IntStream.range(0, results.size())
-        .filter(i -> results.get(i).outcome().isFailure())
-        .forEach(i -> failed.set(origins.get(i)));
-    Map<Target, Row> rows =
-        Target.read(
-            context,
-            failed.stream()
-                .mapToObj(page::get)
-                .filter(LetterPass::namesAVersion)
-                .map(Letter::target)
-                .toList());
-    return IntStream.range(0, page.size())
-        .filter(i -> !failed.get(i) || isOvertaken(page.get(i), rows))
-        .mapToObj(page::get)
-        .toList();
-  }
-
-  private @Nullable List<Change> reread(Source reader, Letter letter) throws InterruptedException {
-    try {
-      return letter.whole() ? reader.reread(context, Json.MAPPER.readTree(letter.event())) : null;
-    } catch (InvalidInputException e) {
-      return null;
-    }
-  }
-
-  private static boolean namesAVersion(Letter letter) {
-    return letter.withheld() != null && letter.placeholder() == null;
-  }
-
-  private static boolean isOvertaken(Letter letter, Map<Target, Row> rows) {
-    if (!namesAVersion(letter)) {
-      return false;
-    }
-    Row row = requireNonNull(rows.get(letter.target()));
-    Version held = row.isDeleted() ? row.deletedAt() : row.cell(letter.group()).version();
-    return held != null && held.isAfter(Version.of(requireNonNull(letter.withheld())));
-  }
-
-  /**
-   * Keeps a group pending past a replayed change if a later event, with no version, could not be
-   * used either.
-   *
-   * @param from the letter of each change
-   */
-  private void carryLaterPlaceholders(List<Change> changes, List<Letter> from)
+  private List<Letter> replay(Source reader, List<Letter> page, Map<Target, Row> rows)
       throws InterruptedException {
-    Map<Target, Row> rows = Target.read(context, changes.stream().map(Target::of).toList());
-    List<Change> carried = new ArrayList<>();
-    for (int i = 0; i < changes.size(); i++) {
-      Change change = changes.get(i);
-      Version owed = requireNonNull(rows.get(Target.of(change))).cell(change.group()).owed();
-      if (owed != null
-          && Placeholders.isHeld(owed)
-          && !from.get(i).withholdsBy(owed)
-          && !(change instanceof Change.Delete)) {
-        carried.add(
-            new Change.Announce(
-                change.id(), change.group(), Placeholders.carry(owed, Sink.versionOf(change))));
+    List<Letter> declared = page.stream().filter(this::isDeclaredNew).toList();
+    Iterator<@Nullable Change> recreated =
+        declared.isEmpty()
+            ? Collections.emptyIterator()
+            : reader.recreate(context, declared).iterator();
+    List<Letter> done = new ArrayList<>();
+    List<Letter> failed = new ArrayList<>();
+    List<Attempt> attempts = new ArrayList<>();
+    for (Letter letter : page) {
+      Change change = isDeclaredNew(letter) ? recreated.next() : letter.rereadBy(reader, context);
+      if (change == null) {
+        failed.add(letter);
+      } else if (letter.isRefusedRow() && change.deletes()) {
+        done.add(letter);
+      } else {
+        boolean looksLive = letter.isRefusedRow() || change instanceof Change.Create;
+        attempts.add(new Attempt(letter, toSend(letter, change, looksLive, rows), looksLive));
       }
     }
-    var _ = write(carried);
+    List<WriteResult> results = write(attempts.stream().map(Attempt::change).toList());
+    for (int i = 0; i < attempts.size(); i++) {
+      Attempt attempt = attempts.get(i);
+      Outcome outcome = results.get(i).outcome();
+      if (outcome.isFailure()) {
+        failed.add(attempt.letter());
+      } else if (outcome != Outcome.DELETED || !attempt.looksLive()) {
+        done.add(attempt.letter());
+      }
+    }
+    done.addAll(overtaken(failed));
+    return done;
   }
 
-  /** Serves the values again that only these letters' placeholders, or lifted ones, withhold. */
-  private void release(List<Letter> done) throws InterruptedException {
-    List<Letter> named = done.stream().filter(letter -> letter.item() != null).toList();
-    Map<Target, Row> rows = Target.read(context, named.stream().map(Letter::target).toList());
-    List<Change> changes = new ArrayList<>();
-    for (Letter letter : named) {
-      ItemId id = letter.target().id();
-      Cell cell = requireNonNull(rows.get(letter.target())).cell(letter.group());
-      Version owed = cell.owed();
-      if (owed == null || !(letter.withholdsBy(owed) || Placeholders.isLifted(owed))) {
-        continue;
-      }
-      boolean wouldMakeAnItem =
-          cell.version() == null && letter.group() == context.configuration().owner();
-      changes.add(
-          Placeholders.isJustAbove(owed, cell.version()) && !wouldMakeAnItem
-              ? new Change.Put(
-                  id, letter.group(), owed, Objects.requireNonNullElse(cell.fields(), Fields.EMPTY))
-              : new Change.Announce(id, letter.group(), Placeholders.lift(owed)));
+  private boolean isDeclaredNew(Letter letter) {
+    return asNew && letter.isRefusedRow();
+  }
+
+  /** A letter is out of its stream's order, so only an operator's word makes it a creation. */
+  private Change toSend(Letter letter, Change change, boolean looksLive, Map<Target, Row> rows) {
+    if (!(change instanceof Change.Versioned versioned)) {
+      return change;
     }
-    var _ = write(changes);
+    Version tombstone = rows.getOrDefault(Target.of(change), Row.EMPTY).deletedAt();
+    if (asNew && looksLive && tombstone != null) {
+      return change instanceof Change.Valued value && !(change instanceof Change.Amend)
+          ? new Change.Create(value.id(), value.group(), value.version(), value.fields(), tombstone)
+          : new Change.AnnounceCreation(
+              change.id(), change.group(), versioned.version(), tombstone);
+    }
+    if (change instanceof Change.Create create) {
+      versioned = new Change.Put(create.id(), create.group(), create.version(), create.fields());
+    }
+    return new Change.Replay(versioned, stampOf(letter, rows));
+  }
+
+  private static long stampOf(Letter letter, Map<Target, Row> rows) {
+    return letter.item() == null
+        ? 0
+        : letter.stampIn(requireNonNull(rows.get(letter.target())).cell(letter.group()));
+  }
+
+  /** The letters that name a version below the one that staging has now. */
+  private List<Letter> overtaken(List<Letter> failed) throws InterruptedException {
+    List<Letter> versioned =
+        failed.stream()
+            .filter(letter -> letter.withheld() != null && letter.placeholder() == null)
+            .toList();
+    Map<Target, Row> rows = Target.read(context, versioned.stream().map(Letter::target).toList());
+    return versioned.stream()
+        .filter(letter -> {
+          Row row = requireNonNull(rows.get(letter.target()));
+          Version held =
+              row.isDeleted() ? row.deletedAt() : row.cell(letter.group()).sourceVersion();
+          return held != null && held.isAfter(Version.of(requireNonNull(letter.withheld())));
+        })
+        .toList();
   }
 
   private List<WriteResult> write(List<Change> changes) throws InterruptedException {

@@ -10,4 +10,24 @@ import org.jspecify.annotations.Nullable;
  * @param id null if the event names no item
  * @param version null if the event names no version
  */
-public record Rejection(@Nullable ItemId id, int group, @Nullable Version version, String reason) {}
+public record Rejection(
+    @Nullable ItemId id, int group, @Nullable Version version, String reason, Kind kind) {
+  /** What becomes of the stored value. */
+  public enum Kind {
+    /** It is withheld, as the event may have been newer. */
+    UNUSABLE,
+    /** It is withheld, as the event has the same version and other content. */
+    CONTESTED,
+    /** There is none: a tombstone refused the event. */
+    DELETED
+  }
+
+  public Rejection(@Nullable ItemId id, int group, @Nullable Version version, String reason) {
+    this(id, group, version, reason, Kind.UNUSABLE);
+  }
+
+  /** Whether it takes a hold to withhold the value, since no higher version can be announced. */
+  boolean needsHold() {
+    return id != null && (version == null || kind == Kind.CONTESTED);
+  }
+}

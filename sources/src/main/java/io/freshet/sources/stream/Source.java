@@ -8,9 +8,11 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
@@ -36,6 +38,22 @@ public interface Source {
    * @throws InvalidInputException if it still cannot be used
    */
   List<Change> reread(Context context, JsonNode event) throws InterruptedException;
+
+  /**
+   * The owner group's change for each letter of a row that a tombstone refused, which an operator
+   * has declared a new item. A source that can read the row as it is now should do that.
+   *
+   * @return in the letters' order; a delete for a row that is gone, and null for one that cannot be
+   *     used
+   */
+  default List<@Nullable Change> recreate(Context context, List<Letter> letters)
+      throws InterruptedException {
+    List<@Nullable Change> changes = new ArrayList<>();
+    for (Letter letter : letters) {
+      changes.add(letter.rereadBy(this, context));
+    }
+    return changes;
+  }
 
   /** The way to compare one of its groups with the source, if the source can be read back. */
   default Optional<Check> audit(Context context, GroupSpec group, Activity activity) {

@@ -38,6 +38,11 @@ public record Context(
         Configuration configuration, Origin origin, List<? extends Change> changes);
   }
 
+  /** Takes a page of rows. */
+  public interface PageVisitor {
+    void visit(List<Staging.Item> items) throws InterruptedException;
+  }
+
   /** Says that the source has no value at this version: the item is gone, or the group is empty. */
   public static Change removal(Configuration configuration, ItemId id, int group, Version version) {
     return group == configuration.owner()
@@ -54,6 +59,21 @@ public record Context(
   public boolean isLinked(int group) {
     GroupSpec spec = configuration.group(group);
     return spec != null && spec.link() != null;
+  }
+
+  /** Visits the rows of all shards, parents' included. A row that a split moves may come twice. */
+  public void scan(PageVisitor visitor) throws InterruptedException {
+    // A split may move rows to a new shard meanwhile, so the shards are counted again at the end.
+    for (int shard = 0;
+        shard < shards || shard < Task.await(staging.fence()).sequences().size();
+        shard++) {
+      ItemId from = null;
+      do {
+        Staging.Page page = Task.await(staging.scanWithParents(shard, 0, from, 1000));
+        visitor.visit(page.items());
+        from = page.next();
+      } while (from != null);
+    }
   }
 
   /** Sends the changes until staging has decided each one, however long that takes. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 
 /**
  * Finds an item's id, its version and one group's fields in another system's JSON. Keys that it
@@ -26,11 +27,13 @@ import tools.jackson.databind.JsonNode;
  * @param container the object that holds the fields
  * @param places by field, its path within the container
  * @param deleted where {@code true} says that the source has no value for the item
+ * @param create where {@code true} says that the item is new, even if its id is not
  */
 public record JsonMapping(
     JsonPath id,
     JsonPath version,
     JsonPath deleted,
+    JsonPath create,
     JsonPath container,
     Map<FieldSpec, JsonPath> places,
     GroupSpec group,
@@ -61,13 +64,14 @@ public record JsonMapping(
     JsonPath id = JsonPath.read(paths.get("id"), usualId);
     JsonPath version = JsonPath.read(paths.get("version"), "version");
     JsonPath deleted = JsonPath.read(paths.get("deleted"), "deleted");
+    JsonPath create = JsonPath.read(paths.get("create"), "create");
     JsonPath container = byField ? JsonPath.of(".") : JsonPath.read(fields, usualContainer);
-    List<JsonPath> others = new ArrayList<>(List.of(id, version, deleted));
+    List<JsonPath> others = new ArrayList<>(List.of(id, version, deleted, create));
     if (paths.get("ignore").isGiven()) {
       paths.get("ignore").values().forEach(path -> others.add(JsonPath.read(path, ".")));
     }
     KeyDrift drift = new KeyDrift(group, container, places, others);
-    return new JsonMapping(id, version, deleted, container, places, group, drift);
+    return new JsonMapping(id, version, deleted, create, container, places, group, drift);
   }
 
   public static ItemId toId(JsonNode value) {
@@ -96,6 +100,10 @@ public record JsonMapping(
       throw new InvalidInputException("expected true or false at " + Names.quote(deleted.text()));
     }
     return flag != null && flag.booleanValue();
+  }
+
+  public boolean isCreation(JsonNode document) {
+    return BooleanNode.TRUE.equals(create.find(document));
   }
 
   public Fields fieldsOf(JsonNode document) {

@@ -68,7 +68,8 @@ public final class KafkaBroker implements AutoCloseable {
         listener.name.login.plain.sasl.jaas.config=\
         org.apache.kafka.common.security.plain.PlainLoginModule required user_freshet="%4$s";
         log.dirs=data
-        log.cleaner.enable=false
+        log.cleaner.backoff.ms=200
+        log.cleaner.dedupe.buffer.size=4000000
         offsets.topic.replication.factor=1
         offsets.topic.num.partitions=1
         transaction.state.log.replication.factor=1
@@ -118,8 +119,13 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   public void createTopic(String name, int partitions) {
+    createTopic(name, partitions, Map.of());
+  }
+
+  public void createTopic(String name, int partitions, Map<String, String> settings) {
     try (Admin admin = admin()) {
-      admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+      NewTopic topic = new NewTopic(name, partitions, (short) 1).configs(settings);
+      admin.createTopics(List.of(topic)).all().get();
       // The controller answers before the broker leads the partitions. A producer whose first batch
       // is
       // refused meanwhile, and whose second is taken, retries the first in vain (KAFKA-15591).

@@ -4,8 +4,11 @@ import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.Change;
+import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterTest extends KafkaFixture {
@@ -167,6 +170,81 @@ class DeadLetterTest extends KafkaFixture {
     rig.node.apply(yaml("group: verdict, paths: {fields: {state: fields.status}}"));
     Rig.eventually(() -> assertThat(rig.sources.replay("events", ALL).join().remaining()).isZero());
     assertThat(rig.shown("b", "verdict")).isEqualTo("{'state':'taken_down'}");
+  }
+
+  @Test
+  void takedownThatConflictsAtAnEqualVersionWithholdsUntilItIsReplayedOrOvertaken() {
+    start("group: verdict");
+    for (String id : List.of("a", "b")) {
+      send(0, id, "{'version':6,'fields':{'state':'ok'}}");
+      send(0, id, "{'version':6,'fields':{'state':'taken_down'}}");
+      rig.expect(id, "verdict", "pending");
+    }
+    send(0, "b", "{'version':7,'fields':{'state':'cleared'}}");
+    rig.expect("b", "verdict", "{'state':'cleared'}");
+
+    assertThat(rig.sources.replay("events", ALL).join())
+        .isEqualTo(new DeadLetter.Replay(2, 0, null));
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'taken_down'}");
+    assertThat(rig.shown("b", "verdict")).isEqualTo("{'state':'cleared'}");
+  }
+
+  @Test
+  void garbledEventBetweenAReplaysReadAndItsWriteStillWithholds() {
+    DeadLetter.Selection earlier = letterThatNowWorks();
+    CompletableFuture<Void> gate = rig.holdBack(change -> change instanceof Change.Replay);
+    CompletableFuture<DeadLetter.Replay> replay = rig.sources.replay("events", earlier);
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+    Version before = rig.cell("a", "verdict").owed();
+    send(0, "a", "{broken");
+    Rig.eventually(() -> assertThat(rig.cell("a", "verdict").owed()).isNotEqualTo(before));
+
+    gate.complete(null);
+
+    assertThat(replay.join().replayed()).isEqualTo(1);
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+  }
+
+  @Test
+  void replayBetweenAGarbledEventsReadAndItsHoldEndsWithheld() {
+    DeadLetter.Selection earlier = letterThatNowWorks();
+    CompletableFuture<Void> gate = rig.holdBack(change -> change instanceof Change.Withhold);
+    send(0, "a", "{broken");
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+    assertThat(rig.sources.replay("events", earlier).join().replayed()).isEqualTo(1);
+
+    gate.complete(null);
+
+    rig.expect("a", "verdict", "pending");
+    assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(1);
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'ok'}");
+  }
+
+  @Test
+  void slowLetterHoldsUpOnlyItsOwnItemAndTheCheckpoint() {
+    start("group: catalog");
+    CompletableFuture<Void> gate = rig.holdBack(change -> change instanceof Change.Withhold);
+    send(0, "a", "{broken");
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+    catchUp();
+    send(0, "a", "{'version':1,'fields':{'title':'after'}}");
+    producer.flush();
+    rig.stop();
+    rig.holdBack(_ -> false);
+
+    rig.start().expect("a", "catalog", "{'title':'after'}");
+  }
+
+  /** The letter of item a, whose version is at a path that the source has since been given. */
+  private DeadLetter.Selection letterThatNowWorks() {
+    start("group: verdict");
+    send(0, "a", "{'rev':2,'fields':{'state':'ok'}}");
+    rig.expect("a", "verdict", "pending");
+    awaitCommit(1);
+    rig.node.apply(yaml("group: verdict, paths: {version: rev}"));
+    send(0, "marker", "{'rev':1,'fields':{}}");
+    rig.expect("marker", "verdict", "{}");
+    return new DeadLetter.Selection(rig.letters("events").getFirst().position(), "", 1);
   }
 
   @Test

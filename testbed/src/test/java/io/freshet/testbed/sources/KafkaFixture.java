@@ -1,13 +1,20 @@
 package io.freshet.testbed.sources;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.sources.DeadLetter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,7 +45,11 @@ abstract class KafkaFixture {
 
   @BeforeEach
   void createTopic() {
-    broker.createTopic(topic, 2);
+    broker.createTopic(topic, 2, topicSettings());
+  }
+
+  Map<String, String> topicSettings() {
+    return Map.of();
   }
 
   @AfterEach
@@ -53,6 +64,21 @@ abstract class KafkaFixture {
     for (String marker : List.of("marker", "marker in a later batch")) {
       send(0, marker, "{'version':1,'fields':{}}");
       rig.expect(marker, "catalog", "{}");
+    }
+  }
+
+  /** Returns once the connector has committed this offset of partition 0, or a higher one. */
+  void awaitCommit(long offset) {
+    awaitCommit("freshet-" + rig.node.map().clusterId() + "-events", offset);
+  }
+
+  void awaitCommit(String group, long offset) {
+    try (Admin admin = broker.admin()) {
+      Rig.eventually(() ->
+          assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
+              .hasEntrySatisfying(
+                  new TopicPartition(topic, 0),
+                  at -> assertThat(at.offset()).isGreaterThanOrEqualTo(offset)));
     }
   }
 
@@ -77,8 +103,8 @@ abstract class KafkaFixture {
         .formatted(broker.address(), topic, settings);
   }
 
-  void send(int partition, String key, String value) {
-    producer.send(
+  Future<RecordMetadata> send(int partition, String key, String value) {
+    return producer.send(
         new ProducerRecord<>(
             topic,
             partition,

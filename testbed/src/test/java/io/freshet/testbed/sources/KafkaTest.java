@@ -101,7 +101,7 @@ class KafkaTest extends KafkaFixture {
         "k",
         "{'op':'u','after':{'id':'a','rev':2,'title':'two','body':'__debezium_unavailable_value'}}");
     send(0, "k", "{'op':'d','before':{'id':'b','rev':1},'after':null}");
-    send(0, "a", null);
+    send(0, "k", null);
     send(0, "k", "{'op':'u','after':{'id':'c','rev':2,'body':'__debezium_unavailable_value'}}");
     send(0, "k", "{'op':'t'}");
     Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(2));
@@ -316,6 +316,18 @@ class KafkaTest extends KafkaFixture {
     Files.writeString(secret, '"' + broker.password() + '"');
     send(0, "a", "{'version':1,'fields':{}}");
     rig.expect("a", "catalog", "{}");
+  }
+
+  @Test
+  void sourceThatIsPointedAtAnotherGroupReadsItsTopicAgain() {
+    start("group: tags, paths: {fields: {tags: state}}");
+    send(0, "a", "{'version':1,'state':'taken_down'}");
+    rig.expect("a", "tags", "{'tags':'taken_down'}");
+    awaitCommit(1);
+
+    rig.node.apply(yaml("group: verdict, paths: {fields: .}"));
+
+    rig.expect("a", "verdict", "{'state':'taken_down'}");
   }
 
   @Test

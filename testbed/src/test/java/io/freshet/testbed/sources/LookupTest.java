@@ -99,10 +99,28 @@ class LookupTest {
     announce("reached", 7);
     rig.write(new Change.Announce(ItemId.of("owned"), rig.group("catalog"), Version.of(7)));
     rig.expect("reached", "moderation", "{}");
-    rig.expect("owned", "catalog", "deleted");
+    rig.expect("owned", "catalog", "withdrawn");
     rig.expectState("moderation", "retrying", "owes version");
     assertThat(rig.shown("plain", "moderation")).isEqualTo("pending");
     assertThat(rig.shown("older", "moderation")).isEqualTo("pending");
+  }
+
+  @Test
+  void notFoundLiftsNoTakedownAndAHigherVersionEndsIt() {
+    handler = _ -> found(7, "taken_down");
+    start(REPLICA);
+    announce("a", 7);
+    rig.expect("a", "moderation", "{'state':'taken_down'}");
+
+    handler = _ -> new Reply(404, Map.of("id", "a", "version", 8));
+    announce("a", 8);
+    rig.expect("a", "moderation", "{'state':'taken_down'}");
+    rig.write(new Change.Announce(ItemId.of("a"), rig.group("catalog"), Version.of(8)));
+    rig.expect("a", "catalog", "withdrawn");
+
+    handler = _ -> new Reply(200, Map.of("version", 9, "fields", Map.of("title", "back")));
+    rig.write(new Change.Announce(ItemId.of("a"), rig.group("catalog"), Version.of(9)));
+    rig.expect("a", "catalog", "{'title':'back'}");
   }
 
   @Test

@@ -45,6 +45,9 @@ final class Rig implements AutoCloseable {
   volatile boolean roomForLetters = true;
   Sources sources;
 
+  private record Gate(Predicate<Change> which, CompletableFuture<Void> opened) {}
+
+  private volatile Gate gate = new Gate(_ -> false, new CompletableFuture<>());
   private final LetterStore letterStore =
       new MemoryLetters() {
         @Override
@@ -70,6 +73,10 @@ final class Rig implements AutoCloseable {
           @Override
           public synchronized CompletableFuture<List<WriteResult>> write(
               Configuration configuration, Origin origin, List<? extends Change> changes) {
+            Gate closed = gate;
+            if (!closed.opened().isDone() && changes.stream().anyMatch(closed.which())) {
+              return closed.opened().thenCompose(_ -> write(configuration, origin, changes));
+            }
             if (throttle.test(origin)) {
               throttledBatches.incrementAndGet();
               return completedFuture(
@@ -100,6 +107,12 @@ final class Rig implements AutoCloseable {
     return this;
   }
 
+  /** Keeps each write that has such a change waiting, until the future is completed. */
+  CompletableFuture<Void> holdBack(Predicate<Change> which) {
+    gate = new Gate(which, new CompletableFuture<>());
+    return gate.opened();
+  }
+
   void stop() {
     sources.close();
   }
@@ -116,6 +129,9 @@ final class Rig implements AutoCloseable {
   String shown(String id, String group) {
     Row row = staging.row(ItemId.of(id));
     Cell cell = row.cell(group(group));
+    if (!row.isDeleted() && cell.isWithdrawn() && cell.group() == node.configuration().owner()) {
+      return "withdrawn";
+    }
     if (row.isDeleted() || cell.owed() != null || cell.version() == null) {
       return row.isDeleted() ? "deleted" : cell.owed() != null ? "pending" : "absent";
     }

@@ -1,0 +1,123 @@
+package io.freshet.sources.kafka;
+
+import com.google.common.collect.Lists;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Sweep} for as many ids as fit in memory. */
+final class SweepPass {
+  private static final int MAX_SUSPECTS = 50_000;
+  private static final int FEW_ITEMS = 100;
+
+  private interface Visitor {
+    void visit(Map<ItemId, Cell> gone) throws InterruptedException;
+  }
+
+  private final Context context;
+  private final Activity activity;
+  private final int group;
+  private final TopicScan topics;
+  private final IdHashes ids;
+  private final Map<TopicPartition, Long> readUpTo;
+  private final Map<ItemId, Cell> suspects = new HashMap<>();
+  private long streamed;
+  private long streamedAndGone;
+  private long importedAndGone;
+
+  /** Reads the topics. */
+  SweepPass(Context context, Activity activity, int group, TopicScan topics, IdHashes ids) {
+    this.context = context;
+    this.activity = activity;
+    this.group = group;
+    this.topics = topics;
+    this.ids = ids;
+    readUpTo = topics.read(Map.of(), ids::add);
+  }
+
+  /**
+   * An imported value may never have been in the topics, and if most are gone the mapping is more
+   * likely wrong. So both need approval.
+   *
+   * @return what was left for an operator to decide; null if nothing
+   */
+  @Nullable String run(boolean approved) throws InterruptedException {
+    findGone(gone -> gone.values().forEach(this::count));
+    if (!approved && streamedAndGone > FEW_ITEMS && 2 * streamedAndGone > streamed) {
+      return "Most of the group's items are no longer in the topics, and were kept";
+    }
+    if (streamedAndGone > 0 || (approved && importedAndGone > 0)) {
+      findGone(gone -> withdraw(gone, approved));
+    }
+    return approved || importedAndGone == 0
+        ? null
+        : "Some items that an import or a restore wrote are not in the topics, and were kept";
+  }
+
+  private void count(Cell gone) {
+    if (gone.bulk()) {
+      importedAndGone++;
+    } else {
+      streamedAndGone++;
+    }
+  }
+
+  private void withdraw(Map<ItemId, Cell> gone, boolean importedToo) throws InterruptedException {
+    List<Change.Withdraw> withdrawals =
+        gone.entrySet().stream()
+            .filter(each -> importedToo || !each.getValue().bulk())
+            .map(each -> new Change.Withdraw(each.getKey(), group, each.getValue().version(), null))
+            .toList();
+    for (List<Change.Withdraw> page : Lists.partition(withdrawals, 1000)) {
+      context.deliver(Origin.bulk(activity.name()), page, activity);
+    }
+  }
+
+  private void findGone(Visitor visitor) throws InterruptedException {
+    context.scan(items -> {
+      items.forEach(this::examine);
+      if (suspects.size() >= MAX_SUSPECTS) {
+        judgeSuspects(visitor);
+      }
+    });
+    judgeSuspects(visitor);
+  }
+
+  private void examine(Staging.Item item) {
+    ItemId id = Objects.requireNonNullElse(item.parentName(), item.id());
+    Cell cell = item.row().cell(group);
+    boolean isEmptied =
+        group != context.configuration().owner() && Fields.EMPTY.equals(cell.fields());
+    if (context.isLinked(group) == (item.parentName() != null)
+        && !item.row().isDeleted()
+        && cell.version() != null
+        && !cell.isWithdrawn()
+        && !isEmptied
+        && ids.covers(id)) {
+      streamed += cell.bulk() ? 0 : 1;
+      if (!ids.contains(id)) {
+        suspects.put(id, cell.withFields(null));
+      }
+    }
+  }
+
+  /** A suspect is gone only if it is missing too from what has come since the topics were read. */
+  private void judgeSuspects(Visitor visitor) throws InterruptedException {
+    if (!suspects.isEmpty()) {
+      var _ = topics.read(readUpTo, suspects::remove);
+      visitor.visit(suspects);
+      suspects.clear();
+    }
+  }
+}

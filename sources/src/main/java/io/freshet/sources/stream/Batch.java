@@ -1,0 +1,180 @@
+package io.freshet.sources.stream;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Events on their way to staging, arranged in waves. Each wave is durable before the next is sent,
+ * and within one the order does not matter.
+ *
+ * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
+ * place among all the changes of its id. An amendment, and an event that names no version, keep
+ * theirs among those of their group.
+ */
+final class Batch {
+  private static final int MAX_EVENTS = 4000;
+  private static final int MAX_BYTES = 1 << 20;
+
+  record Entry(Change change, Event event) {}
+
+  /** Its rejections are kept after its changes, and so withhold what those have written. */
+  record Wave(List<Entry> entries, Map<Event, Rejection> rejections) {}
+
+  /**
+   * The newest event of a target.
+   *
+   * @param index its place in its wave; negative if no later change may be folded into it
+   * @param ordered whether later events must wait for it
+   */
+  private record Slot(int wave, int index, boolean ordered) {}
+
+  final List<Wave> waves = new ArrayList<>();
+
+  private final Map<Target, Slot> newest = new HashMap<>();
+  private final Map<ItemId, Integer> lastWave = new HashMap<>();
+  private final Map<ItemId, Integer> lastDeleteOrCreation = new HashMap<>();
+  private final Set<ItemId> ordered = new HashSet<>();
+  private int events;
+  private long bytes;
+
+  void add(Change change, Event event) {
+    events++;
+    bytes += change instanceof Change.Valued value ? value.fields().bytes().length : 0;
+    if (!foldIntoNewest(change, event)) {
+      append(change, event);
+    }
+  }
+
+  void reject(Event event, Rejection rejection) {
+    events++;
+    ItemId id = rejection.id();
+    int wave = 0;
+    if (id != null && rejection.version() != null) {
+      // The value before it is staged too, and not folded away: later events are judged by it.
+      wave =
+          append(
+              event.isCreation()
+                  ? new Change.AnnounceCreation(id, rejection.group(), rejection.version(), null)
+                  : new Change.Announce(id, rejection.group(), rejection.version()),
+              event);
+    } else if (id != null) {
+      Target target = new Target(id, rejection.group());
+      Slot slot = newest.get(target);
+      wave = Math.max(slot == null ? 0 : slot.wave(), lastDeleteOrCreation.getOrDefault(id, 0));
+      note(target, new Slot(wave, -1, true));
+    }
+    wave(wave).rejections().put(event, rejection);
+  }
+
+  boolean isFull() {
+    return events >= MAX_EVENTS || bytes >= MAX_BYTES;
+  }
+
+  boolean mustFollow(Batch earlier) {
+    return ordered.stream().anyMatch(earlier.lastWave::containsKey)
+        || earlier.ordered.stream().anyMatch(lastWave::containsKey);
+  }
+
+  private boolean foldIntoNewest(Change change, Event event) {
+    Slot slot = newest.get(Target.of(change));
+    if (slot == null
+        || slot.index() < 0
+        || slot.wave() < lastDeleteOrCreation.getOrDefault(change.id(), 0)) {
+      return false;
+    }
+    List<Entry> entries = wave(slot.wave()).entries();
+    Change folded = fold(entries.get(slot.index()).change(), change);
+    if (folded != null) {
+      entries.set(slot.index(), new Entry(folded, event));
+    }
+    return folded != null;
+  }
+
+  /** Gives the change's wave. */
+  private int append(Change change, Event event) {
+    ItemId id = change.id();
+    Target target = Target.of(change);
+    boolean commutes =
+        (change instanceof Change.Put || change instanceof Change.Announce)
+            && event.doubtAboutVersion() == null;
+    int wave = lastDeleteOrCreation.getOrDefault(id, -1) + 1;
+    Slot slot = newest.get(target);
+    if (slot != null) {
+      wave = Math.max(wave, slot.wave() + (commutes && !slot.ordered() ? 0 : 1));
+    }
+    if (change instanceof Change.Create
+        || change instanceof Change.AnnounceCreation
+        || change.deletes()) {
+      wave = lastWave.getOrDefault(id, -1) + 1;
+      lastDeleteOrCreation.put(id, wave);
+    }
+    List<Entry> entries = wave(wave).entries();
+    note(target, new Slot(wave, entries.size(), !commutes));
+    entries.add(new Entry(change, event));
+    return wave;
+  }
+
+  private void note(Target target, Slot slot) {
+    newest.put(target, slot);
+    lastWave.merge(target.id(), slot.wave(), Math::max);
+    if (slot.ordered()) {
+      ordered.add(target.id());
+    }
+  }
+
+  private Wave wave(int index) {
+    while (waves.size() <= index) {
+      waves.add(new Wave(new ArrayList<>(), new LinkedHashMap<>()));
+    }
+    return waves.get(index);
+  }
+
+  /** One change with the effect of both; null if there is none. */
+  private static @Nullable Change fold(Change earlier, Change later) {
+    if (!(earlier instanceof Change.Versioned first)
+        || !(later instanceof Change.Versioned next)
+        || !next.version().isAfter(first.version())) {
+      return null;
+    }
+    ItemId id = next.id();
+    int group = next.group();
+    if (!(next instanceof Change.Put || next instanceof Change.Amend)) {
+      boolean replaces = first instanceof Change.Put || first instanceof Change.Announce;
+      return replaces && next instanceof Change.Announce ? next : null;
+    }
+    Fields fields = ((Change.Valued) next).fields();
+    boolean amends = next instanceof Change.Amend;
+    return switch (first) {
+      case Change.Create create ->
+          new Change.Create(
+              id, group, next.version(), amends ? fill(fields, create.fields()) : fields);
+      case Change.Put put when amends ->
+          new Change.Put(id, group, next.version(), fill(fields, put.fields()));
+      case Change.Amend amend when amends ->
+          new Change.Amend(id, group, next.version(), fill(fields, amend.fields()));
+      case Change.Announce _ when amends -> new Change.Announce(id, group, next.version());
+      case Change.Put _, Change.Amend _, Change.Announce _ -> next;
+      default -> null;
+    };
+  }
+
+  private static Fields fill(Fields amendment, Fields base) {
+    @Nullable Object[] values = amendment.toArray(0);
+    @Nullable Object[] kept = base.toArray(values.length);
+    for (int field = 0; field < values.length; field++) {
+      if (values[field] == Fields.Marker.KEEP) {
+        values[field] = kept[field];
+      }
+    }
+    return Fields.of(values);
+  }
+}

@@ -1,0 +1,143 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.staging.Origin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+
+/** The broker really compacts: each test waits until the records in question are gone. */
+class CompactedTopicTest extends KafkaFixture {
+  private static final String EMPTY = "{'version':1,'fields':{}}";
+
+  private String filler = "{'id':'filler','version':1,'fields':{}}";
+
+  @Override
+  Map<String, String> topicSettings() {
+    return Map.of(
+        "cleanup.policy", "compact",
+        "segment.ms", "100",
+        "min.cleanable.dirty.ratio", "0",
+        "delete.retention.ms", "100");
+  }
+
+  @Test
+  void itemWhoseTombstoneExpiredUnreadIsWithdrawnAndAnImportedOneNeedsApproval() {
+    start("group: catalog");
+    Change imported =
+        new Change.Put(ItemId.of("imported"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    rig.staging.write(rig.node.configuration(), Origin.bulk("import"), List.of(imported)).join();
+    send(0, "gone", EMPTY);
+    send(0, "kept", EMPTY);
+    awaitCommit(2);
+    rig.stop();
+    send(0, "gone", null);
+    compactUntil("gone", 0);
+
+    rig.start().expect("gone", "catalog", "withdrawn");
+
+    Rig.eventually(() ->
+        assertThat(rig.letters("events")).singleElement().asString().contains("resume the source"));
+    assertThat(rig.shown("imported", "catalog")).isEqualTo("{}");
+    rig.sources.resume("events").join();
+    rig.expect("imported", "catalog", "withdrawn");
+    assertThat(rig.shown("kept", "catalog")).isEqualTo("{}");
+    send(0, "gone", "{'version':2,'fields':{'title':'again'}}");
+    rig.expect("gone", "catalog", "{'title':'again'}");
+  }
+
+  @Test
+  void sweepEmptiesAnotherGroupButLiftsNoTakedown() {
+    start("group: verdict");
+    send(0, "hidden", "{'version':1,'fields':{'state':'taken_down'}}");
+    send(0, "limited", "{'version':1,'fields':{'state':'limited'}}");
+    awaitCommit(2);
+    rig.stop();
+    send(0, "hidden", null);
+    send(0, "limited", null);
+    compactUntil("limited", 0);
+
+    rig.start().expect("limited", "verdict", "{}");
+
+    rig.expectState("events", "running", "");
+    assertThat(rig.shown("hidden", "verdict")).isEqualTo("{'state':'taken_down'}");
+  }
+
+  @Test
+  void debeziumsTombstoneDeletesWhenCompactionHasTakenItsDelete() throws Exception {
+    set("delete.retention.ms", "86400000");
+    filler = "{'op':'r','after':{'id':'filler','rev':1}}";
+    start("group: catalog, format: debezium, paths: {version: after.rev}");
+    send(0, "{'id':1}", "{'op':'c','after':{'id':1,'rev':1,'title':'x'}}");
+    awaitCommit(1);
+    rig.stop();
+    send(0, "{'id':1}", "{'op':'d','before':{'id':1,'rev':1}}");
+    send(0, "{'id':1}", null);
+    compactUntil("{\"id\":1}", 1);
+
+    rig.start().expect("1", "catalog", "deleted");
+  }
+
+  @Test
+  void topicThatAlsoDropsOldEventsIsNotSweptAndSaysSo() throws Exception {
+    set("cleanup.policy", "compact,delete");
+    start("group: catalog");
+    send(0, "gone", EMPTY);
+    awaitCommit(1);
+    rig.stop();
+    send(0, "gone", null);
+    compactUntil("gone", 0);
+
+    rig.start();
+
+    Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("cannot find them"));
+    assertThat(rig.shown("gone", "catalog")).isEqualTo("{}");
+  }
+
+  private void set(String name, String value) throws Exception {
+    try (Admin admin = broker.admin()) {
+      AlterConfigOp change =
+          new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+          .all()
+          .get();
+    }
+  }
+
+  /** Rolls segments until only so many records with this key are left. */
+  private void compactUntil(String key, int left) {
+    List<TopicPartition> first = List.of(new TopicPartition(topic, 0));
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", broker.address(), "fetch.max.wait.ms", 10),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(first);
+      Rig.eventually(() -> {
+        long last = send(0, "filler", filler).get().offset();
+        consumer.seekToBeginning(first);
+        List<String> keys = new ArrayList<>();
+        while (consumer.position(first.getFirst()) <= last) {
+          consumer.poll(Duration.ofMillis(50)).forEach(record -> keys.add(record.key()));
+        }
+        assertThat(keys).filteredOn(key::equals).hasSize(left);
+      });
+    }
+  }
+}
