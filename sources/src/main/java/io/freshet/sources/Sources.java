@@ -155,20 +155,28 @@ public final class Sources implements AutoCloseable {
 
   /** Tries dead letters again under the present configuration. */
   public CompletableFuture<DeadLetter.Replay> replay(String source, DeadLetter.Selection which) {
-    return inBackground(() -> settle(source, deployed().blocks.source(source), which))
+    return replay(source, which, false);
+  }
+
+  /**
+   * @param asNew whether the rows that were refused as deleted become new items
+   */
+  public CompletableFuture<DeadLetter.Replay> replay(
+      String source, DeadLetter.Selection which, boolean asNew) {
+    return inBackground(() -> settle(source, deployed().blocks.source(source), which, asNew))
         .thenApply(tally -> new DeadLetter.Replay(tally.removed(), tally.left(), tally.next()));
   }
 
   /** Removes dead letters. A version that an event named stays owed. */
   public CompletableFuture<DeadLetter.Discard> discard(String source, DeadLetter.Selection which) {
-    return inBackground(() -> settle(source, null, which))
+    return inBackground(() -> settle(source, null, which, false))
         .thenApply(tally -> new DeadLetter.Discard(tally.removed(), tally.next()));
   }
 
   private LetterPass.Tally settle(
-      String source, @Nullable Source reader, DeadLetter.Selection which)
+      String source, @Nullable Source reader, DeadLetter.Selection which, boolean asNew)
       throws InterruptedException {
-    LetterPass pass = new LetterPass(deployed().context, activityOf(source), reader);
+    LetterPass pass = new LetterPass(deployed().context, activityOf(source), reader, asNew);
     return which.position() != null
         ? pass.one(which.position())
         : pass.after(which.after(), which.limit());

@@ -81,9 +81,15 @@ public final class DeadLettersCommand extends CommandGroup {
     @Option(names = "--position", description = "Only this letter (default: all).")
     private @Nullable String position;
 
+    @Option(
+        names = "--as-new",
+        description = "Makes new items of the rows that were refused as deleted.")
+    private boolean asNew;
+
     @Override
     protected int run(FreshetClient client) {
-      JsonNode replay = inSteps(client, Request.of("POST", PATH + "/replay", source), position);
+      Request request = Request.of("POST", PATH + "/replay", source).with("as_new", asNew);
+      JsonNode replay = inSteps(client, request, position);
       print(
           replay,
           _ ->

@@ -42,10 +42,6 @@ public final class LetterPass {
   private final @Nullable Source source;
   private final boolean asNew;
 
-  public LetterPass(Context context, Activity activity, @Nullable Source source) {
-    this(context, activity, source, false);
-  }
-
   /**
    * @param source reads the events again; null to discard them
    * @param asNew whether the rows that tombstones refuse become new items

@@ -1,5 +1,6 @@
 package io.freshet.server.routes.admin;
 
+import io.freshet.model.InvalidInputException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
@@ -34,8 +35,18 @@ public final class SourceRoutes {
         Route.post(
                 "/v1/sources/{source}/dead-letters/replay",
                 call ->
-                    sources.replay(call.path("source"), selection(call)).thenApply(Reply::value))
-            .taking("position", "after", "limit"));
+                    sources
+                        .replay(call.path("source"), selection(call), isAsNew(call))
+                        .thenApply(Reply::value))
+            .taking("position", "after", "limit", "as_new"));
+  }
+
+  private static boolean isAsNew(Call call) {
+    return switch (Objects.requireNonNullElse(call.parameter("as_new"), "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new InvalidInputException("as_new must be true or false");
+    };
   }
 
   private CompletableFuture<Reply> list(Call call) {
