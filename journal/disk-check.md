@@ -84,3 +84,46 @@ had never synced, and a learner cannot be elected. So only voters' logs count, a
 - **A group looked whole too early** (whole-system simulator). While both incarnations of a node were
   voters, the list of members showed three healthy ones, and losing another disk then wedged the group.
   Such a node is now listed as a learner.
+
+## The allowance for absent peers was unsound
+
+Release 0.2.0 did not wait for a peer that the disk knew to have fallen behind. On three real processes:
+freeze a for 3 s, kill b, copy c's folder, thaw a, write version 2 of 100 items, kill a and c, put the
+copy back in place, start b and c. They served version 1, and once a returned it was overwritten too, with
+`status` healthy. The copy said "only b keeps up with me", and nothing on a disk can know what happened after
+it was copied. Every rule that reads the disk to excuse a peer has this hole.
+
+| Option | Verdict |
+|---|---|
+| Every start waits for all peers | Safe. One dead machine blocks each restart of a process |
+| A disk promises not to resume with a lagging peer until another witness has saved that | Safe, and keeps the allowance. But a and c, both alive and a majority, could not work once b is dead. Not built |
+| A clean stop leaves a farewell with the peers | Would spare orderly reboots the wait. Two starts can each use another peer's farewell, so one peer would have to be named. Not built |
+| A note in the machine's memory, and otherwise all peers | Chosen |
+
+The note holds the disk's identity, its tenure and the last fsynced batch. It is written after each fsync
+and before anything that depends on it, with one write to a tmpfs file. The `ctime` birthmark went, since
+a copy of any kind now fails the note.
+
+| On real processes | 0.2.0 | Now |
+|---|---|---|
+| The sequence above | Writes lost, reads go back | b and c name a and the cure; version 2 is served once a is back |
+| All three killed, two started | Waits | Takes writes |
+| All three killed, notes removed, all started | (no notes) | Healthy by itself |
+| A reboot while a peer has long been away | Served, by the unsound allowance | Waits, until the peer returns or `vouch` |
+
+The last row is the price, and no protocol avoids it without the promise in the second option.
+
+**A note alone is not enough.** Stop c, copy its folder to another machine, run it there, and then start
+the original again. Its note matches. The count does not save us: a witness may have confirmed the copy and
+died before the count moved. So each start without a note takes a higher tenure, with random low bits so that two
+copies never tie, and a witness fsyncs it before it answers. The tenure also keeps an old copy from
+restarting until its log is as long as the note says. A mismatch only removes the proof, and does not condemn:
+a whole cluster that is put back from cold copies must still start.
+
+**The 30 s of deference** to a witness's longer log were the second hole. The limit existed because a log
+end can name entries that nobody has any longer. Now a witness fsyncs before it names its ends, the node keeps
+asking, and takes the lower of two answers, since both hold all that was committed. So the limit could go.
+No note is written until the ends are reached, or a restart would forget them.
+
+**Half of four still counts as a majority here**, although commits now need three. From four voters, two can
+commit the removal of a third, and then writes, without the other two seeing anything.
