@@ -64,3 +64,7 @@ about one byte a seq to five.
 Random changes of every kind, each sent twice, found two faults in the first version. A resent announcement on a bulk cell took
 a second sequence. A live correction with the same content as a bulk row answered `duplicate` and left the cell marked as bulk, so a later
 bulk correction could have replaced a stream's value.
+
+Reading the overload paths found a third. Deletes may pass throttled lines, which is safe with a version, since a later delete
+raises the tombstone. A delete with no version that passed its own item's creation left a tombstone below it, and the resent creation
+brought the item back. Such a delete now keeps its place.

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is throttled, and what is not, while a part of the cluster cannot keep up. */
 class OverloadTest {
@@ -49,6 +51,33 @@ class OverloadTest {
     resend(cluster, lines, outcomes);
 
     assertThat(valueOf(cluster, REVIEW)).isEqualTo(Fields.of("down"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteWithNoVersionDoesNotOvertakeTheCreationBeforeIt(boolean lacksRoom) {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    if (lacksRoom) {
+      cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
+    } else {
+      cluster.releases = false;
+      cluster.write(IntStream.rangeClosed(1, 11_000).mapToObj(v -> patch(NOTES, "", v)).toList());
+    }
+    cluster.world.runFor(Duration.ofSeconds(3));
+    List<Change> lines =
+        List.of(
+            patch(NOTES, "not urgent", 20_000),
+            new Change.Create(A, CATALOG, Version.of(3), Fields.of("brief")),
+            new Change.DeleteLatest(A, CATALOG, new Change.Place(0, 1)));
+
+    List<Outcome> outcomes = send(cluster, lines);
+    assertThat(outcomes).startsWith(THROTTLED);
+    cluster.releases = true;
+    cluster.world.runFor(Duration.ofSeconds(6));
+    resend(cluster, lines, outcomes);
+
+    assertThat(cluster.world.await(cluster.staging().read(A)).isDeleted()).isTrue();
   }
 
   @Test

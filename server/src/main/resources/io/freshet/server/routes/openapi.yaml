@@ -20,6 +20,8 @@ paths:
         - {name: source, in: query, schema: {type: string}, description: The name under which live changes get their fair share.}
         - {name: bulk, in: query, schema: {type: string}, description: Sends the lines as bulk rows of this job.}
         - {name: as_of, in: query, schema: {type: string}, description: The fence of bulk rows without a version.}
+        - {name: correct, in: query, schema: {type: string}, description: A fence. The puts also replace wrong values that were written before it.}
+        - {name: replaces, in: query, schema: {type: string}, description: "With correct, the wrong values' version, or `any`. The default is each line's own."}
       requestBody:
         required: true
         content:
@@ -124,7 +126,10 @@ paths:
                         arrived: {enum: [live, bulk]}
                         sequence: {type: integer}
                         changed_at: {type: string, format: date-time}
-                        waits_for: {enum: [lookup, derivation, link, source]}
+                        source_version: {$ref: "#/components/schemas/Version"}
+                        floor: {$ref: "#/components/schemas/Version"}
+                        withdrawn: {const: true}
+                        waits_for: {enum: [lookup, derivation, link, source, dead_letter]}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/fence:
@@ -830,6 +835,7 @@ components:
         add: {type: object}
         patch: {type: object}
         delete: {const: true}
+        create: {type: boolean, description: Lets a put of the owner group start a new item under a deleted id.}
         restore: {$ref: "#/components/schemas/Version", description: In a backup's lines only.}
         writer: {type: string}
         seq: {type: integer, minimum: 0}
@@ -880,6 +886,8 @@ components:
               version: {$ref: "#/components/schemas/Version"}
               fields: {type: object}
               owed: {$ref: "#/components/schemas/Version"}
+              source_version: {$ref: "#/components/schemas/Version"}
+              withdrawn: {const: true}
     Notice:
       type: object
       required: [id, group, version]

@@ -170,7 +170,12 @@ final class ShardWrite {
     ShardWrite rest = new ShardWrite(whole, shard, splits);
     placesOf(parts.subList(index + 1, parts.size()))
         .forEach(place -> {
-          WriteResult refusal = isDelete(place) ? null : waiting.get(target(place));
+          Change change = whole.changes().get(place);
+          WriteResult refusal = isVersionedDelete(place) ? null : waiting.get(target(place));
+          if (refusal == null && !isUrgent(change)) {
+            // It would find a tombstone, if the change that waits is a creation.
+            refusal = waiting.get(new Target(change.id(), whole.configuration().owner()));
+          }
           if (refusal == null) {
             rest.add(place);
           } else {
@@ -190,11 +195,12 @@ final class ShardWrite {
     }
     Map<Target, Integer> lastTakedown = new HashMap<>();
     placesOf(refused)
-        .filter(place -> !isDelete(place) && isUrgent(whole.changes().get(place)))
+        .filter(place -> !isVersionedDelete(place) && isUrgent(whole.changes().get(place)))
         .forEach(place -> lastTakedown.put(target(place), place));
     ShardWrite urgent = new ShardWrite(whole, shard, splits);
     placesOf(refused)
-        .filter(place -> isDelete(place) || place <= lastTakedown.getOrDefault(target(place), -1))
+        .filter(place ->
+            isVersionedDelete(place) || place <= lastTakedown.getOrDefault(target(place), -1))
         .forEach(place -> urgent.add(place, true));
     return urgent.send();
   }
@@ -208,8 +214,9 @@ final class ShardWrite {
     return new Target(change.id(), change.group());
   }
 
-  private boolean isDelete(int place) {
-    return whole.changes().get(place).deletes();
+  /** One with no version must keep its place: a creation that it overtook would outlive it. */
+  private boolean isVersionedDelete(int place) {
+    return whole.changes().get(place) instanceof Change.Delete;
   }
 
   /** Gives the refusal, if the part as a whole was refused. */

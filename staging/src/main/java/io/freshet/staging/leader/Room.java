@@ -128,7 +128,7 @@ public final class Room {
 
   private static boolean mayHide(Configuration configuration, Change change) {
     GroupSpec group = configuration.group(change.group());
-    return change.deletes()
+    return change instanceof Change.Delete
         || change instanceof Change.Withdraw
         || (group != null && group.canHide() && group.id() != configuration.owner());
   }
@@ -137,7 +137,7 @@ public final class Room {
   private static boolean grows(
       Shard shard, Configuration configuration, Change change, boolean bulk) {
     Row row = shard.rows().get(change.id()).row;
-    if (row.isDeleted()) {
+    if (row.isDeleted() || change.deletes()) {
       return change instanceof Change.Create || change instanceof Change.AnnounceCreation;
     }
     return (bulk || change.group() == configuration.owner())

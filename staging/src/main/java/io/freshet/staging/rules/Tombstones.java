@@ -24,10 +24,18 @@ record Tombstones(Step step) {
   /** Whether a group's value outlives its item. Copies and derived values are made anew. */
   boolean outlives(@Nullable GroupSpec group) {
     return group != null
-        && group.canHide()
+        && step.configuration().indexes().stream()
+            .map(index -> index.group(group.id()))
+            .anyMatch(indexed -> indexed != null && indexed.canHide())
         && group.id() != step.configuration().owner()
         && group.derive() == null
         && group.link() == null;
+  }
+
+  /** A rollback may bring back a removed group, and with it a takedown. */
+  private boolean isKept(Cell cell) {
+    GroupSpec group = step.configuration().group(cell.group());
+    return group == null || outlives(group);
   }
 
   Decision delete(Cell owner, Version version) {
@@ -38,10 +46,7 @@ record Tombstones(Step step) {
     Row tombstone = Row.tombstone(step.sequence(), version);
     if (step.keepsMarks()) {
       for (Cell cell : step.row().with(owner).cells()) {
-        GroupSpec group = step.configuration().group(cell.group());
-        // A rollback may bring back a removed group, and with it a takedown.
-        boolean kept = group == null || outlives(group);
-        tombstone = tombstone.with(kept ? cell.at(step.sequence()) : floor(cell));
+        tombstone = tombstone.with(isKept(cell) ? cell.at(step.sequence()) : floor(cell));
       }
     }
     return step.changed(Outcome.APPLIED, version, tombstone);
@@ -94,7 +99,7 @@ record Tombstones(Step step) {
     Step fresh = step.on(blank);
     Row row = blank;
     for (Cell cell : step.row().cells()) {
-      if (cell.latest() != null) {
+      if (cell.latest() != null && isKept(cell)) {
         row = row.with(cell.at(step.sequence()));
       }
     }

@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.ChangeReader;
 import io.freshet.runtime.UnavailableException;
@@ -21,6 +22,9 @@ import io.freshet.staging.Origin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Writes. */
 public final class ChangeRoutes {
@@ -44,13 +48,15 @@ public final class ChangeRoutes {
     return List.of(
         Route.post("/v1/changes", this::write)
             .allow(Permission.WRITE)
-            .taking("source", "bulk", "as_of"));
+            .taking("source", "bulk", "as_of", "correct", "replaces"));
   }
 
   private CompletableFuture<Reply> write(Call call) {
     Configuration configuration = backend.configuration();
     Origin origin = origin(call);
     Fence asOf = Fences.read(backend.map(), call.parameter("as_of"));
+    Fence correct = Fences.read(backend.map(), call.parameter("correct"));
+    UnaryOperator<Change> meant = corrections(configuration, correct, call.parameter("replaces"));
     ChangeReader reader =
         BackupRoutes.RESTORE_JOB.equals(call.parameter("bulk"))
                 && call.grant().isAdmin()
@@ -61,7 +67,8 @@ public final class ChangeRoutes {
     return batch
         .read()
         .thenCompose(lines ->
-            requireReached(asOf).thenCompose(_ -> submit(call, configuration, origin, lines)))
+            requireReached(asOf.merge(correct))
+                .thenCompose(_ -> submit(call, configuration, origin, lines, meant)))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
   }
 
@@ -85,17 +92,36 @@ public final class ChangeRoutes {
     if (!origin.bulk()) {
       throw new InvalidInputException("as_of is for bulk rows; name the job with bulk=NAME");
     }
-    ClusterMap map = backend.map();
-    if (map.sharding().isBehind(asOf)) {
-      throw new UnavailableException("as_of names a new shard that this node has not heard of yet");
+    return new ChangeReader(configuration, byItem("as_of", asOf));
+  }
+
+  private UnaryOperator<Change> corrections(
+      Configuration configuration, Fence fence, @Nullable String replaces) {
+    if (!fence.sequences().isEmpty()) {
+      return new Corrections(configuration, byItem("correct", fence), replaces);
     }
-    if (!map.sharding().isWhole(asOf)) {
+    if (replaces != null) {
       throw new InvalidInputException(
-          "as_of must name each of the "
+          "replaces needs correct=FENCE; take one with `freshet fence`");
+    }
+    return UnaryOperator.identity();
+  }
+
+  /** A parameter's fence, as its sequence in each item's shard. */
+  private ToLongFunction<ItemId> byItem(String parameter, Fence fence) {
+    ClusterMap map = backend.map();
+    if (map.sharding().isBehind(fence)) {
+      throw new UnavailableException(
+          parameter + " names a new shard that this node has not heard of yet");
+    }
+    if (!map.sharding().isWhole(fence)) {
+      throw new InvalidInputException(
+          parameter
+              + " must name each of the "
               + map.shards().size()
               + " shards; take it from `freshet fence`");
     }
-    return new ChangeReader(configuration, id -> map.sharding().sequenceOf(asOf, map.shardOf(id)));
+    return id -> map.sharding().sequenceOf(fence, map.shardOf(id));
   }
 
   /** A fence from the future would let bulk rows overwrite live writes that the file lacks. */
@@ -110,7 +136,7 @@ public final class ChangeRoutes {
           reached = now;
           if (!now.covers(asOf)) {
             throw new InvalidInputException(
-                "as_of is ahead of this cluster, so it is not from this cluster's `freshet fence`");
+                "the fence is ahead of this cluster, so it is not from this cluster's `freshet fence`");
           }
           return asOf;
         });
@@ -120,7 +146,11 @@ public final class ChangeRoutes {
    * Writes the lines a slice at a time. After a slice that must be resent, the rest stay throttled.
    */
   private CompletableFuture<Boolean> submit(
-      Call call, Configuration configuration, Origin origin, List<ChangeBatch.Line> lines) {
+      Call call,
+      Configuration configuration,
+      Origin origin,
+      List<ChangeBatch.Line> lines,
+      UnaryOperator<Change> meant) {
     if (lines.isEmpty()) {
       return completedFuture(true);
     }
@@ -129,7 +159,7 @@ public final class ChangeRoutes {
         slice.size() < Math.min(lines.size(), SLICE_LINES) && bytes < SLICE_BYTES; ) {
       ChangeBatch.Line line = lines.get(slice.size());
       bytes += line.bytes;
-      slice.add(requireNonNull(line.change));
+      slice.add(meant.apply(requireNonNull(line.change)));
     }
     return backend
         .sources()
@@ -145,7 +175,8 @@ public final class ChangeRoutes {
                   call,
                   configuration,
                   origin,
-                  resend ? List.of() : lines.subList(slice.size(), lines.size()));
+                  resend ? List.of() : lines.subList(slice.size(), lines.size()),
+                  meant);
             },
             call.eventLoop());
   }
