@@ -16,7 +16,12 @@ public enum Check {
   SERVED_EXACTLY_AT_THE_CUT,
   /** Every value belongs to its version, and hidden items are hidden. */
   RECORDS_ARE_TRUE,
+  /** A deleted item never returns. Only a stated creation uses its id, and inherits no value. */
   DELETED_STAYS_DELETED,
+  /** A withdrawn item is hidden until a higher version, or a later read of its source, finds it. */
+  WITHDRAWN_UNTIL_FOUND,
+  /** A takedown outlasts its item, and binds a new one under the same id. */
+  TAKEDOWNS_BIND,
   /** In a healthy cluster, a live write is served within five seconds of being sent. */
   FRESH_WHEN_HEALTHY,
   /** After healing, every write is decided, every copy is back, and records equal their rows. */

@@ -68,25 +68,36 @@ final class Checker {
         answer,
         answer.result().reason());
     referee.require(
-        outcome != Outcome.DELETED || item.deleteSent,
+        outcome != Outcome.DELETED || item.lives.isStatedDelete(answer.tombstone()),
         Check.RECORDS_ARE_TRUE,
         "%s is said to be deleted, but nobody deleted it",
         item.id);
+    referee.require(
+        !(outcome == Outcome.DELETED
+            && answer.change() instanceof Change.Create create
+            && create.version().isAfter(answer.tombstone())),
+        Check.WRITES_APPLY_ONCE,
+        "%s: %s was refused, though it is above the tombstone",
+        item.id,
+        answer);
     if (outcome == Outcome.APPLIED) {
       earlier.forEach(before -> appliedAfter(item, answer, before));
     }
     item.answers.add(answer);
+    item.lives.answered(answer);
   }
 
   private void appliedAfter(ItemHistory item, Answer answer, Answer before) {
     referee.require(
-        !before.provesDeletion(),
+        !before.provesDeletion() || item.lives.isCreatedAfter(before.tombstone()),
         Check.DELETED_STAYS_DELETED,
         "%s: %s came after %s",
         item.id,
         answer,
         before);
     if (before.took()
+        && before.result().version() != null
+        && !(answer.change() instanceof Change.Withdraw)
         && before.change().group() == answer.change().group()
         && !(before.change() instanceof Change.Announce)) {
       int order = version(answer).compareTo(version(before));
@@ -175,7 +186,7 @@ final class Checker {
     Row row = plain(stored);
     Row served = plain(record);
     referee.require(
-        served.equals(row),
+        served.equals(row.isDeleted() ? row.bare() : row),
         Check.CONVERGES,
         "%s is staged as %s but served as %s",
         item.id,
@@ -191,7 +202,7 @@ final class Checker {
         item.id,
         row);
     for (int group : List.of(Schema.ENGAGEMENT, Schema.STOCK, Schema.LABELS)) {
-      Version version = row.cell(group).version();
+      Version version = row.cell(group).highestShown();
       long applied = version == null ? 0 : version.part(0);
       // An as-of row whose answer was lost may apply, and then lose to a later write when resent.
       referee.require(
@@ -249,6 +260,7 @@ final class Checker {
     boolean hidden =
         banned
             || row.cell(Schema.CATALOG).version() == null
+            || row.cell(Schema.CATALOG).isWithdrawn()
             || row.cell(Schema.CHANNEL).owed() != null
             || Schema.bans(Schema.channelVersion(row.cell(Schema.CHANNEL).fields()))
             || moderation.owed() != null
@@ -263,12 +275,7 @@ final class Checker {
     }
     Cell[] cells = IntStream.rangeClosed(0, Schema.TOKENS).mapToObj(row::cell).toArray(Cell[]::new);
     for (Answer answer : answers) {
-      Check broken =
-          answer.provesDeletion()
-              ? Check.DELETED_STAYS_DELETED
-              : answer.took()
-                  ? brokenBy(cells[answer.change().group()], item.id, answer, served, check)
-                  : null;
+      Check broken = brokenBy(item, row, cells[answer.change().group()], answer, served, check);
       if (broken != null) {
         referee.fail(
             broken,
@@ -277,6 +284,49 @@ final class Checker {
             null);
       }
     }
+  }
+
+  /** The check that a living row breaks, given that the change was answered before it was read. */
+  private static @Nullable Check brokenBy(
+      ItemHistory item, Row row, Cell cell, Answer answer, boolean served, Check check) {
+    Lives lives = item.lives;
+    boolean binds = cell.group() == Schema.MODERATION;
+    if (answer.provesDeletion()) {
+      if (!lives.isCreatedAfter(answer.tombstone(), row)) {
+        return Check.DELETED_STAYS_DELETED;
+      }
+      return binds
+              && answer.change() instanceof Change.Versioned late
+              && late.version().isAfter(latest(cell))
+          ? Check.TAKEDOWNS_BIND
+          : null;
+    }
+    if (!lives.heeds(answer, row)) {
+      return Check.WITHDRAWN_UNTIL_FOUND;
+    }
+    if (!answer.took() || answer.change() instanceof Change.Withdraw) {
+      return null;
+    }
+    if (!lives.mayBeOfAnEarlierItem(answer, row)) {
+      return brokenBy(cell, item.id, answer, served, check);
+    }
+    if (binds) {
+      return brokenBy(cell, item.id, answer, served, Check.TAKEDOWNS_BIND);
+    }
+    if (lives.isOfAnEarlierItem(answer, row) && inherits(cell, version(answer))) {
+      return Check.DELETED_STAYS_DELETED;
+    }
+    // No version starts again.
+    return version(answer).isAfter(cell.highestShown()) ? check : null;
+  }
+
+  /** Whether a new item's cell holds what a deleted item had at a version. */
+  private static boolean inherits(Cell cell, Version old) {
+    Version version = cell.version();
+    return version != null
+        && (!version.isAfter(old)
+            || (Schema.isCounter(cell.group())
+                && Schema.number(cell.fields()) > version.part(0) - old.part(0)));
   }
 
   /**
@@ -314,24 +364,34 @@ final class Checker {
 
   private void notBefore(ItemHistory item, Row row, Row floor, Check check) {
     referee.require(
-        row.isDeleted() || !floor.isDeleted(),
+        row.isDeleted() || !floor.isDeleted() || item.lives.isCreatedAfter(floor.deletedAt(), row),
         Check.DELETED_STAYS_DELETED,
         "%s came back as %s",
         item.id,
         row);
     boolean holds = row.sequence() > floor.sequence() || row.equals(floor);
     for (Cell was : row.isDeleted() ? List.<Cell>of() : floor.cells()) {
-      holds &= !requireNonNull(latest(was)).isAfter(latest(row.cell(was.group())));
+      Cell is = row.cell(was.group());
+      // A new item lacks the values of the last, but keeps their versions as floors.
+      Version reached = item.lives.isCreatedAfter(null, row) ? is.highestShown() : latest(is);
+      holds &= !(latest(was) instanceof Version shown && shown.isAfter(reached));
     }
     referee.require(holds, check, "%s was read as %s, and later as %s", item.id, floor, row);
   }
 
   private void holdsTrueValues(ItemHistory item, Row row) {
     referee.require(
-        !row.isDeleted() || item.deleteSent,
+        !row.isDeleted() || item.lives.isStatedDelete(row.deletedAt()),
         Check.RECORDS_ARE_TRUE,
         "%s has a tombstone, but nobody deleted it",
         item.id);
+    Cell owner = row.cell(Schema.CATALOG);
+    referee.require(
+        !owner.isWithdrawn() || item.lives.mayBeWithdrawn(owner),
+        Check.WITHDRAWN_UNTIL_FOUND,
+        "%s is withdrawn at a version that nobody examined: %s",
+        item.id,
+        row);
     for (Cell cell : row.cells()) {
       Version version = cell.version();
       referee.require(
@@ -358,7 +418,11 @@ final class Checker {
     }
     return version.part(0) <= item.issued[group]
         && switch (group) {
-          case Schema.ENGAGEMENT, Schema.STOCK -> Schema.number(cell.fields()) == version.part(0);
+          case Schema.ENGAGEMENT, Schema.STOCK ->
+              // A new item counts from nothing, at versions that go on.
+              item.lives.isCreatedAfter(null, row)
+                  ? Schema.number(cell.fields()) <= version.part(0)
+                  : Schema.number(cell.fields()) == version.part(0);
           case Schema.LABELS -> Schema.number(cell.fields()) > 0;
           default -> Schema.value(item.id, group, version, cell.bulk()).equals(cell.fields());
         };

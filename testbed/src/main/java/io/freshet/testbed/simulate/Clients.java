@@ -76,12 +76,24 @@ final class Clients {
     write(origin, changes, (_, _, _) -> {});
   }
 
+  /** The change counts as unfinished from now on. */
+  void writeLater(Duration delay, Origin origin, Change change) {
+    unfinished++;
+    world.schedule(
+        delay,
+        () -> {
+          unfinished--;
+          write(origin, List.of(change));
+        });
+  }
+
   /** Sends changes again and again, until each has a final answer. */
   void write(Origin origin, List<? extends Change> changes, Listener listener) {
     unfinished += changes.size();
     List<Pending> batch = new ArrayList<>();
     for (Change change : changes) {
       ItemHistory item = checker.track(change.id());
+      item.lives.sent(change, world.now());
       batch.add(new Pending(item, change, item.answersSoFar(), world.now(), healthy));
     }
     send(origin, batch, listener);
@@ -115,7 +127,7 @@ final class Clients {
 
   private void finish(Pending pending, boolean bulk, WriteResult result, Listener listener) {
     writes++;
-    Answer answer = new Answer(pending.change(), bulk, pending.sentAt(), result);
+    Answer answer = new Answer(pending.change(), bulk, pending.sentAt(), world.now(), result);
     checker.answered(pending.item(), answer, pending.earlier());
     listener.answered(pending.item(), answer, pending.earlier());
     if (pending.healthy() && !bulk) {

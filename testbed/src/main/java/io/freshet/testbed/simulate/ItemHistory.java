@@ -4,10 +4,12 @@ import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What clients have sent for one item, and what they were told. */
 final class ItemHistory {
@@ -16,16 +18,22 @@ final class ItemHistory {
    *
    * @param sentAt when it was first sent
    */
-  record Answer(Change change, boolean bulk, Duration sentAt, WriteResult result) {
+  record Answer(
+      Change change, boolean bulk, Duration sentAt, Duration answeredAt, WriteResult result) {
     /** Whether this very change took effect. */
     boolean took() {
       return result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.DUPLICATE;
     }
 
-    /** A resend that is answered without a version has found a tombstone. */
+    /** A resend that is answered without a version has found a tombstone, or a new item. */
     boolean provesDeletion() {
       return result.outcome() == Outcome.DELETED
           || (took() && (change instanceof Change.Delete || result.version() == null));
+    }
+
+    /** The version of the tombstone that it proves, if it names one. */
+    @Nullable Version tombstone() {
+      return result.version();
     }
 
     @Override
@@ -53,10 +61,14 @@ final class ItemHistory {
   Row served = Row.EMPTY;
 
   Row staged = Row.EMPTY;
-  boolean deleteSent;
+  final Lives lives = new Lives();
 
   ItemHistory(ItemId id) {
     this.id = id;
+  }
+
+  Version nextVersion(int group) {
+    return Version.of(++issued[group]);
   }
 
   List<Answer> answersSoFar() {

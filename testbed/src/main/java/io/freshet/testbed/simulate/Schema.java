@@ -67,6 +67,10 @@ final class Schema {
     return group <= QUALITY;
   }
 
+  static boolean isCounter(int group) {
+    return group == ENGAGEMENT || group == STOCK;
+  }
+
   /** Every other version is large, so that values move in and out of their rows. */
   static Fields value(ItemId id, int group, Version version, boolean bulk) {
     long number = version.part(0);

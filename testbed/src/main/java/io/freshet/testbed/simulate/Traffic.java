@@ -34,6 +34,7 @@ final class Traffic {
   private final Cluster cluster;
   private final Clients clients;
   private final Channels channels;
+  private final Owner owner;
   private final RandomGenerator random;
   private final List<ItemHistory> items = new ArrayList<>();
   private long lastSeq;
@@ -46,6 +47,7 @@ final class Traffic {
     this.cluster = cluster;
     this.clients = clients;
     this.random = world.random();
+    this.owner = new Owner(world, clients);
     for (int i = 0; i < FIRST_ITEMS + cluster.shape().shards(); i++) {
       addItem();
     }
@@ -73,13 +75,16 @@ final class Traffic {
             .mapToObj(number -> checker.track(ItemId.of(prefix + number)))
             .flatMap(item ->
                 Stream.of(Schema.CATALOG, Schema.QUALITY)
-                    .map(group -> put(item, group, nextVersion(item, group), true)))
+                    .map(group -> put(item, group, item.nextVersion(group), true)))
             .toList());
   }
 
   private void act() {
     if (random.nextInt(30) == 0) {
       channels.rename(anyItem().id);
+    }
+    if (random.nextInt(12) == 0 && clients.unfinished() <= MAX_UNFINISHED) {
+      owner.act(anyItem());
     }
     int roll = random.nextInt(100);
     if (roll < 35 || clients.unfinished() > MAX_UNFINISHED) {
@@ -117,15 +122,14 @@ final class Traffic {
 
   private Change liveChange(ItemHistory item) {
     int roll = random.nextInt(200);
-    if (roll == 0 && !item.deleteSent) {
-      item.deleteSent = true;
+    if (roll == 0 && !item.lives.isDead()) {
       addItem();
-      return new Change.Delete(item.id, Schema.CATALOG, nextVersion(item, Schema.CATALOG));
+      return new Change.Delete(item.id, Schema.CATALOG, item.nextVersion(Schema.CATALOG));
     } else if (roll < 20) {
-      Version version = nextVersion(item, Schema.CATALOG);
+      Version version = item.nextVersion(Schema.CATALOG);
       return new Change.Amend(item.id, Schema.CATALOG, version, Schema.amendment(item.id, version));
     } else if (roll < 40) {
-      return new Change.Announce(item.id, Schema.MODERATION, nextVersion(item, Schema.MODERATION));
+      return new Change.Announce(item.id, Schema.MODERATION, item.nextVersion(Schema.MODERATION));
     } else if (roll < 80) {
       item.issued[Schema.ENGAGEMENT]++;
       return new Change.Add(item.id, Schema.ENGAGEMENT, Fields.of(1L), once());
@@ -135,7 +139,7 @@ final class Traffic {
     }
     int group = random.nextInt(Schema.QUALITY + 1);
     return put(
-        item, group, roll < 180 ? nextVersion(item, group) : recentVersion(item, group), false);
+        item, group, roll < 180 ? item.nextVersion(group) : recentVersion(item, group), false);
   }
 
   private Change bulkRow(ItemHistory item) {
@@ -143,7 +147,7 @@ final class Traffic {
     return put(
         item,
         group,
-        random.nextInt(4) == 0 ? nextVersion(item, group) : recentVersion(item, group),
+        random.nextInt(4) == 0 ? item.nextVersion(group) : recentVersion(item, group),
         true);
   }
 
@@ -216,10 +220,6 @@ final class Traffic {
 
   private static Change put(ItemHistory item, int group, Version version, boolean bulk) {
     return new Change.Put(item.id, group, version, Schema.value(item.id, group, version, bulk));
-  }
-
-  private static Version nextVersion(ItemHistory item, int group) {
-    return Version.of(++item.issued[group]);
   }
 
   /** A version that arrives late or twice. */

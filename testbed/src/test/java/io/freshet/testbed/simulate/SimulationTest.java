@@ -17,6 +17,7 @@ class SimulationTest {
     "RANDOM, 3, 20",
     "RANDOM, 5, 15",
     "RANDOM, 7, 8",
+    "AMBUSH, 5, 6",
     "OLD_DISK, 3, 6",
     "SNAPSHOT, 3, 6",
     "ONE_DOWN, 3, 6",
@@ -52,6 +53,18 @@ class SimulationTest {
       digests.add(first.digest());
     }
     assertThat(digests).hasSize(4);
+  }
+
+  @Test
+  void faultsOnEventsFindTheForkThatHalfOfAGroupCanCommit() {
+    Set<Check> forked = Set.of(Check.ACKNOWLEDGED_WRITES_SURVIVE, Check.SERVED_EXACTLY_AT_THE_CUT);
+    assertThat(
+            LongStream.rangeClosed(1, 200)
+                .mapToObj(
+                    seed -> new Trial(Scenario.AMBUSH, 5, seed, Set.of(Defence.TRUE_MAJORITY)))
+                .map(trial -> trial.run().violation())
+                .anyMatch(violation -> violation != null && forked.contains(violation.check())))
+        .isTrue();
   }
 
   @ParameterizedTest(name = "without {0}")
