@@ -374,7 +374,8 @@ final class Checker {
       Cell is = row.cell(was.group());
       // A new item lacks the values of the last, but keeps their versions as floors.
       Version reached = item.lives.isCreatedAfter(null, row) ? is.highestShown() : latest(is);
-      holds &= !(latest(was) instanceof Version shown && shown.isAfter(reached));
+      Version shown = latest(was);
+      holds &= shown == null || !shown.isAfter(reached);
     }
     referee.require(holds, check, "%s was read as %s, and later as %s", item.id, floor, row);
   }
