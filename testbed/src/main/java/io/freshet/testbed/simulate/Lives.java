@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Row;
@@ -120,9 +122,8 @@ final class Lives {
   boolean heeds(Answer answer, Row row) {
     Cell owner = row.cell(Schema.CATALOG);
     Version version = ownerVersion(row);
-    if (answer.change() instanceof Change.Withdraw withdraw
-        && withdraw.examined() instanceof Version examined
-        && answer.took()) {
+    if (answer.change() instanceof Change.Withdraw withdraw && answer.took()) {
+      Version examined = requireNonNull(withdraw.examined());
       return version.equals(examined)
           ? owner.isWithdrawn()
           : version.part(0) > examined.part(0) || rereads.containsValue(examined);
