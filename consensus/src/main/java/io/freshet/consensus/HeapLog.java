@@ -87,6 +87,13 @@ final class HeapLog {
         || (log.containsLogEntry(index) && log.getLogEntry(index).getTerm() == term);
   }
 
+  /** Whether this replica holds an entry of another term at an index. */
+  boolean contradicts(long index, int term) {
+    RaftLog log = state.log();
+    return (index == log.snapshotIndex() || log.containsLogEntry(index))
+        && entry(index).getTerm() != term;
+  }
+
   private long size(long index) {
     Object operation = state.log().getLogEntry(index).getOperation();
     return ENTRY_OVERHEAD_BYTES + (operation instanceof ByteString data ? data.size() : 0);

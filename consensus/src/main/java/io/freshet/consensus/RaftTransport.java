@@ -221,6 +221,16 @@ final class RaftTransport implements Transport {
       return false;
     }
     boolean current = in.getTerm() >= raft.state().term();
+    if (current && undoesACommit(append)) {
+      scheduler.stop();
+      services
+          .loop()
+          .fail(
+              new IllegalStateException(
+                  "the log of %s has forked: its leader %s lacks an entry that this node has committed. See 'A fork' in docs/replication.md"
+                      .formatted(stored.name(), sender.node())));
+      return false;
+    }
     if (current) {
       silentTicks = 0;
       leaderSaysEveryoneHas = append.getEveryoneHas();
@@ -233,6 +243,20 @@ final class RaftTransport implements Transport {
         outOfReach ? in.toBuilder().setAppend(append.toBuilder().clearFlow()).build() : in;
     raft.handle(RaftMessages.decode(sender, handled));
     return current && outOfReach;
+  }
+
+  /** Every leader holds all that is committed. The library would overwrite it without a word. */
+  private boolean undoesACommit(Append append) {
+    long commit = Math.max(node.get().state().commitIndex(), stored.commit());
+    HeapLog log = heapLog.get();
+    if (append.getPreviousIndex() > commit) {
+      return false;
+    }
+    return (append.getPreviousIndex() > 0
+            && log.contradicts(append.getPreviousIndex(), append.getPreviousTerm()))
+        || append.getEntriesList().stream()
+            .takeWhile(entry -> entry.getIndex() <= commit)
+            .anyMatch(entry -> log.contradicts(entry.getIndex(), entry.getTerm()));
   }
 
   private boolean isFull() {

@@ -57,6 +57,22 @@ class MajorityTest {
     assertThat(cluster.violations).anyMatch(violation -> violation.contains("two entries"));
   }
 
+  @Test
+  void aReplicaStopsRatherThanGiveUpWhatItHasCommitted() {
+    TestCluster cluster = splitAMove(EnumSet.complementOf(EnumSet.of(Defence.TRUE_MAJORITY)));
+    List<NodeId> stopped = new ArrayList<>();
+    cluster.world.onNodeFailure((node, cause) -> {
+      assertThat(cause).hasMessageContaining("forked");
+      stopped.add(node.id());
+    });
+    cluster.world.network().heal();
+    cluster.world.runUntil(() -> !stopped.isEmpty());
+    NodeId first = stopped.getFirst();
+    stopped.clear();
+    cluster.start(first);
+    cluster.world.runUntil(() -> stopped.contains(first));
+  }
+
   /**
    * Only the first leader holds the entry that takes four voters back to three. It ends up beside
    * one voter that stays, and the next leader beside the other two. Each side is asked to write.
