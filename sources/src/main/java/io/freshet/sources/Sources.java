@@ -12,6 +12,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
+import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.LetterPass;
@@ -33,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A node's connectors, lookups and derivations. Every node has one, and it runs what the cluster
@@ -50,6 +52,7 @@ public final class Sources implements AutoCloseable {
   private final Reports reports;
   private final Semaphore mapChanges = new Semaphore(0);
   private volatile @Nullable Deployment deployment;
+  private volatile @Nullable FoldedFields foldedFields;
   private volatile @Nullable Task supervisor;
 
   public Sources(Environment environment, Staging staging, Metadata metadata, ClusterView view) {
@@ -104,6 +107,12 @@ public final class Sources implements AutoCloseable {
   public CompletableFuture<List<WriteResult>> write(
       Configuration configuration, Origin origin, List<? extends Change> changes) {
     return intake.write(configuration, origin, changes);
+  }
+
+  /** Gives a search back, with the values in its filter spelled as their sources stage them. */
+  public CompletableFuture<JsonNode> spellFilter(JsonNode search) {
+    FoldedFields fields = foldedFields;
+    return fields == null ? completedFuture(search) : fields.spellFilter(search);
   }
 
   /** Every connector, lookup and derivation of the cluster. */
@@ -217,7 +226,9 @@ public final class Sources implements AutoCloseable {
             staging,
             metadata,
             intake,
-            intake.wakeUps);
+            intake.wakeUps,
+            () -> environment.disk().folder("scratch"));
+    foldedFields = new FoldedFields(metadata, configuration, foldedFields);
     Deployment next = new Deployment(environment, context);
     deployment = next;
     if (current != null) {

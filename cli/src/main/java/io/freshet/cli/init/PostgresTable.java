@@ -20,11 +20,17 @@ import java.util.Map;
  * @param types without the key
  */
 record PostgresTable(String key, Map<String, FieldType> types) {
+  /**
+   * A domain counts as the type below it. A generated column is slower to follow, so is left out.
+   */
   private static final String COLUMNS =
       """
+      WITH RECURSIVE below(type, base) AS (
+        SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
+        UNION ALL SELECT d.oid, base FROM below JOIN pg_type d ON d.typbasetype = type)
       SELECT a.attname, t.typname, t.typcategory,
              EXISTS (SELECT FROM pg_constraint c WHERE c.conrelid = a.attrelid AND c.contype = 'p' AND a.attnum = ANY (c.conkey))
-      FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+      FROM pg_attribute a JOIN below ON type = a.atttypid JOIN pg_type t ON t.oid = base
       WHERE a.attrelid = to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
       ORDER BY a.attnum
       """;

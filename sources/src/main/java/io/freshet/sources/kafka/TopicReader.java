@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -74,8 +75,10 @@ final class TopicReader {
 
   /** Reads until something fails, or until a topic is found to have been replaced. */
   void run() throws InterruptedException {
+    Admin admin = source.admin(activity.secrets());
     try (sink;
-        Topics topics = new Topics(source.admin(activity.secrets()), source.topics, activity)) {
+        Topics topics = new Topics(admin, source.topics, activity);
+        TopicEnds ends = new TopicEnds(admin, source.topics, activity)) {
       checkpoint.rewindIfRestored(
           source, () -> source.connect(activity.secrets(), Map.of("group.id", groupId)));
       consumer.subscribe(
@@ -90,6 +93,7 @@ final class TopicReader {
                   progress.put(partition, new Progress(partition, start, topics, sweep))));
       while (!topics.isAnyReplaced()) {
         commitNowAndThen(stage(poll()));
+        var _ = sink.send().thenRun(ends.onceStaged(consumer));
         checkpoint.saveNowAndThen(consumer);
         if (sweep.isOwed()) {
           activity.enter("snapshot", "looking for deletes that were compacted away unread");

@@ -6,14 +6,10 @@ import com.google.common.hash.Hashing;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.Names;
 import io.freshet.sources.sql.Database;
-import io.freshet.sources.sql.SqlText;
 import io.freshet.sources.stream.Source;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,79 +25,43 @@ final class Catalog {
   private static final String RELATION =
       """
       select c.oid, format('%I.%I', n.nspname, c.relname), c.relpersistence = 'p'
-          and c.relkind in ('r', 'p'), c.relreplident = 'f',
+          and c.relkind in ('r', 'p'),
         has_table_privilege(c.oid, 'select'), pg_has_role(c.relowner, 'usage'),
         row_security_active(c.oid), c.relkind = 'p',
         c.relkind = 'r' and exists (select from pg_inherits where inhparent = c.oid)
       from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = to_regclass(?)
       """;
 
-  private static final String COLUMNS =
-      """
-      select a.attname, quote_ident(a.attname), coalesce(b.typname, t.typname),
-        concat_ws(':', a.attnum, a.atttypid, a.atttypmod), a.attgenerated <> '',
-        exists (select from pg_index i where i.indrelid = c.oid and i.indisunique and i.indisvalid
-          and i.indimmediate and i.indnkeyatts = 1 and i.indkey[0] = a.attnum and i.indpred is null),
-        c.relreplident = 'f' or exists (select from pg_index i where i.indrelid = c.oid
-          and a.attnum = any(i.indkey[0:i.indnkeyatts - 1])
-          and (c.relreplident = 'd' and i.indisprimary or c.relreplident = 'i' and i.indisreplident))
-      from pg_attribute a join pg_class c on c.oid = a.attrelid join pg_type t on t.oid = a.atttypid
-        left join pg_type b on b.oid = t.typbasetype
-      where c.oid = ? and a.attnum > 0 and not a.attisdropped
-      """;
-
-  /** Gives a row if the table is published: what tells this spell of it from an earlier one. */
-  private static final String MEMBERSHIP =
-      """
-      select concat_ws(':', p.oid, r.oid), to_jsonb(t) ->> 'rowfilter' is null
-        and coalesce(to_jsonb(t) -> 'attnames' @> to_jsonb(?::text[]), true)
-      from pg_publication p join pg_publication_tables t using (pubname)
-        join pg_namespace n on n.nspname = t.schemaname
-        join pg_class c on c.relnamespace = n.oid and c.relname = t.tablename
-        left join pg_publication_rel r on r.prpubid = p.oid and r.prrelid = c.oid
-      where p.pubname = ? and c.oid = ?
-      """;
-
-  /** Each partition, what tells its rows from those before a truncation, and if it logs its key. */
+  /** Each partition, with what tells its rows from those before a truncation or a detachment. */
   private static final String PARTITIONS =
       """
-      select c.oid::regclass::text, concat_ws(':', c.oid, c.relfilenode), c.relpersistence = 'p',
-        c.relreplident = 'f' or not ? and exists (select from pg_index i join pg_attribute a
-          on a.attrelid = c.oid and a.attnum = any(i.indkey[0:i.indnkeyatts - 1])
-          where i.indrelid = c.oid and a.attname = ? and (c.relreplident = 'd' and i.indisprimary
-            or c.relreplident = 'i' and i.indisreplident))
+      select c.oid, c.oid::regclass::text, concat_ws(':', c.oid, c.relfilenode,
+          (select string_agg(i.xmin::text, ':' order by i.inhrelid) from pg_inherits i
+            where i.inhrelid in (select pg_partition_ancestors(c.oid)))),
+        c.relpersistence = 'p'
       from pg_partition_tree(?::oid::regclass) t join pg_class c on c.oid = t.relid
       where t.isleaf order by c.oid
       """;
 
-  private record Partition(String name, String identity, boolean logged, boolean identifies) {}
+  private record Partition(long oid, String name, String identity, boolean logged) {}
 
   private record Relation(
       long oid,
       String name,
       boolean logged,
-      boolean fullIdentity,
       boolean readable,
       boolean owned,
       boolean filtered,
       boolean partitioned,
       boolean inherited) {}
 
-  private record Attribute(
-      Table.Column column, boolean generated, boolean unique, boolean identifies) {}
-
   private final Connection connection;
-  private final String publication;
+  private final Publication publication;
 
   private final Set<Source.Problem> problems = new LinkedHashSet<>();
   private final List<Table> tables = new ArrayList<>();
-  private final Set<String> unpublished = new LinkedHashSet<>();
   private final List<Object> identities = new ArrayList<>();
-  private final List<String> partitions = new ArrayList<>();
   private final String role;
-  private final String database;
-  private final boolean publicationExists;
-  private boolean mayPublish;
   private boolean logHasGaps;
 
   /**
@@ -110,19 +70,17 @@ final class Catalog {
   Catalog(Connection connection, List<TableMapping> mappings, String publication, boolean managed)
       throws SQLException {
     this.connection = connection;
-    this.publication = publication;
-
     role = value("select quote_ident(current_user)");
-    database = value("select pg_postmaster_start_time() || current_database()");
     checkServer();
-    publicationExists = checkPublication();
-    mayPublish =
-        managed
-            && (publicationExists
-                || holds("select has_database_privilege(current_database(), 'create')"));
+    this.publication = new Publication(connection, publication, managed);
     for (TableMapping mapping : mappings) {
       readTable(mapping);
     }
+    if (problems.isEmpty()) {
+      List<Table> read = List.copyOf(tables);
+      tables.replaceAll(table -> Spelling.settle(table, read));
+    }
+    tables.forEach(table -> identities.add(Spelling.identity(table)));
   }
 
   List<Source.Problem> problems() {
@@ -133,32 +91,18 @@ final class Catalog {
    * @param planned the publications and their tables that earlier fixes provide; this adds its own
    */
   List<Source.Problem> problems(Set<String> planned) {
-    List<Source.Problem> all = new ArrayList<>(problems);
-    String place = database + "/" + publication;
-    List<String> names =
-        mayPublish
-            ? List.of()
-            : unpublished.stream().filter(table -> !planned.contains(place + "/" + table)).toList();
-    if (!names.isEmpty()) {
-      // One statement for all the tables, since a publication can be created only once.
-      all.add(
-          new Source.Problem(
-              String.join(", ", names)
-                  + (names.size() == 1 ? " is" : " are")
-                  + " not in publication "
-                  + publication,
-              "as the owner: "
-                  + publishing(names, publicationExists || planned.contains(place))
-                  + ";"));
-      planned.add(place);
-      names.forEach(table -> planned.add(place + "/" + table));
-    }
-    return all;
+    // The publication's come first, since a wider replica identity may need them.
+    return Stream.concat(publication.problems(planned).stream(), problems.stream()).toList();
   }
 
   /** Whether the log leaves out changes of the tables at present. */
   boolean logHasGaps() {
-    return logHasGaps || !unpublished.isEmpty();
+    return logHasGaps || publication.hasGaps();
+  }
+
+  /** Whether a session may go on with no change to the server. */
+  boolean isSound() {
+    return !logHasGaps() && !publication.stopsWriters();
   }
 
   List<Table> tables() {
@@ -167,22 +111,11 @@ final class Catalog {
 
   /** Changes whenever rows that staging holds may differ from what a snapshot would now give. */
   String fingerprint() {
-    return hash(identities) + (partitions.isEmpty() ? "" : Epoch.PARTITIONS + hash(partitions));
+    return Hashing.farmHashFingerprint64().hashString(identities.toString(), UTF_8).toString();
   }
 
-  private static String hash(List<?> parts) {
-    return Hashing.farmHashFingerprint64().hashString(parts.toString(), UTF_8).toString();
-  }
-
-  /** Adds the tables that the connector's own publication lacks, and says if there were any. */
-  boolean publish() throws SQLException {
-    if (unpublished.isEmpty()) {
-      return false;
-    }
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(publishing(unpublished, publicationExists));
-    }
-    return true;
+  Publication publication() {
+    return publication;
   }
 
   /** A problem if the server could not give the source another slot. */
@@ -227,22 +160,6 @@ final class Catalog {
         "ALTER ROLE " + role + " REPLICATION;");
   }
 
-  private boolean checkPublication() throws SQLException {
-    List<String> complete =
-        Database.column(
-            connection,
-            "select pubinsert and pubupdate and pubdelete and pubtruncate"
-                + " from pg_publication where pubname = ?",
-            publication);
-    requireOfLog(
-        !complete.contains("f"),
-        "publication " + publication + " leaves some kinds of change out",
-        "ALTER PUBLICATION "
-            + publication
-            + " SET (publish = 'insert, update, delete, truncate');");
-    return !complete.isEmpty();
-  }
-
   private void readTable(TableMapping mapping) throws SQLException {
     List<Relation> found =
         Database.query(
@@ -257,8 +174,7 @@ final class Catalog {
                     row.getBoolean(5),
                     row.getBoolean(6),
                     row.getBoolean(7),
-                    row.getBoolean(8),
-                    row.getBoolean(9)),
+                    row.getBoolean(8)),
             mapping.table());
     if (found.isEmpty()) {
       require(false, "there is no table " + mapping.table(), "create it, or correct its name");
@@ -277,10 +193,6 @@ final class Catalog {
         "row security hides rows of " + name + " from " + role,
         "ALTER ROLE " + role + " BYPASSRLS;");
     require(
-        table.fullIdentity() || mapping.group().link() == null,
-        name + " feeds a linked group, which needs whole rows in the log",
-        "ALTER TABLE " + name + " REPLICA IDENTITY FULL;");
-    require(
         !table.inherited(),
         "other tables inherit from "
             + name
@@ -289,10 +201,14 @@ final class Catalog {
     if (table.partitioned()) {
       readPartitions(mapping, table);
     }
-    List<Table.Column> columns = readColumns(mapping, table);
-    tables.add(new Table(mapping, table.oid(), name, columns));
-    identities.add(List.of(table.oid(), mapping.group().id(), membership(table, columns)));
-    columns.forEach(column -> identities.add(column.identity()));
+    List<Column> columns = readColumns(mapping, table);
+    Table mapped = new Table(mapping, table.oid(), name, columns);
+    tables.add(mapped);
+    identities.add(
+        List.of(
+            table.oid(),
+            mapping.group().id(),
+            publication.cover(mapped, table.partitioned(), table.owned())));
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
     }
@@ -306,41 +222,21 @@ final class Catalog {
             PARTITIONS,
             row ->
                 new Partition(
-                    row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
-            Boolean.toString(mapping.group().link() != null),
-            mapping.idColumn(),
+                    row.getLong(1), row.getString(2), row.getString(3), row.getBoolean(4)),
             Long.toString(table.oid()))) {
       String name = partition.name();
       requireOfLog(
           partition.logged(),
           name + " is not a logged table",
           "ALTER TABLE " + name + " SET LOGGED;");
-      require(
-          partition.identifies(),
-          "the change log would say too little of the rows of the partition " + name,
-          "ALTER TABLE " + name + " REPLICA IDENTITY FULL;");
-      partitions.add(partition.identity());
+      checkIdentity(name, Attribute.readAll(connection, partition.oid()), mapping.idColumn());
+      identities.add(partition.identity());
     }
   }
 
-  private List<Table.Column> readColumns(TableMapping mapping, Relation table) throws SQLException {
-    Map<String, Attribute> attributes = new HashMap<>();
-    Database.query(
-            connection,
-            COLUMNS,
-            row ->
-                new Attribute(
-                    new Table.Column(
-                        row.getString(1),
-                        row.getString(2),
-                        SqlText.Shape.of(row.getString(3)),
-                        row.getString(4)),
-                    row.getBoolean(5),
-                    row.getBoolean(6),
-                    row.getBoolean(7)),
-            Long.toString(table.oid()))
-        .forEach(attribute -> attributes.put(attribute.column().name(), attribute));
-    List<Table.Column> columns = new ArrayList<>();
+  private List<Column> readColumns(TableMapping mapping, Relation table) throws SQLException {
+    Map<String, Attribute> attributes = Attribute.readAll(connection, table.oid());
+    List<Column> columns = new ArrayList<>();
     for (String name :
         Stream.concat(Stream.of(mapping.idColumn()), mapping.columns().stream()).toList()) {
       Attribute attribute = attributes.get(name);
@@ -350,65 +246,36 @@ final class Catalog {
             table.name() + ": " + Names.unknown("column", name, attributes.keySet()),
             "add the column, or name the right one under id or columns");
       } else {
-        require(
-            !attribute.generated(),
-            table.name() + "." + name + " is generated, so the change log leaves it out",
-            "map the columns that it is made from");
-        columns.add(attribute.column());
+        columns.add(Column.describe(connection, table.oid(), attribute));
       }
     }
     Attribute id = attributes.get(mapping.idColumn());
     if (id != null) {
-      String column = id.column().quoted();
       require(
           id.unique(),
-          table.name() + "." + column + " is not unique, or only at commit",
-          "CREATE UNIQUE INDEX ON " + table.name() + " (" + column + ");");
+          table.name() + "." + id.quoted() + " is not unique, or only at commit",
+          "CREATE UNIQUE INDEX ON " + table.name() + " (" + id.quoted() + ");");
       require(
-          id.identifies(),
-          "the change log would not name the " + column + " of a row deleted from " + table.name(),
-          "make it the primary key, or: ALTER TABLE " + table.name() + " REPLICA IDENTITY FULL;");
+          !id.isGenerated(),
+          table.name() + "." + id.quoted() + " is generated, so the change log may leave it out",
+          "name a plain column under id");
     }
+    checkIdentity(table.name(), attributes, mapping.idColumn());
     return columns;
   }
 
-  private String membership(Relation table, List<Table.Column> columns) throws SQLException {
-    List<Map.Entry<String, Boolean>> found =
-        Database.query(
-            connection,
-            MEMBERSHIP,
-            row -> Map.entry(row.getString(1), row.getBoolean(2)),
-            SqlText.array(columns.stream().map(Table.Column::name).toList()),
-            publication,
-            Long.toString(table.oid()));
-    if (!found.isEmpty()) {
-      requireOfLog(
-          found.getFirst().getValue(),
-          "publication " + publication + " leaves out rows or columns of " + table.name(),
-          "publish the table without a WHERE clause or a column list");
-      return found.getFirst().getKey();
+  /** The log must name a deleted row, in a way that does not stop the table's own writers. */
+  private void checkIdentity(String table, Map<String, Attribute> attributes, String idColumn) {
+    Attribute id = attributes.get(idColumn);
+    if (id != null) {
+      require(
+          id.identifies(),
+          "the change log would not name the " + id.quoted() + " of a row deleted from " + table,
+          publication.takesWholeRows(attributes.values())
+              ? "make it the primary key, or: ALTER TABLE " + table + " REPLICA IDENTITY FULL;"
+              : "make it the primary key, or the key of the table's REPLICA IDENTITY USING INDEX");
     }
-    if (table.partitioned()
-        && Database.column(
-                connection, "select pubviaroot from pg_publication where pubname = ?", publication)
-            .contains("f")) {
-      requireOfLog(
-          false,
-          "publication " + publication + " reports partitions, not their table " + table.name(),
-          "ALTER PUBLICATION " + publication + " SET (publish_via_partition_root = true);");
-    } else {
-      mayPublish &= table.owned();
-      unpublished.add(table.name());
-    }
-    return "";
-  }
-
-  private String publishing(Collection<String> tableNames, boolean exists) {
-    String names = String.join(", ", tableNames);
-    return exists
-        ? "ALTER PUBLICATION " + publication + " ADD TABLE " + names
-        : "CREATE PUBLICATION %s FOR TABLE %s WITH (publish_via_partition_root = true)"
-            .formatted(publication, names);
+    publication.checkIdentity(table, attributes.values());
   }
 
   private void requireOfLog(boolean holds, String problem, String fix) {

@@ -6,6 +6,7 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 /** Runs one session after another, and owns their connections, so that closing unblocks them. */
 final class Connector implements Running {
   static final Duration QUERY_PATIENCE = Duration.ofSeconds(30);
+  private static final String UNDEFINED_OBJECT = "42704";
 
   final PostgresSource source;
   final Context context;
@@ -40,13 +42,13 @@ final class Connector implements Running {
   }
 
   /**
-   * Reads the catalog. A slot that is found to miss changes is given up, even if that is mended.
+   * Reads the catalog. An epoch that is found to miss changes is given up, even if that is mended.
    */
   Catalog catalog(Connection connection) throws SQLException, InterruptedException {
     Catalog catalog = source.catalog(connection);
     Epoch epoch = catalog.logHasGaps() ? slots.current() : null;
     if (epoch != null) {
-      slots.update(epoch, now -> now.phase() == Epoch.Phase.TRUNCATED ? now : now.voided());
+      slots.update(epoch, Epoch::voided);
     }
     return catalog;
   }
@@ -62,22 +64,33 @@ final class Connector implements Running {
     helpers.forEach(Running::close);
   }
 
-  private void run() throws SQLException, InterruptedException {
+  private void run() throws SQLException, IOException, InterruptedException {
     while (!closed) {
       try {
         Catalog catalog = prepare();
+        FoldedFields.of(context.metadata(), activity.name())
+            .update(_ -> FoldedFields.in(catalog.tables()));
         Connection replication = own(source.database.connectForReplication(activity.secrets()));
-        Epoch epoch = slots.open(replication, catalog.fingerprint(), activity);
-        Session session = new Session(this, catalog, epoch);
-        if (epoch.phase() == Epoch.Phase.TRUNCATED) {
-          abortConnections();
-          session.pause(epoch);
-        } else {
-          session.run(replication);
-        }
+        Slots.Opened slot = slots.open(replication, catalog.fingerprint(), activity);
+        read(new Session(this, catalog, slot), replication);
       } finally {
         abortConnections();
       }
+    }
+  }
+
+  private void read(Session session, Connection replication)
+      throws SQLException, IOException, InterruptedException {
+    try {
+      session.run(replication);
+    } catch (SQLException e) {
+      if (UNDEFINED_OBJECT.equals(e.getSQLState())) {
+        // The log has a change from when the publication did not exist, and no slot gets past it.
+        try (Connection connection = connect()) {
+          slots.abandon(connection, session.epoch);
+        }
+      }
+      throw e;
     }
   }
 
@@ -85,13 +98,16 @@ final class Connector implements Running {
   private Catalog prepare() throws SQLException, InterruptedException {
     try (Connection connection = connect()) {
       Catalog catalog = catalog(connection);
+      if (catalog.publication().unblockWriters()) {
+        catalog = catalog(connection);
+      }
       if (!catalog.problems().isEmpty()) {
         throw new InvalidInputException(
             catalog.problems().stream()
                 .map(problem -> problem.what() + " (" + problem.fix() + ")")
                 .collect(Collectors.joining("; ")));
       }
-      return catalog.publish() ? source.catalog(connection) : catalog;
+      return catalog.publication().publish() ? source.catalog(connection) : catalog;
     }
   }
 

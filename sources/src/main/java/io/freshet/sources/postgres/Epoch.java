@@ -1,17 +1,24 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
 import io.freshet.model.Version;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The life of one replication slot, as the control group keeps it.
+ * One snapshot of the tables and the log that follows it, as the control group keeps them.
  *
  * @param number the first part of its versions; no two epochs of a cluster share one
  * @param origin the server's identity and timeline, and the fingerprint of the tables
- * @param start the position at which the slot began, which is the snapshot's version
- * @param acknowledged a recent position, to notice a server that was put back in time
- * @param note in a paused phase, what happened; until the sweep, why it may remove nothing unasked
+ * @param start the position at which it began, which is the snapshot's version
+ * @param acknowledged staging has every commit before this position
+ * @param note in a paused phase, what happened
+ * @param earlier the epochs whose last commits its slot may still hold, oldest first
+ * @param truncations the last of each group's table
  */
 record Epoch(
     long number,
@@ -20,23 +27,20 @@ record Epoch(
     long acknowledged,
     Phase phase,
     Cursor cursor,
-    String note) {
-
-  /** In an origin, comes before the fingerprint of the tables' partitions. */
-  static final String PARTITIONS = "+";
-
-  /** Passes from epoch to epoch until a sweep has ended, or the user has approved it. */
-  private static final String PARTITION_DOUBT = "A partition was truncated, detached or dropped. ";
+    String note,
+    Trail trail,
+    List<Span> earlier,
+    List<Truncation> truncations) {
 
   enum Phase {
-    /** It has no slot, or is not to be used any more. */
+    /** It has no slot, or is not to be used any more. Until 0.2.0, a TRUNCATE had its own name. */
+    @JsonAlias("TRUNCATED")
     VOID,
     SNAPSHOT,
     SWEEP,
     SWEEP_PAUSED,
     SWEEP_APPROVED,
-    STREAM,
-    TRUNCATED
+    STREAM
   }
 
   /**
@@ -47,46 +51,127 @@ record Epoch(
    */
   record Cursor(List<Integer> done, @Nullable String after) {}
 
-  static Epoch unborn(long number, String origin, @Nullable Epoch before) {
-    boolean doubtful =
-        before != null
-            && (!partitionsOf(before.origin).equals(partitionsOf(origin))
-                || before.note.startsWith(PARTITION_DOUBT));
-    String note = doubtful ? PARTITION_DOUBT : "";
-    return new Epoch(number, origin, 0, 0, Phase.VOID, new Cursor(List.of(), null), note);
+  /**
+   * The newest commit known to have been read. A server whose log lacks it was put back in time.
+   *
+   * @param server when the server that was last read had started
+   * @param exact whether no later commit can have been read
+   */
+  record Trail(long commit, long time, String server, boolean exact) {
+    static final Trail NONE = new Trail(0, 0, "", true);
   }
 
-  private static String partitionsOf(String origin) {
-    int start = origin.indexOf(PARTITIONS);
-    return start < 0 ? "" : origin.substring(start);
+  /** An epoch's number, and the position at which it began. */
+  record Span(long number, long start) {}
+
+  record Truncation(int group, long commit, long ordinal) {}
+
+  // The last three are missing from what 0.2.0 stored.
+  Epoch {
+    trail = requireNonNullElse(trail, Trail.NONE);
+    earlier = requireNonNullElse(earlier, List.of());
+    truncations = requireNonNullElse(truncations, List.of());
+  }
+
+  static Epoch unborn(long number, String origin, @Nullable Epoch before) {
+    List<Span> spans = new ArrayList<>(before == null ? List.of() : before.earlier);
+    if (before != null && before.start > 0) {
+      spans.add(new Span(before.number, before.start));
+    }
+    Cursor none = new Cursor(List.of(), null);
+    return new Epoch(number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of());
+  }
+
+  /**
+   * @param slotAt from where its slot is read; before {@code position} if it took an old one over
+   */
+  Epoch startedAt(long position, long slotAt) {
+    int first = slotAt < position ? 0 : earlier.size();
+    while (first + 1 < earlier.size() && earlier.get(first + 1).start() <= slotAt) {
+      first++;
+    }
+    List<Span> unread = List.copyOf(earlier.subList(first, earlier.size()));
+    return new Epoch(
+        number, origin, position, slotAt, Phase.SNAPSHOT, cursor, note, trail, unread, truncations);
   }
 
   Version snapshotVersion() {
     return Version.of(number, start, 0);
   }
 
-  Epoch startedAt(long position) {
-    return new Epoch(number, origin, position, position, Phase.SNAPSHOT, cursor, note);
+  /** Whether a commit is from before the snapshot, and so perhaps of other tables or columns. */
+  boolean inherits(long commit) {
+    return commit < start;
   }
 
-  Epoch acknowledgedTo(long position) {
-    return new Epoch(number, origin, start, Math.max(acknowledged, position), phase, cursor, note);
+  /**
+   * A change's version. An inherited one keeps its own epoch's place in the order, since it may be
+   * staged already. A further part lets it replace what an earlier mapping made of it.
+   */
+  Version versionOf(PgOutput.Begin transaction, long ordinal) {
+    long commit = transaction.commit();
+    if (!inherits(commit)) {
+      return Version.of(number, commit, ordinal);
+    }
+    Span own =
+        earlier.reversed().stream()
+            .filter(span -> span.start() <= commit)
+            .findFirst()
+            .orElse(earlier.getFirst());
+    return Version.of(own.number(), commit, ordinal, transaction.xid(), number);
+  }
+
+  /** Every row that the group's table still has is staged at this version or a higher one. */
+  Version floor(int group) {
+    return truncations.stream()
+        .filter(truncation -> truncation.group() == group)
+        .map(truncation -> Version.of(number, truncation.commit(), truncation.ordinal()))
+        .findFirst()
+        .orElse(snapshotVersion());
+  }
+
+  Epoch truncated(Truncation last) {
+    if (!Version.of(number, last.commit(), last.ordinal()).isAfter(floor(last.group()))) {
+      return this;
+    }
+    List<Truncation> all =
+        Stream.concat(
+                truncations.stream().filter(other -> other.group() != last.group()),
+                Stream.of(last))
+            .toList();
+    Phase next = phase == Phase.VOID || phase == Phase.SNAPSHOT ? phase : Phase.SWEEP;
+    return new Epoch(number, origin, start, acknowledged, next, cursor, "", trail, earlier, all);
+  }
+
+  Epoch readTo(long position, Trail reached) {
+    Trail newest = reached.commit() >= trail.commit() ? reached : trail;
+    return new Epoch(
+        number,
+        origin,
+        start,
+        Math.max(acknowledged, position),
+        phase,
+        cursor,
+        note,
+        new Trail(newest.commit(), newest.time(), reached.server(), reached.exact()),
+        earlier,
+        truncations);
   }
 
   Epoch at(Cursor next) {
-    return new Epoch(number, origin, start, acknowledged, phase, next, note);
-  }
-
-  Epoch in(Phase next, String why) {
-    return new Epoch(number, origin, start, acknowledged, next, cursor, why);
+    return new Epoch(
+        number, origin, start, acknowledged, phase, next, note, trail, earlier, truncations);
   }
 
   Epoch voided() {
-    return in(Phase.VOID, note);
+    return moved(phase, Phase.VOID, "");
   }
 
   /** Moves to a phase, unless something else has moved the epoch since it was in {@code from}. */
   Epoch moved(Phase from, Phase to, String why) {
-    return phase == from ? in(to, why) : this;
+    return phase == from
+        ? new Epoch(
+            number, origin, start, acknowledged, to, cursor, why, trail, earlier, truncations)
+        : this;
   }
 }

@@ -15,16 +15,21 @@ final class PgOutput {
 
   /**
    * @param commit the position of the transaction's commit record
+   * @param time when it committed, in microseconds
    */
-  record Begin(long commit, long xid) implements Message {}
+  record Begin(long commit, long time, long xid) implements Message {}
 
   /**
    * @param end the position just past the commit record
    */
   record Commit(long end) implements Message {}
 
-  /** Comes before a table's first change, and again when its columns have changed. */
-  record Relation(long oid, List<String> columns) implements Message {}
+  /**
+   * Comes before a table's first change, and again when its columns have changed.
+   *
+   * @param identity the columns that the log gives of a deleted row
+   */
+  record Relation(long oid, List<String> columns, List<String> identity) implements Message {}
 
   /**
    * An insert, an update or a delete. A column is its text, null or {@link Table#UNCHANGED}.
@@ -33,7 +38,10 @@ final class PgOutput {
    * @param after null in a delete
    */
   record RowChange(
-      long oid, @Nullable Object @Nullable [] before, @Nullable Object @Nullable [] after)
+      long oid,
+      @Nullable Object @Nullable [] before,
+      @Nullable Object @Nullable [] after,
+      boolean inserts)
       implements Message {}
 
   record Truncate(List<Long> oids) implements Message {}
@@ -49,7 +57,7 @@ final class PgOutput {
       case 'B' -> begin(in);
       case 'C' -> new Commit(in.getLong(in.position() + 1 + Long.BYTES));
       case 'R' -> relation(in);
-      case 'I', 'U', 'D' -> rowChange(in);
+      case 'I', 'U', 'D' -> rowChange(in, kind == 'I');
       case 'T' -> truncate(in);
       case 'O', 'Y', 'M' -> new Other();
       default -> throw new IllegalStateException("the log has a message of unknown kind " + kind);
@@ -57,9 +65,7 @@ final class PgOutput {
   }
 
   private static Begin begin(ByteBuffer in) {
-    long commit = in.getLong();
-    skip(in, Long.BYTES); // The time of the commit.
-    return new Begin(commit, unsigned(in));
+    return new Begin(in.getLong(), in.getLong(), unsigned(in));
   }
 
   private static Relation relation(ByteBuffer in) {
@@ -68,15 +74,19 @@ final class PgOutput {
     name(in); // The table.
     skip(in, 1); // The replica identity.
     List<String> columns = new ArrayList<>();
+    List<String> identity = new ArrayList<>();
     for (int left = in.getShort(); left > 0; left--) {
-      skip(in, 1); // Whether it is part of the key.
+      boolean identifies = (in.get() & 1) != 0;
       columns.add(name(in));
+      if (identifies) {
+        identity.add(columns.getLast());
+      }
       skip(in, 2 * Integer.BYTES); // The type and its modifier.
     }
-    return new Relation(oid, columns);
+    return new Relation(oid, columns, identity);
   }
 
-  private static RowChange rowChange(ByteBuffer in) {
+  private static RowChange rowChange(ByteBuffer in, boolean inserts) {
     long oid = unsigned(in);
     @Nullable Object[] before = null;
     @Nullable Object[] after = null;
@@ -87,7 +97,7 @@ final class PgOutput {
         before = tuple(in);
       }
     }
-    return new RowChange(oid, before, after);
+    return new RowChange(oid, before, after, inserts);
   }
 
   private static @Nullable Object[] tuple(ByteBuffer in) {

@@ -1,12 +1,17 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.sql.Database;
+import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -20,6 +25,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: postgres}. */
@@ -92,27 +99,70 @@ public final class PostgresSource implements Source {
     throw new InvalidInputException("correct the row in the database");
   }
 
+  /** A letter's own values may be old, so the rows are read as they are now. */
+  @Override
+  public List<@Nullable Change> recreate(Context context, List<Letter> letters)
+      throws InterruptedException {
+    Slots slots = new Slots(context, name);
+    Epoch epoch = slots.current();
+    if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
+      throw new UnavailableException("source " + name + " is not following its database");
+    }
+    int owner = context.configuration().owner();
+    List<ItemId> ids =
+        letters.stream().map(letter -> ItemId.of(requireNonNull(letter.item()))).toList();
+    Secrets secrets = new Secrets();
+    try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
+      MarkedRead read =
+          MarkedRead.of(connection, slots, epoch, () -> table(connection, epoch, owner), ids);
+      List<@Nullable Change> changes = new ArrayList<>();
+      ids.forEach(id -> changes.add(asNow(id, owner, read)));
+      return changes;
+    } catch (SQLException | TimeoutException e) {
+      throw new UnavailableException(
+          "cannot read the rows: " + secrets.redact(Activity.describe(e)));
+    }
+  }
+
+  private static @Nullable Change asNow(ItemId id, int owner, MarkedRead read) {
+    Table.Tuple row = read.rows().get(id);
+    if (row == null) {
+      return new Change.Delete(id, owner, read.mark());
+    }
+    return row.isUsable() ? new Change.Put(id, owner, read.mark(), row.fields()) : null;
+  }
+
   @Override
   public void resume(Context context) throws InterruptedException {
     Slots slots = new Slots(context, name);
     Epoch epoch = slots.current();
-    Epoch.Phase phase = epoch == null ? Epoch.Phase.VOID : epoch.phase();
-    if (epoch == null || (phase != Epoch.Phase.TRUNCATED && phase != Epoch.Phase.SWEEP_PAUSED)) {
+    if (epoch == null || epoch.phase() != Epoch.Phase.SWEEP_PAUSED) {
       throw new InvalidInputException("source " + name + " is not paused");
     }
-    Epoch.Phase next =
-        phase == Epoch.Phase.TRUNCATED ? Epoch.Phase.VOID : Epoch.Phase.SWEEP_APPROVED;
-    slots.update(epoch, now -> now.moved(phase, next, ""));
+    slots.update(epoch, now -> now.moved(Epoch.Phase.SWEEP_PAUSED, Epoch.Phase.SWEEP_APPROVED, ""));
   }
 
   @Override
   public void retire(Context context, Secrets secrets) throws SQLException, InterruptedException {
     try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
       new Slots(context, name).retire(connection);
+      FoldedFields.of(context.metadata(), name).delete();
     }
   }
 
   Catalog catalog(Connection connection) throws SQLException {
     return new Catalog(connection, mappings, publication, managesPublication);
+  }
+
+  /** A group's table. It fails unless a query shows what the epoch's log should have brought. */
+  Table table(Connection connection, Epoch epoch, int group) throws SQLException {
+    Catalog catalog = catalog(connection);
+    if (!catalog.problems().isEmpty()) {
+      throw new UnavailableException(catalog.problems().getFirst().what());
+    }
+    if (!epoch.origin().endsWith("/" + catalog.fingerprint())) {
+      throw new UnavailableException("the tables have changed, and a new snapshot is due");
+    }
+    return Table.feeding(group, catalog.tables());
   }
 }

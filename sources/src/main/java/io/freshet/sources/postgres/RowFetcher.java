@@ -6,11 +6,9 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
-import io.freshet.sources.support.Context;
 import io.freshet.staging.Staging;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,13 +38,11 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (connection == null || connection.isClosed()) {
       connection = session.connect();
     }
-    Set<Long> open = Watermark.openTransactions(connection);
-    Map<ItemId, Table.Tuple> rows = new HashMap<>();
+    Set<Long> open = table.openWriters(connection);
+    List<ItemId> ids = debts.stream().map(Staging.Debt::id).toList();
+    Map<ItemId, Table.Tuple> rows;
     try {
-      List<ItemId> ids = debts.stream().map(Staging.Debt::id).toList();
-      table
-          .read(connection, ids, session.epoch.snapshotVersion())
-          .forEach(row -> rows.put(row.id(), row));
+      rows = Table.byId(table.read(connection, ids, session.epoch.snapshotVersion()));
     } catch (SQLException e) {
       if (Database.isBadValue(e)) {
         throw new Endpoint.RefusedException(Activity.describe(e));
@@ -67,9 +63,6 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (row != null) {
       return new Change.Put(debt.id(), group, debt.version(), row.fields());
     }
-    if (debt.version().part(0) != session.epoch.number()) {
-      throw new UnavailableException("its row is gone, and the sweep decides what that means");
-    }
-    return Context.removal(session.context.configuration(), debt.id(), group, debt.version());
+    return new Change.Withdraw(debt.id(), group, debt.version(), debt.version());
   }
 }

@@ -10,14 +10,17 @@ import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Lag;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Staging;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.postgresql.PGConnection;
@@ -25,8 +28,8 @@ import org.postgresql.replication.PGReplicationStream;
 
 /** One connection to an epoch's slot, and the work that goes on beside it. */
 final class Session {
-  private static final Duration HEARTBEAT = Duration.ofSeconds(5);
-  private static final Duration PAUSE_POLL = Duration.ofMillis(500);
+  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+  private static final int HEARTBEATS_PER_LOOK = 3;
   private static final Duration FETCH_PATIENCE = Duration.ofSeconds(30);
 
   final Context context;
@@ -37,16 +40,23 @@ final class Session {
 
   private final Connector connector;
   private final String fingerprint;
-  private volatile boolean snapshotDone;
+  private final Continuity continuity;
+  private final Lag<Long> lag;
+  private final Semaphore phaseChanges = new Semaphore(0);
+  private volatile Epoch.Phase phase;
+  private volatile boolean outdated;
+  private volatile long firstHeartbeat = Long.MAX_VALUE;
 
-  Session(Connector connector, Catalog catalog, Epoch epoch) {
+  Session(Connector connector, Catalog catalog, Slots.Opened slot) {
     this.connector = connector;
-    this.epoch = epoch;
+    epoch = slot.epoch();
+    phase = epoch.phase();
+    continuity = new Continuity(epoch.trail(), slot.position(), slot.server());
+    lag = new Lag<>(connector.activity);
     context = connector.context;
     activity = connector.activity;
     tables = catalog.tables();
     fingerprint = catalog.fingerprint();
-    snapshotDone = epoch.phase() != Epoch.Phase.SNAPSHOT;
   }
 
   Connection connect() throws SQLException {
@@ -55,13 +65,31 @@ final class Session {
 
   Epoch update(UnaryOperator<Epoch> change) throws InterruptedException {
     Epoch updated = connector.slots.update(epoch, change);
-    snapshotDone = updated.phase() != Epoch.Phase.SNAPSHOT;
+    phase = updated.phase();
+    if (updated.phase() != Epoch.Phase.STREAM && phaseChanges.availablePermits() == 0) {
+      phaseChanges.release();
+    }
     return updated;
+  }
+
+  /** Waits until the epoch may have left {@link Epoch.Phase#STREAM}. */
+  void awaitOtherPhase() throws InterruptedException {
+    phaseChanges.acquire();
+  }
+
+  Table tableOf(int group) {
+    return Table.feeding(group, tables);
+  }
+
+  /** Staging has every commit before this position. */
+  void advance(long position) {
+    watermark.advance(position);
+    lag.pass(end -> end <= position);
   }
 
   /** Whether every row that staging holds for the tables is from this epoch, and so current. */
   boolean holdsOnlyThisEpoch() {
-    return snapshotDone;
+    return phase != Epoch.Phase.SNAPSHOT && phase != Epoch.Phase.VOID;
   }
 
   /**
@@ -78,17 +106,8 @@ final class Session {
     }
   }
 
-  /** Waits until the user has resumed the source. */
-  void pause(Epoch paused) throws InterruptedException {
-    activity.enter("paused", paused.note());
-    while (update(same -> same).phase() == paused.phase()) {
-      Thread.sleep(PAUSE_POLL);
-    }
-    activity.enter("starting", "");
-  }
-
-  /** Streams until something fails, or until a table is truncated. */
-  void run(Connection replication) throws SQLException, InterruptedException {
+  /** Streams until something fails, or the epoch is outdated. */
+  void run(Connection replication) throws SQLException, IOException, InterruptedException {
     // The driver sends its status only when a message comes, so an idle stream answers once a
     // heartbeat.
     Database.column(replication, "select set_config('wal_sender_timeout', '60s', false)");
@@ -102,33 +121,49 @@ final class Session {
             .withSlotOption("proto_version", 1)
             .withSlotOption("publication_names", connector.source.publication)
             .withSlotOption("messages", true)
-            .withStatusInterval(2, TimeUnit.SECONDS)
+            .withStatusInterval(500, TimeUnit.MILLISECONDS)
             .withAutomaticFlush(false)
             .start();
     int reader = driver.getBackendPID();
+    saveTrail(false);
     List<Running> helpers = startFetchers();
     helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, reader)));
     helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
-    try {
-      Table truncated = new LogReader(this).run(stream);
-      String note =
-          ("%s was truncated. Deletes are final, so nothing was removed, and no later change is"
-                  + " read. Load the table again, then resume the source: it takes a new snapshot."
-                  + " Until then the server keeps its log for the slot")
-              .formatted(truncated.name());
-      update(now -> now.in(Epoch.Phase.TRUNCATED, note));
+    try (LogReader log = new LogReader(this, continuity)) {
+      log.run(stream);
+    } catch (SQLException e) {
+      if (!outdated) {
+        throw e;
+      }
     } finally {
       watermark.end();
       connector.stop(helpers);
+      seal();
+    }
+  }
+
+  private Epoch saveTrail(boolean exact) throws InterruptedException {
+    return update(now -> now.readTo(watermark.acknowledged(), continuity.trail(exact)));
+  }
+
+  /** Records the very last commit read, which spares a snapshot if the server restarts now. */
+  private void seal() {
+    boolean interrupted = Thread.interrupted();
+    try {
+      saveTrail(epoch.trail().exact() || watermark.acknowledged() >= firstHeartbeat);
+    } catch (UnavailableException e) {
+      // The trail stays inexact, which is safe.
+    } catch (InterruptedException e) {
+      interrupted = true;
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 
   private List<Running> startFetchers() {
     List<Running> started = new ArrayList<>();
     for (Table table : tables) {
-      if (table.group().link() != null) {
-        continue;
-      }
       Endpoint<Staging.Debt, Change> rows =
           new Endpoint<>(
               table.name(), new RowFetcher(this, table), RowFetcher.LIMITS, Budget.UNLIMITED);
@@ -146,26 +181,34 @@ final class Session {
   }
 
   /**
-   * Writes a heartbeat, so that the slot advances while the mapped tables are idle. It also ends
-   * the session over what the stream itself would pass in silence: a dead link, a table that was
-   * replaced or rewritten, or one that left the publication.
+   * Writes a heartbeat, which shows the lag, and advances the slot while the tables are idle. It
+   * also ends the session over what the stream itself would pass in silence: a dead link, a table
+   * that was replaced or rewritten, or one that left the publication.
    */
   private void watch(Connection replication, int reader) throws SQLException, InterruptedException {
     try (Connection connection = connect()) {
-      while (update(now -> now.acknowledgedTo(watermark.acknowledged())).phase() != Epoch.Phase.VOID
-          && holdsSlot(connection, reader)
-          && isUnchanged(connector.catalog(connection))) {
-        Watermark.mark(connection);
+      for (int beat = 0; beat % HEARTBEATS_PER_LOOK > 0 || isSound(connection, reader); beat++) {
+        long now = System.nanoTime();
+        long end = Watermark.mark(connection);
+        firstHeartbeat = Math.min(firstHeartbeat, end);
+        lag.logEndsAt(end, now);
+        lag.pass(noted -> noted <= watermark.acknowledged());
         Thread.sleep(HEARTBEAT);
       }
+      outdated = true;
     } catch (SQLException e) {
       activity.problem(e);
     }
     Database.abort(replication);
   }
 
-  private boolean isUnchanged(Catalog catalog) {
-    return !catalog.logHasGaps() && catalog.fingerprint().equals(fingerprint);
+  private boolean isSound(Connection connection, int reader)
+      throws SQLException, InterruptedException {
+    if (saveTrail(false).phase() == Epoch.Phase.VOID || !holdsSlot(connection, reader)) {
+      return false;
+    }
+    Catalog catalog = connector.catalog(connection);
+    return catalog.isSound() && catalog.fingerprint().equals(fingerprint);
   }
 
   private boolean holdsSlot(Connection connection, int reader) throws SQLException {

@@ -43,18 +43,18 @@ final class SlotFence {
     return mark;
   }
 
-  /** Waits until queries see every commit that is in the log by now. */
-  void awaitTable() throws SQLException, InterruptedException, TimeoutException {
-    Set<Long> open = Watermark.openTransactions(connection);
+  /** Waits until queries see every commit to the table that is in the log by now. */
+  void awaitTable(Table table) throws SQLException, InterruptedException, TimeoutException {
+    Set<Long> open = table.openWriters(connection);
     while (!open.isEmpty()) {
       pause("transaction " + Collections.min(open) + " has not ended");
-      open.retainAll(Watermark.openTransactions(connection));
+      open.retainAll(table.openWriters(connection));
     }
   }
 
   private void pause(String why) throws InterruptedException, TimeoutException {
     if (System.nanoTime() - deadline > 0) {
-      throw new TimeoutException("a difference cannot be confirmed, since " + why);
+      throw new TimeoutException("the table cannot be read in step with its log, since " + why);
     }
     backoff.sleep();
   }

@@ -14,6 +14,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
@@ -23,11 +26,29 @@ import org.slf4j.LoggerFactory;
 /**
  * A source's epochs in the control group, and their slots on the server. A slot's name holds its
  * epoch, so a node with an old epoch cannot read from a new slot.
+ *
+ * <p>A new epoch starts with a copy of the last one's slot, if that is whole. So the stream goes on
+ * at once, and no stated delete or insert falls between the two.
  */
 final class Slots {
   private static final Logger LOG = LoggerFactory.getLogger(Slots.class);
-  private static final String SLOT_IS_WHOLE =
-      "select wal_status is distinct from 'lost' from pg_replication_slots where slot_name = ?";
+  private static final String WHOLE_SLOTS =
+      """
+      select slot_name, confirmed_flush_lsn from pg_replication_slots
+      where starts_with(slot_name, ?) and database = current_database()
+        and wal_status is distinct from 'lost' and confirmed_flush_lsn is not null
+      """;
+
+  private static final String ROOM_FOR_A_SLOT =
+      "select count(*) < current_setting('max_replication_slots')::int from pg_replication_slots";
+
+  /**
+   * An epoch that is ready to be read.
+   *
+   * @param position its slot's confirmed one
+   * @param server when the server started
+   */
+  record Opened(Epoch epoch, long position, String server) {}
 
   private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
@@ -77,7 +98,7 @@ final class Slots {
   }
 
   /** The epoch to read in: the stored one if its slot has missed nothing, or else a new one. */
-  Epoch open(Connection replication, String fingerprint, Activity activity)
+  Opened open(Connection replication, String fingerprint, Activity activity)
       throws SQLException, InterruptedException {
     List<String> system =
         Database.query(
@@ -86,25 +107,40 @@ final class Slots {
                 row -> List.of(row.getString(1), row.getString(2), row.getString(3)))
             .getFirst();
     String origin = system.get(0) + "/" + system.get(1) + "/" + fingerprint;
+    String server = Database.column(replication, "select pg_postmaster_start_time()").getFirst();
     Epoch epoch = current();
+    if (epoch != null && epoch.start() > 0) {
+      release(replication, name(epoch));
+      // Its last reader may have recorded more on its way out.
+      epoch = current();
+    }
+    Long slotAt = epoch == null ? null : wholeSlots(replication).get(epoch.number());
     String flaw;
     if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
-      flaw = "it has no slot";
-    } else if (epoch.phase() == Epoch.Phase.TRUNCATED) {
-      return epoch;
+      flaw = "it has no current one";
     } else if (!epoch.origin().equals(origin)) {
-      flaw = "the server, the tables or their mapping changed";
-    } else if (position(system.get(2)) < epoch.acknowledged()) {
+      flaw = "the server, the tables, their publication or their mapping changed";
+    } else if (position(system.get(2)) < Math.max(epoch.acknowledged(), epoch.trail().commit())) {
       flaw = "the server was restored to an earlier time";
-    } else if (!Database.column(replication, SLOT_IS_WHOLE, name(epoch)).contains("t")) {
+    } else if (slotAt == null) {
       flaw = "its slot was lost";
+    } else if (epoch.trail().exact() && slotAt > epoch.acknowledged()) {
+      flaw = "another program has moved its slot";
+    } else if (!epoch.trail().exact() && !epoch.trail().server().equals(server)) {
+      flaw = "the server restarted while no connector knew how far it had read";
     } else {
-      release(replication, name(epoch));
-      return epoch;
+      return new Opened(epoch, slotAt, server);
     }
     LOG.info("source {} takes a snapshot, since {}", source, flaw);
-    activity.enter("starting", "creating a slot, which waits for the open transactions to end");
-    return begin(replication, origin);
+    activity.enter("starting", "");
+    Epoch next = begin(replication, origin, activity);
+    return new Opened(next, next.acknowledged(), server);
+  }
+
+  /** Gives up an epoch with its slot, which cannot be read any further. */
+  void abandon(Connection connection, Epoch epoch) throws SQLException, InterruptedException {
+    update(epoch, Epoch::voided);
+    dropBefore(connection, epoch.number() + 1);
   }
 
   /** Goes well past a rival's version, since the rows that follow may hold somewhat higher ones. */
@@ -119,19 +155,64 @@ final class Slots {
     stored.delete();
   }
 
-  private Epoch begin(Connection replication, String origin)
+  private Epoch begin(Connection replication, String origin, Activity activity)
       throws SQLException, InterruptedException {
     long number = lastEpoch.update(last -> last == null ? 1 : last + 1);
     Epoch unborn = Epoch.unborn(number, origin, current());
     stored.update(old -> old != null && old.number() > number ? old : unborn);
+    boolean copied = copyLastSlot(replication, unborn);
     dropBefore(replication, number);
-    String start =
-        Database.column(
-                replication,
-                "select lsn from pg_create_logical_replication_slot(?, 'pgoutput')",
-                name(unborn))
-            .getFirst();
-    return update(unborn, epoch -> epoch.startedAt(position(start)));
+    if (!copied) {
+      activity.enter("starting", "creating a slot, which waits for the open transactions to end");
+      Database.column(
+          replication, "select pg_create_logical_replication_slot(?, 'pgoutput')", name(unborn));
+    }
+    Long slotAt = wholeSlots(replication).get(number);
+    if (slotAt == null) {
+      throw new UnavailableException("the new slot was lost at once");
+    }
+    // No reader of an earlier epoch is left, so none has staged a commit past this mark.
+    long start = copied ? Watermark.mark(replication) : slotAt;
+    return update(unborn, epoch -> epoch.startedAt(start, slotAt));
+  }
+
+  /** A slot from before the epochs that it remembers would give old changes new versions. */
+  private boolean copyLastSlot(Connection replication, Epoch unborn) throws SQLException {
+    Long last = wholeSlots(replication).lowerKey(unborn.number());
+    if (last == null
+        || unborn.earlier().isEmpty()
+        || last < unborn.earlier().getFirst().number()
+        || Database.column(replication, ROOM_FOR_A_SLOT).contains("f")) {
+      return false;
+    }
+    release(replication, prefix + last);
+    Database.column(
+        replication,
+        "select pg_copy_logical_replication_slot(?::name, ?::name, false)",
+        prefix + last,
+        name(unborn));
+    return true;
+  }
+
+  /** By epoch, the confirmed positions of the source's slots that can be read. */
+  private NavigableMap<Long, Long> wholeSlots(Connection connection) throws SQLException {
+    NavigableMap<Long, Long> slots = new TreeMap<>();
+    for (Map.Entry<String, String> slot :
+        Database.query(
+            connection,
+            WHOLE_SLOTS,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            prefix)) {
+      Long epoch = epochOf(slot.getKey());
+      if (epoch != null) {
+        slots.put(epoch, position(slot.getValue()));
+      }
+    }
+    return slots;
+  }
+
+  private @Nullable Long epochOf(String slot) {
+    return Longs.tryParse(slot.substring(prefix.length()));
   }
 
   private void dropBefore(Connection connection, long number) throws SQLException {
@@ -140,7 +221,7 @@ final class Slots {
             connection,
             "select slot_name from pg_replication_slots where starts_with(slot_name, ?)",
             prefix)) {
-      Long epoch = Longs.tryParse(slot.substring(prefix.length()));
+      Long epoch = epochOf(slot);
       if (epoch != null && epoch < number) {
         release(connection, slot);
         Database.column(

@@ -10,20 +10,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Copies the tables as bulk work, in short queries that resume after a crash, and then sweeps away
- * what earlier epochs left.
+ * what earlier epochs left. It sweeps again after each truncation.
  */
 final class Snapshot {
   private static final int FIRST_CHUNK = 100;
   private static final int LARGEST_CHUNK = 4000;
   private static final long CHUNK_CHARS = 2 << 20;
   private static final long CHECKPOINT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration PAUSE_POLL = Duration.ofMillis(500);
+  private static final long SHORTEST_SWEEP_GAP_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Session session;
   private final Sink sink;
+  private long nextSweepAt = System.nanoTime();
 
   Snapshot(Session session) {
     this.session = session;
@@ -36,28 +40,45 @@ final class Snapshot {
       switch (epoch.phase()) {
         case SNAPSHOT -> {
           copyTables(epoch.cursor());
-          session.update(now -> now.moved(Epoch.Phase.SNAPSHOT, Epoch.Phase.SWEEP, now.note()));
+          session.update(now -> now.moved(Epoch.Phase.SNAPSHOT, afterSnapshot(now), ""));
         }
-        case SWEEP, SWEEP_APPROVED -> sweep(epoch.phase());
-        case SWEEP_PAUSED -> session.pause(epoch);
+        case SWEEP, SWEEP_APPROVED -> {
+          session.activity.enter("snapshot", "looking for rows that are gone");
+          sweep(epoch);
+        }
+        case SWEEP_PAUSED -> {
+          session.activity.enter("paused", epoch.note());
+          if (System.nanoTime() - nextSweepAt > 0) {
+            sweep(epoch);
+          } else {
+            Thread.sleep(PAUSE_POLL);
+          }
+        }
         case STREAM -> {
           session.activity.enter("running", "");
-          return;
+          session.awaitOtherPhase();
         }
-        case VOID, TRUNCATED -> {
+        case VOID -> {
           return;
         }
       }
     }
   }
 
+  /** Nothing is older than a cluster's first snapshot. */
+  private static Epoch.Phase afterSnapshot(Epoch epoch) {
+    return epoch.number() == 1 && epoch.truncations().isEmpty()
+        ? Epoch.Phase.STREAM
+        : Epoch.Phase.SWEEP;
+  }
+
   private void copyTables(Epoch.Cursor from) throws SQLException, InterruptedException {
     try (Connection connection = session.connect()) {
-      awaitOpenTransactions(connection);
       List<Integer> done = new ArrayList<>(from.done());
       String after = from.after();
       for (Table table : session.tables) {
         if (!done.contains(table.group().id())) {
+          awaitOpenWriters(connection, table);
           copy(connection, table, new Epoch.Cursor(List.copyOf(done), after));
           done.add(table.group().id());
           after = null;
@@ -67,16 +88,18 @@ final class Snapshot {
     }
   }
 
-  /** One that committed just before the slot's start is not in the stream, and may not show yet. */
-  private void awaitOpenTransactions(Connection connection)
+  /**
+   * One that committed just before the epoch's start may not show yet, and would lose to its row.
+   */
+  private void awaitOpenWriters(Connection connection, Table table)
       throws SQLException, InterruptedException {
     Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(500));
-    Set<Long> open = Watermark.openTransactions(connection);
+    Set<Long> open = table.openWriters(connection);
     while (!open.isEmpty()) {
       session.activity.enter(
           "snapshot", "waiting for transaction " + Collections.min(open) + " to end");
       backoff.sleep();
-      open.retainAll(Watermark.openTransactions(connection));
+      open.retainAll(table.openWriters(connection));
     }
   }
 
@@ -120,15 +143,16 @@ final class Snapshot {
     return chars;
   }
 
-  private void sweep(Epoch.Phase phase) throws InterruptedException {
-    session.activity.enter("snapshot", "looking for rows that were deleted meanwhile");
-    Sweep sweep = new Sweep(session);
-    String doubt = phase == Epoch.Phase.SWEEP ? sweep.doubt() : null;
-    if (doubt != null) {
-      session.update(epoch -> epoch.moved(phase, Epoch.Phase.SWEEP_PAUSED, doubt));
-    } else {
-      sweep.run();
-      session.update(epoch -> epoch.moved(phase, Epoch.Phase.STREAM, ""));
-    }
+  /** While it is paused it looks again now and then, since the rows may have come back. */
+  private void sweep(Epoch epoch) throws InterruptedException {
+    long began = System.nanoTime();
+    String question = new Sweep(session, epoch).run();
+    nextSweepAt =
+        System.nanoTime() + Math.max(SHORTEST_SWEEP_GAP_NANOS, 10 * (System.nanoTime() - began));
+    Epoch.Phase next = question == null ? Epoch.Phase.STREAM : Epoch.Phase.SWEEP_PAUSED;
+    session.update(now ->
+        now.truncations().equals(epoch.truncations())
+            ? now.moved(epoch.phase(), next, Objects.requireNonNullElse(question, ""))
+            : now);
   }
 }

@@ -3,6 +3,7 @@ package io.freshet.sources.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -10,6 +11,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.model.json.Json;
 import io.freshet.sources.sql.Database;
@@ -22,8 +24,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -39,19 +45,41 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
   /** Stands for a large value that the log left out because it is unchanged. */
   static final Object UNCHANGED = Fields.Marker.KEEP;
 
-  /**
-   * @param identity tells this column from one of the same name that replaced it
-   */
-  record Column(String name, String quoted, SqlText.Shape shape, String identity) {}
+  /** The log delivers a commit before it shows, and while it waits for a synchronous standby. */
+  private static final String OPEN_WRITERS =
+      """
+      with recursive tree as (select inhrelid from pg_inherits where inhparent = ?::oid
+          union select i.inhrelid from pg_inherits i join tree on i.inhparent = tree.inhrelid),
+        locks as materialized (select * from pg_locks where granted)
+      select transactionid from locks where locktype = 'transactionid' and virtualtransaction in (
+        select virtualtransaction from locks where mode not in ('AccessShareLock', 'RowShareLock')
+          and database = (select oid from pg_database where datname = current_database())
+          and (relation = ?::oid or relation in (select inhrelid from tree)))
+      """;
 
   /**
    * A row's mapped columns: each is its text, null, or {@link #UNCHANGED}.
    *
    * @param place names the row within its epoch
+   * @param isCreation whether the log says that the id had no row before
    */
-  record Tuple(Table table, Version place, @Nullable Object[] values) implements Event {
+  record Tuple(Table table, Version place, @Nullable Object[] values, boolean isCreation)
+      implements Event {
+    Tuple asCreation() {
+      return new Tuple(table, place, values, table.mapping().owns());
+    }
+
+    boolean isUsable() {
+      try {
+        var _ = fields();
+        return true;
+      } catch (InvalidInputException e) {
+        return false;
+      }
+    }
+
     @Nullable String idText() {
-      return values[0] instanceof String text ? text : null;
+      return values[0] instanceof String text ? table.columns().getFirst().id(text) : null;
     }
 
     ItemId id() {
@@ -73,13 +101,13 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
         FieldSpec field = group.fields().get(i - 1);
         fields[field.id()] =
             values[i] instanceof String text
-                ? SqlText.read(text, table.columns().get(i).shape(), field)
+                ? table.columns().get(i).read(text, field, group)
                 : values[i];
       }
       return FieldsReader.encode(fields);
     }
 
-    /** Hands the row to a sink as a put or an amendment, or as a dead letter. */
+    /** Hands the row to a sink as a put, a creation or an amendment, or as a dead letter. */
     void stage(Sink sink, Version version, Version ifIncomplete) throws InterruptedException {
       int group = table.group().id();
       ItemId id = null;
@@ -89,7 +117,9 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
         change =
             isPartial()
                 ? new Change.Amend(id, group, ifIncomplete, fields())
-                : new Change.Put(id, group, version, fields());
+                : isCreation
+                    ? new Change.Create(id, group, version, fields())
+                    : new Change.Put(id, group, version, fields());
       } catch (InvalidInputException e) {
         String reason = table.mapping().table() + ": " + e.getMessage();
         sink.reject(this, new Rejection(id, group, id == null ? null : ifIncomplete, reason));
@@ -131,19 +161,51 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
     return mapping.group();
   }
 
+  /** Whether a cell of its group holds a takedown. */
+  boolean hides(Cell cell) {
+    return cell.fields() != null && group().hides(Conversions.convert(group(), cell.fields()));
+  }
+
+  static Table feeding(int group, List<Table> tables) {
+    return tables.stream().filter(table -> table.group().id() == group).findFirst().orElseThrow();
+  }
+
+  static Map<ItemId, Tuple> byId(List<Tuple> rows) {
+    Map<ItemId, Tuple> byId = new LinkedHashMap<>();
+    for (Tuple row : rows) {
+      try {
+        byId.put(row.id(), row);
+      } catch (InvalidInputException unusable) {
+        // No item can have this id, so staging holds nothing stale under it.
+      }
+    }
+    return byId;
+  }
+
   /** The next rows in the order of the id column. */
   List<Tuple> readAfter(Connection connection, @Nullable String id, int limit, Version place)
       throws SQLException {
     String key = columns.getFirst().quoted();
+    String above = key + " " + columns.getFirst().operator(">") + " ?";
     String tail = " order by " + key + " limit " + limit;
     return id == null
         ? select(connection, key + " is not null" + tail, place)
-        : select(connection, key + " > ?" + tail, place, id);
+        : select(connection, above + tail, place, id);
   }
 
   List<Tuple> read(Connection connection, Collection<ItemId> ids, Version place)
       throws SQLException {
-    return select(connection, columns.getFirst().quoted() + " = any(?)", place, SqlText.array(ids));
+    Column key = columns.getFirst();
+    String among = key.quoted() + " " + key.operator("=") + " any(?)";
+    return select(connection, among, place, SqlText.array(ids));
+  }
+
+  /** The transactions that have written to the table or a partition, and do not show yet. */
+  Set<Long> openWriters(Connection connection) throws SQLException {
+    String table = Long.toString(oid);
+    return new HashSet<>(
+        Database.query(
+            connection, OPEN_WRITERS, row -> Long.parseLong(row.getString(1)), table, table));
   }
 
   private List<Tuple> select(
@@ -159,6 +221,6 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
     for (int i = 0; i < values.length; i++) {
       values[i] = row.getString(i + 1);
     }
-    return new Tuple(this, place, values);
+    return new Tuple(this, place, values, false);
   }
 }

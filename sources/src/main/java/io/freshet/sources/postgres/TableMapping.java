@@ -1,20 +1,30 @@
 package io.freshet.sources.postgres;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.support.Settings;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
  * One table of a source, and the group that it feeds.
  *
  * @param table as in SQL, with or without its schema
+ * @param owns whether the group is the owner
  * @param columns the column of each of the group's fields, in their order
+ * @param links the link of each linked group in the configuration
  */
-record TableMapping(String table, GroupSpec group, String idColumn, List<String> columns) {
+record TableMapping(
+    String table,
+    GroupSpec group,
+    boolean owns,
+    String idColumn,
+    List<String> columns,
+    List<FieldRef> links) {
   static TableMapping read(Setting entry, Configuration configuration) {
     entry.allowOnly("table", "group", "id", "columns");
     GroupSpec group = Settings.writtenGroup(entry.get("group"), configuration);
@@ -28,7 +38,9 @@ record TableMapping(String table, GroupSpec group, String idColumn, List<String>
     return new TableMapping(
         entry.get("table").text(),
         group,
+        group.id() == configuration.owner(),
         Settings.text(entry.get("id"), "id"),
-        Stream.of(fields).map(field -> Settings.text(columns.get(field), field)).toList());
+        Stream.of(fields).map(field -> Settings.text(columns.get(field), field)).toList(),
+        configuration.groups().stream().map(GroupSpec::link).filter(Objects::nonNull).toList());
   }
 }

@@ -3,8 +3,6 @@ package io.freshet.sources.postgres;
 import io.freshet.sources.sql.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashSet;
-import java.util.Set;
 
 /** How far staging has acknowledged the change log, and the way to wait for it. */
 final class Watermark {
@@ -47,17 +45,5 @@ final class Watermark {
         wait();
       }
     }
-  }
-
-  /**
-   * The transactions whose changes no query sees yet. The log delivers a commit before it shows,
-   * and for as long as it waits for a synchronous standby.
-   */
-  static Set<Long> openTransactions(Connection connection) throws SQLException {
-    return new HashSet<>(
-        Database.query(
-            connection,
-            "select transactionid from pg_locks where locktype = 'transactionid' and granted",
-            row -> Long.parseLong(row.getString(1))));
   }
 }

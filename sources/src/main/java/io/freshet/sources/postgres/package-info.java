@@ -2,12 +2,14 @@
  * The PostgreSQL connector, on logical replication with {@code pgoutput}.
  *
  * <p>A change's version is (epoch, its transaction's commit position, its ordinal there), so
- * versions follow commit order. An epoch is the life of one replication slot.
+ * versions follow commit order. An epoch is one snapshot and the log that follows it.
  *
  * <p>The snapshot runs beside the stream, in short queries. Its rows all get the version of the
- * slot's start, and are written only once the stream has passed the moment at which they were read.
- * By then a row that changed since the start has a higher version in staging, so a snapshot row is
- * either exactly as it was at the start, or loses.
+ * epoch's start, and are written only once the stream has passed the moment at which they were
+ * read. By then a row that changed since the start has a higher version in staging, so a snapshot
+ * row is either exactly as it was at the start, or loses.
+ *
+ * <p>Only a DELETE in the log deletes. A row that is merely found to be gone is withdrawn.
  *
  * <p>One thread reads the log, one takes the snapshot, and virtual threads keep watch and read
  * single rows again. Each has its own connection.

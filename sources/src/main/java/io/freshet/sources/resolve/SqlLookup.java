@@ -109,7 +109,7 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
       int column = row.findColumn(field.name());
       String text = row.getString(column);
       if (text != null) {
-        SqlText.Shape shape = SqlText.Shape.of(row.getMetaData().getColumnTypeName(column));
+        SqlText.Shape shape = SqlText.Shape.of(row.getMetaData(), column);
         values[field.id()] = SqlText.read(text, shape, field);
       }
     }

@@ -102,8 +102,9 @@ public final class Database {
         requireNonNull(
             new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
     // The text of a value must depend neither on the node's time zone nor on the server's rounding.
+    // Compiling a query of the catalog would take longer than running it.
     try (Statement statement = connection.createStatement()) {
-      statement.execute("set timezone = 'UTC'; set extra_float_digits = 1");
+      statement.execute("set timezone = 'UTC'; set extra_float_digits = 1; set jit = off");
     } catch (SQLException e) {
       abort(connection);
       throw e;

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,7 @@ public final class Activity {
   private static final Logger LOG = LoggerFactory.getLogger(Activity.class);
   private static final long PROBLEM_SHOWN_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long LOG_GAP_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration PROMISED_FRESHNESS = Duration.ofSeconds(5);
   private static final int MAX_DETAIL_CHARS = 1000;
 
   /** As {@code SourceStatus} has them. */
@@ -30,6 +32,8 @@ public final class Activity {
   private final Counter changes;
   private final Counter problems;
   private State state = new State("starting", "");
+  private boolean needsProof;
+  private @Nullable Long currentAsOfNanos;
   private String problem = "";
   private long problemAt = System.nanoTime() - PROBLEM_SHOWN_NANOS;
   private long loggedAt = System.nanoTime() - LOG_GAP_NANOS;
@@ -88,7 +92,28 @@ public final class Activity {
 
   public synchronized State state() {
     boolean recent = System.nanoTime() - problemAt < PROBLEM_SHOWN_NANOS;
-    return recent && !state.name().equals("paused") ? new State("retrying", problem) : state;
+    if (recent && !state.name().equals("paused")) {
+      return new State("retrying", problem);
+    }
+    if (!needsProof || !state.name().equals("running")) {
+      return state;
+    }
+    if (currentAsOfNanos == null) {
+      return new State("starting", "reading the changes that were made meanwhile");
+    }
+    Duration lag = Duration.ofNanos(System.nanoTime() - currentAsOfNanos);
+    return lag.compareTo(PROMISED_FRESHNESS) > 0
+        ? new State("behind", "changes of the last " + lag.toSeconds() + " s may not be staged yet")
+        : state;
+  }
+
+  /** From now on it shows as running only while a {@link Lag} proves it current. */
+  synchronized void requireProof() {
+    needsProof = true;
+  }
+
+  synchronized void currentAsOf(long nanos) {
+    currentAsOfNanos = nanos;
   }
 
   /** Whether TLS failed because no trusted authority had signed the server's certificate. */

@@ -12,16 +12,19 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * The cluster as a source sees it, under one configuration.
  *
  * @param writer stages live changes, with their quick lookups, and wakes the resolvers
+ * @param scratch a folder on the node's disk, for files that need not outlive it
  */
 public record Context(
     Configuration configuration,
@@ -30,7 +33,8 @@ public record Context(
     Staging staging,
     Metadata metadata,
     Writer writer,
-    WakeUps wakeUps) {
+    WakeUps wakeUps,
+    Supplier<Path> scratch) {
 
   /** Writes as {@link Staging#write} does. */
   public interface Writer {

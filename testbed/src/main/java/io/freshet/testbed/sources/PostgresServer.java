@@ -149,6 +149,17 @@ public final class PostgresServer implements AutoCloseable {
     process.kill();
   }
 
+  /** Copies the data of a server that is not running, as a snapshot of its disk would. */
+  public void snapshotDisk() throws IOException {
+    process.run(new ProcessBuilder("cp", "-a", "data", "snapshot"));
+  }
+
+  /** Puts that copy back in place, while the server is not running. */
+  public void restoreDisk() throws IOException {
+    process.run(new ProcessBuilder("mv", "data", "undone"));
+    process.run(new ProcessBuilder("mv", "snapshot", "data"));
+  }
+
   /** Starts the server on the data it has, after a kill. */
   public void restart() throws IOException {
     ProcessBuilder command = command("postgres", "-D", "data", "-p", Integer.toString(port));

@@ -45,7 +45,7 @@ class ParentSourcesTest {
     postgres = PostgresServer.start("fsync=off");
     postgres.execute(
         "postgres",
-        "create table creators (id text primary key, state text); alter table creators replica identity full; insert into creators values ('table', 'ok')");
+        "create table creators (id text primary key, state text); insert into creators values ('table', 'ok')");
     kafka = new KafkaBroker();
     kafka.createTopic("creators", 1);
     service =
@@ -97,7 +97,7 @@ class ParentSourcesTest {
   }
 
   @Test
-  void aTableBansAndItsAuditFindsALiftingThatWasNeverSent() {
+  void aTableBansAndOnlyTheUserLiftsABanWhoseRowLeftWithNoEvent() {
     postgres.execute("postgres", "update creators set state = 'banned'");
     expectVisible("table", 0);
 
@@ -110,6 +110,11 @@ class ParentSourcesTest {
         alter publication freshet_db set (publish = 'insert, update, delete, truncate');
         commit\
         """);
+    eventually(
+        () -> assertThat(node.get("/v1/status").body()).contains("db is paused: 1 takedowns"));
+    expectVisible("table", 0);
+
+    assertThat(node.command("sources", "resume", "db").err()).isEmpty();
     expectVisible("table", ITEMS);
   }
 

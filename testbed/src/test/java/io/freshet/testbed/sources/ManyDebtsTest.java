@@ -18,6 +18,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.WakeUps;
 import io.freshet.staging.Origin;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -103,7 +104,8 @@ class ManyDebtsTest {
                 staging,
                 new MemoryMetadata(),
                 staging::write,
-                new WakeUps()),
+                new WakeUps(),
+                () -> Path.of("unused")),
             new Resolver.Scope(group, 0, Resolver.Lane.LIVE),
             payer,
             new Activity("catalog", "lookup", new SimpleMeterRegistry()));

@@ -22,19 +22,6 @@ class PostgresAuditTest extends PostgresFixture {
     startStreaming();
   }
 
-  /** No other session ever sees the publication changed, and the log's reader skips the changes. */
-  private void withNoEvent(String statements) {
-    sql(
-        """
-        begin;
-        alter publication freshet_db set (publish = '');
-        %s;
-        alter publication freshet_db set (publish = 'insert, update, delete, truncate');
-        commit
-        """
-            .formatted(statements));
-  }
-
   private List<String> auditOnce() {
     List<String> missed = new ArrayList<>();
     String cursor = null;
@@ -65,7 +52,7 @@ class PostgresAuditTest extends PostgresFixture {
 
     expectTitle("v1", "changed");
     rig.expect("v2", "catalog", "{}");
-    rig.expect("v3", "catalog", "deleted");
+    expectWithdrawn("v3");
     expectTitle("new", "added");
     Rig.eventually(() -> assertThat(progress().repaired()).isEqualTo(4));
 
@@ -153,31 +140,29 @@ class PostgresAuditTest extends PostgresFixture {
   }
 
   @Test
-  void theItemsOfAPartitionedTableAreDeletedOnlyWhenTheAuditIsAskedFor() {
-    sql(
-        """
-        drop table videos;
-        create table videos (id text primary key, name text, body text) partition by list (id);
-        create table few partition of videos for values in ('v1', 'v2');
-        create table rest partition of videos default\
-        """);
+  void anItemThatTheAuditWithdrewIsServedOnceItsRowIsBack() {
     sql(ROWS);
-    start(5000);
-    withNoEvent("delete from few");
+    start(0);
+    withNoEvent("delete from videos where id = 'v1'");
+    assertThat(auditOnce()).containsExactly("v1");
+    expectWithdrawn("v1");
+    assertThat(auditOnce()).isEmpty();
 
-    Rig.eventually(() -> assertThat(progress().unchecked()).isGreaterThanOrEqualTo(4));
+    withNoEvent("insert into videos values ('v1', 'title 1')");
+    assertThat(auditOnce()).containsExactly("v1");
     expectTitle("v1", "title 1");
-    assertThat(auditOnce()).containsExactlyInAnyOrder("v1", "v2");
-    assertThat(rig.shown("v1", "catalog")).isEqualTo("deleted");
   }
 
   @Test
-  void aTableThatLostMostOfItsRowsNeedsApprovalBeforeAnyIsDeleted() {
+  void aTableThatLostMostOfItsRowsIsCopiedAgainAndNothingIsDeleted() {
     sql(ROWS);
-    start(5000);
+    start(20);
     withNoEvent("delete from videos where id <> 'v1'");
 
-    rig.expectState("db", "paused", "299 of the 300 items");
+    for (int n = 2; n <= 300; n++) {
+      expectWithdrawn("v" + n);
+    }
+    Rig.eventually(() -> assertThat(epochOf("v1")).isEqualTo(2));
     assertThat(rig.applied).noneMatch(change -> change instanceof Change.Delete);
   }
 }

@@ -121,6 +121,43 @@ abstract class PostgresFixture {
     return connection;
   }
 
+  /** The connector's own checks and the log's reader both miss what these statements change. */
+  void withNoEvent(String statements) {
+    sql(
+        """
+        begin;
+        update pg_publication_rel set prrelid = 'other'::regclass;
+        %s;
+        update pg_publication_rel set prrelid = 'videos'::regclass;
+        commit
+        """
+            .formatted(statements));
+  }
+
+  /** The audit would repair what the connector lost. */
+  void startWithoutAudit(String yaml) {
+    rig.node.apply(yaml.replace("type: postgres", "type: postgres\n    audit_per_second: 0"));
+    startStreaming();
+  }
+
+  /** With a table of verdicts, whose group hides an item that is banned. */
+  String yamlWithVerdicts() {
+    sql("create table verdicts (id text primary key, state text)");
+    return yaml()
+            .replace(
+                "sources:",
+                "  verdict: {fields: {state: keyword}, hide_when: {state: [banned]}}\nsources:")
+        + "      - {table: verdicts, group: verdict}\n";
+  }
+
+  void expectWithdrawn(String id) {
+    rig.expect(id, "catalog", "withdrawn");
+  }
+
+  long epochOf(String id) {
+    return rig.cell(id, "catalog").version().part(0);
+  }
+
   void loseSlot() {
     rig.stop();
     sql(

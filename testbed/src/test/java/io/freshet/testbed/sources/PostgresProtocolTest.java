@@ -17,7 +17,7 @@ class PostgresProtocolTest extends PostgresFixture {
   @Test
   void changesThatThePublicationLeftOutForAWhileAreNotLost() {
     sql("insert into videos values ('a', 'old')");
-    startWithoutAudit();
+    startWithoutAudit(yaml());
 
     sql("alter publication freshet_db set (publish = 'insert')");
     sql("update videos set name = 'new'");
@@ -30,7 +30,7 @@ class PostgresProtocolTest extends PostgresFixture {
   @Test
   void changesToATableThatWasUnloggedForAWhileAreNotLost() {
     sql("insert into videos values ('a', 'old'); create publication freshet_db for all tables");
-    startWithoutAudit();
+    startWithoutAudit(yaml());
 
     sql("alter table videos set unlogged");
     sql("update videos set name = 'new'");
@@ -38,27 +38,6 @@ class PostgresProtocolTest extends PostgresFixture {
     sql("alter table videos set logged");
 
     expectTitle("a", "new");
-  }
-
-  @Test
-  void slotLostDuringAPauseDoesNotApproveTheSweepOfADetachedPartition() {
-    sql(
-        """
-        drop table videos;
-        create table videos (id text primary key, name text, body text) partition by range (id);
-        create table low partition of videos for values from ('a') to ('b');
-        create table rest partition of videos default;
-        insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')
-        """);
-    startWithoutAudit();
-    sql("alter table videos detach partition low");
-    rig.expectState("db", "paused", "A partition was");
-
-    loseSlot();
-    rig.start();
-
-    Rig.eventually(() -> assertThat(rig.status("db").state()).isIn("paused", "running"));
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'old'}");
   }
 
   @Test
@@ -100,12 +79,6 @@ class PostgresProtocolTest extends PostgresFixture {
     Tasks.sleep(PAST_THE_STATUS_INTERVAL);
     catchUp();
     assertThat(sender()).isEqualTo(sender);
-  }
-
-  /** The audit would repair what the connector lost. */
-  private void startWithoutAudit() {
-    rig.node.apply(yaml().replace("type: postgres", "type: postgres\n    audit_per_second: 0"));
-    startStreaming();
   }
 
   private List<String> sender() throws SQLException {

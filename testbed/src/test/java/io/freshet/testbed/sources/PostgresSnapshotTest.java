@@ -1,7 +1,6 @@
 package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -108,7 +107,7 @@ class PostgresSnapshotTest extends PostgresFixture {
     sql(
         "delete from videos where id = '0007'; update videos set name = 'missed' where id = '0008'");
     startStreaming();
-    rig.expect("0007", "catalog", "deleted");
+    expectWithdrawn("0007");
     expectTitle("0008", "missed");
     expectTitle("0009", "old");
   }
@@ -136,37 +135,6 @@ class PostgresSnapshotTest extends PostgresFixture {
     startStreaming();
     expectTitle("a", "from the table");
     expectTitle("only imported", "imported");
-  }
-
-  @Test
-  void sweepOfMostItemsWaitsForApproval() {
-    sql(THOUSAND_ROWS);
-    startStreaming();
-    loseSlot();
-    sql("delete from videos where id > '0100'");
-    rig.start().expectState("db", "paused", "900 of the 1000 items");
-    catchUp();
-    expectTitle("0500", "old");
-    rig.sources.resume("db").join();
-    rig.expect("0500", "catalog", "deleted");
-    expectTitle("0100", "old");
-  }
-
-  @Test
-  void truncatePausesUntilTheTableIsLoadedAndTheSourceResumed() {
-    sql("insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')");
-    startStreaming();
-    assertThatThrownBy(() -> rig.sources.resume("db").join()).hasMessageContaining("not paused");
-    sql("truncate videos");
-    sql("insert into videos values ('a', 'new'), ('b', 'new')");
-    rig.expectState("db", "paused", "public.videos was truncated");
-    rig.stop();
-    rig.start().expectState("db", "paused", "resume the source");
-    expectTitle("a", "old");
-    expectTitle("c", "old");
-    rig.sources.resume("db").join();
-    expectTitle("a", "new");
-    rig.expect("c", "catalog", "deleted");
   }
 
   @Test
@@ -342,15 +310,15 @@ class PostgresSnapshotTest extends PostgresFixture {
     rig.expectState("db", "running", "");
 
     sql("truncate low");
-    rig.expectState("db", "paused", "A partition was truncated, detached or dropped. 1 of the 4");
-    expectTitle("a", "old");
-    rig.sources.resume("db").join();
-    rig.expect("a", "catalog", "deleted");
-    rig.expectState("db", "running", "");
+    expectWithdrawn("a");
+    sql("insert into low values ('a', 'loaded again')");
+    expectTitle("a", "loaded again");
 
     sql("alter table videos detach partition high");
-    rig.expectState("db", "paused", "1 of the 3");
+    expectWithdrawn("x");
+    sql("alter table videos attach partition high for values from ('x') to ('z')");
     expectTitle("x", "attached");
+    rig.expectState("db", "running", "");
   }
 
   private String problems() {

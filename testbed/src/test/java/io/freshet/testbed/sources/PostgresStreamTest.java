@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Version;
-import io.freshet.sources.DeadLetter;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PostgresStreamTest extends PostgresFixture {
@@ -25,7 +25,7 @@ class PostgresStreamTest extends PostgresFixture {
     }
     expectTitle("slow", "written first");
     expectTitle("quick", "last");
-    Version firstCommit = ((Change.Put) rig.appliedTo("quick").getFirst()).version();
+    Version firstCommit = ((Change.Valued) rig.appliedTo("quick").getFirst()).version();
     assertThat(rig.cell("slow", "catalog").version()).isGreaterThan(firstCommit);
   }
 
@@ -59,19 +59,34 @@ class PostgresStreamTest extends PostgresFixture {
   }
 
   @Test
-  void insertAfterACommittedDeleteIsReportedAndDoesNotRevive() {
+  void insertOrChangeOfKeyUnderADeletedIdStartsANewItem() {
+    sql(
+        "insert into videos values ('a', 'old', null), ('b', 'old', null), ('c', 'long', '"
+            + LONG_TEXT
+            + "')");
+    startStreaming();
+    sql("delete from videos where id = 'a'; update videos set id = upper(id) where id > 'a'");
+    rig.expect("a", "catalog", "deleted");
+    rig.expect("c", "catalog", "deleted");
+
+    sql(
+        "insert into videos values ('a', 'again'); update videos set name = 'edited' where id = 'a'");
+    sql("update videos set id = lower(id)");
+    expectTitle("a", "edited");
+    expectTitle("b", "old");
+    expectLongRow("c", "long");
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void unusableInsertUnderADeletedIdIsServedOnceItIsCorrected() {
     sql("insert into videos values ('a', 'old')");
     startStreaming();
     sql("delete from videos");
-    sql("insert into videos values ('a', 'again')");
-    catchUp();
-    assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
-    Rig.eventually(() ->
-        assertThat(rig.letters("db"))
-            .singleElement()
-            .extracting(DeadLetter::reason)
-            .asString()
-            .contains("a delete is final"));
+    sql("insert into videos values ('a', 'again', repeat('y', 1100000))");
+    rig.expect("a", "catalog", "pending");
+    sql("update videos set body = null");
+    expectTitle("a", "again");
   }
 
   @Test
@@ -92,6 +107,10 @@ class PostgresStreamTest extends PostgresFixture {
         rig.expect("" + n, "catalog", expected);
       }
     }
+    assertThat(List.copyOf(rig.applied))
+        .as("nothing but the rows that stayed away was ever hidden")
+        .filteredOn(change -> !(change instanceof Change.Valued))
+        .hasSize(50);
     assertThat(rig.largestBatch).hasValueLessThanOrEqualTo(4000);
   }
 
@@ -276,13 +295,17 @@ class PostgresStreamTest extends PostgresFixture {
         primary.execute("postgres", "update videos set name = 'never replicated' where id = 'a'");
         expectTitle("a", "never replicated");
 
+        rig.stop();
         primary.kill();
         standby.restart();
         standby.execute("postgres", "select pg_promote()");
         standby.execute("postgres", "delete from videos where id = 'b'");
+        rig.start();
 
         expectTitle("a", "old");
-        rig.expect("b", "catalog", "deleted");
+        expectWithdrawn("b");
+        standby.execute("postgres", "insert into videos values ('b', 'again')");
+        expectTitle("b", "again");
       }
     }
   }

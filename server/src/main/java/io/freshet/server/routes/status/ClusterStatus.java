@@ -48,8 +48,7 @@ record ClusterStatus(
   private static final Duration PROMISED = Duration.ofSeconds(5);
 
   private static final int MAX_PROBLEMS = 50;
-  private static final Set<String> WORKING_SOURCE_STATES =
-      Set.of("starting", "snapshot", "running");
+  private static final Set<String> WORKING_SOURCE_STATES = Set.of("snapshot", "running");
 
   record Control(@Nullable String leader, int stagingCopies, int searchCopies, int moving) {}
 
@@ -156,6 +155,7 @@ record ClusterStatus(
         sourceAudits);
   }
 
+  /** Whether its live changes flow, as they do beside a snapshot. */
   static boolean isWorking(SourceStatus source) {
     return WORKING_SOURCE_STATES.contains(source.state());
   }
@@ -238,8 +238,10 @@ record ClusterStatus(
     }
     List<String> problems = new ArrayList<>();
     for (SourceStatus source : sources) {
-      if (!isWorking(source)) {
-        problems.add("source " + source.name() + " is " + source.state() + ": " + source.detail());
+      if (!SourceStatus.isCurrent(source)) {
+        String state = source.state().equals("snapshot") ? "taking a snapshot" : source.state();
+        String detail = source.detail().isEmpty() ? "" : ": " + source.detail();
+        problems.add("source " + source.name() + " is " + state + detail);
       }
       if (source.deadLetters() > 0) {
         problems.add("source " + source.name() + " has " + source.deadLetters() + " dead letters");

@@ -1,0 +1,153 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.CaseFolding;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.sql.SqlText;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mapped column, and how its text becomes a value.
+ *
+ * @param identity changes whenever the text of its values may have changed with no event
+ * @param equality the differences of case that the server ignores in it
+ * @param folding those that its values lose in staging; {@link Spelling} decides
+ * @param operatorSchema where the operators of its type are, if they may be off the search path
+ */
+record Column(
+    Attribute attribute,
+    SqlText.Shape shape,
+    String identity,
+    CaseFolding equality,
+    CaseFolding folding,
+    @Nullable String operatorSchema) {
+
+  /**
+   * The chain leads through domains and arrays to the type of one value. The parts are all the
+   * types within, since a renamed label or a new attribute changes rows with no event.
+   */
+  private static final String TYPE =
+      """
+      with recursive a as (select * from pg_attribute where attrelid = ?::oid and attname = ?),
+        chain(type, depth, listed) as (
+          select atttypid, 0, false from a
+          union all
+          select case t.typtype when 'd' then t.typbasetype else t.typelem end, depth + 1,
+            listed or t.typtype <> 'd'
+          from chain join pg_type t on t.oid = type
+          where t.typtype = 'd' or t.typoutput = 'array_out'::regproc),
+        parts(type) as (
+          select atttypid from a
+          union
+          select part from parts join pg_type t on t.oid = type, lateral (
+            select t.typbasetype union all select t.typelem
+            union all select atttypid from pg_attribute where attrelid = t.typrelid and attnum > 0
+            union all select rngsubtype from pg_range where t.oid in (rngtypid, rngmultitypid)
+          ) within(part))
+      select t.typname, listed, concat_ws(':', a.attnum, a.atttypid, a.atttypmod,
+          (select pg_get_expr(adbin, adrelid) from pg_attrdef
+            where adrelid = a.attrelid and adnum = a.attnum and a.attgenerated <> ''),
+          (select md5(array_agg(enumlabel order by e.oid)::text)
+            from parts join pg_enum e on enumtypid = type),
+          (select array_agg(m.atttypid order by m.attrelid, m.attnum) from parts
+            join pg_type p on p.oid = type
+            join pg_attribute m on m.attrelid = p.typrelid and m.attnum > 0)),
+        case t.typname when 'citext' then t.typnamespace::regnamespace::text end,
+        (select c.oid::regcollation::text from pg_collation c
+          where c.oid = a.attcollation and not c.collisdeterministic),
+        (select datctype in ('C', 'POSIX') and coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
+          from pg_database d where datname = current_database())
+      from a, chain join pg_type t on t.oid = type order by depth desc limit 1
+      """;
+
+  static Column describe(Connection connection, long table, Attribute attribute)
+      throws SQLException {
+    return Database.query(
+            connection,
+            TYPE,
+            row -> {
+              String citextSchema = row.getString(4);
+              CaseFolding equality;
+              if (citextSchema != null) {
+                equality = row.getBoolean(6) ? CaseFolding.ASCII : CaseFolding.UNICODE;
+              } else {
+                equality = equalityUnder(connection, row.getString(5));
+              }
+              return new Column(
+                  attribute,
+                  new SqlText.Shape(row.getString(1), row.getBoolean(2)),
+                  row.getString(3),
+                  equality,
+                  CaseFolding.NONE,
+                  citextSchema);
+            },
+            Long.toString(table),
+            attribute.name())
+        .getFirst();
+  }
+
+  private static CaseFolding equalityUnder(Connection connection, @Nullable String collation)
+      throws SQLException {
+    return collation != null
+            && Database.column(connection, "select 'a' = 'A' collate " + collation).contains("t")
+        ? CaseFolding.UNICODE
+        : CaseFolding.NONE;
+  }
+
+  String name() {
+    return attribute.name();
+  }
+
+  String quoted() {
+    return attribute.quoted();
+  }
+
+  Column foldedBy(CaseFolding chosen) {
+    return new Column(attribute, shape, identity, equality, chosen, operatorSchema);
+  }
+
+  /** A comparison as the column's own type makes it, in SQL. */
+  String operator(String symbol) {
+    return operatorSchema == null ? symbol : "operator(" + operatorSchema + "." + symbol + ")";
+  }
+
+  /** Whether the server holds equal some values whose text differs. */
+  boolean hasSpellings() {
+    return equality != CaseFolding.NONE || shape.type().equals("bpchar");
+  }
+
+  String id(String text) {
+    return folding.fold(shape.unpadded(text));
+  }
+
+  /**
+   * The field's value. One that equals a value under {@code hide_when} is spelled as it is there.
+   */
+  @Nullable Object read(String text, FieldSpec field, GroupSpec group) {
+    Object value = SqlText.read(text, shape, field);
+    if (folding == CaseFolding.NONE && !hasSpellings()) {
+      return value;
+    }
+    Set<Object> hiding = group.hideWhen().getOrDefault(field.id(), Set.of());
+    return switch (value) {
+      case String one -> spell(one, hiding);
+      case List<?> many -> many.stream().map(one -> spell((String) one, hiding)).toList();
+      case null, default -> value;
+    };
+  }
+
+  private String spell(String value, Set<Object> hiding) {
+    String plain = equality.fold(value);
+    return hiding.stream()
+        .map(Object::toString)
+        .filter(listed -> equality.fold(shape.unpadded(listed)).equals(plain))
+        .sorted()
+        .findFirst()
+        .orElseGet(() -> folding.fold(value));
+  }
+}

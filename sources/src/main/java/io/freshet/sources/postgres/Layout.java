@@ -1,0 +1,62 @@
+package io.freshet.sources.postgres;
+
+import com.google.common.primitives.Ints;
+import io.freshet.model.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mapped table, and where the log has each of its columns.
+ *
+ * @param indexes -1 for a column that the log lacks
+ * @param namesRows whether the log gives the id of every row that it changes
+ * @param flaw how the log differs from the table as it was mapped; null if it does not
+ */
+record Layout(Table table, int[] indexes, boolean namesRows, @Nullable String flaw) {
+  static List<Layout> of(PgOutput.Relation relation, List<Table> tables) {
+    return tables.stream()
+        .filter(table -> table.oid() == relation.oid())
+        .map(table -> of(relation, table))
+        .toList();
+  }
+
+  private static Layout of(PgOutput.Relation relation, Table table) {
+    List<Column> columns = table.columns();
+    int[] indexes =
+        columns.stream().map(Column::name).mapToInt(relation.columns()::indexOf).toArray();
+    boolean namesRows = relation.identity().contains(columns.getFirst().name());
+    String flaw = namesRows ? null : "the replica identity of " + table.name() + " lacks its id";
+    for (int i = 0; i < indexes.length; i++) {
+      if (indexes[i] < 0 && !columns.get(i).attribute().isGenerated()) {
+        flaw =
+            "the change log of %s lacks the column %s; is it dropped, or left out of the publication?"
+                .formatted(table.name(), columns.get(i).quoted());
+      }
+    }
+    return new Layout(table, indexes, namesRows, flaw);
+  }
+
+  boolean isWhole() {
+    return !Ints.contains(indexes, -1);
+  }
+
+  /**
+   * The mapped columns of a row in the log. One that the log lacks is {@link Table#UNCHANGED}.
+   *
+   * @param before the old row, which may hold what the new one leaves out
+   */
+  Table.@Nullable Tuple tuple(
+      @Nullable Object @Nullable [] columns, Table.@Nullable Tuple before, Version version) {
+    if (columns == null) {
+      return null;
+    }
+    @Nullable Object[] values = new Object[indexes.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = indexes[i] < 0 ? Table.UNCHANGED : columns[indexes[i]];
+      if (Table.UNCHANGED.equals(values[i]) && before != null && before.values()[i] != null) {
+        values[i] = before.values()[i];
+      }
+    }
+    return new Table.Tuple(table, version, values, false);
+  }
+}

@@ -1,0 +1,130 @@
+package io.freshet.testbed.sources;
+
+import static io.freshet.sources.DeadLetter.Selection.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.Change;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Rows that leave a table with no DELETE in the log. */
+class PostgresWithdrawalTest extends PostgresFixture {
+  private static final String ROWS =
+      "insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')";
+
+  @Test
+  void truncatedTableIsFollowedWithNoOperator() {
+    sql(ROWS);
+    startWithoutAudit(yaml());
+    sql("truncate videos");
+    List.of("a", "b", "c").forEach(this::expectWithdrawn);
+
+    sql("insert into videos values ('a', 'new')");
+    expectTitle("a", "new");
+    rig.expectState("db", "running", "");
+    expectWithdrawn("b");
+    assertThat(epochOf("a")).as("no snapshot is needed").isEqualTo(1);
+    assertThatThrownBy(() -> rig.sources.resume("db").join()).hasMessageContaining("not paused");
+  }
+
+  @Test
+  void rowsThatTheTruncatingTransactionPutsBackAreNeverHidden() {
+    sql(ROWS);
+    startWithoutAudit(yaml());
+    sql("begin; truncate videos; insert into videos values ('a', 'new'), ('b', 'new'); commit");
+
+    expectWithdrawn("c");
+    expectTitle("a", "new");
+    assertThat(List.copyOf(rig.applied)).filteredOn(Change.Withdraw.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void sweepAfterATruncationSurvivesACrash() {
+    sql(ROWS);
+    startWithoutAudit(yaml());
+    rig.throttle = origin -> origin.bulk();
+    sql("truncate videos");
+    catchUp();
+    rig.expectState("db", "snapshot", "rows that are gone");
+    rig.stop();
+
+    rig.throttle = _ -> false;
+    startStreaming();
+    expectWithdrawn("a");
+  }
+
+  @Test
+  void replacementTableMayBeLoadedSlowly() {
+    sql(ROWS);
+    startWithoutAudit(yaml());
+    sql("alter table videos rename to old; create table videos (like old including all)");
+    List.of("a", "b", "c").forEach(this::expectWithdrawn);
+
+    sql("insert into videos select * from old");
+    List.of("a", "b", "c").forEach(id -> expectTitle(id, "old"));
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void takedownThatLosesItsRowStandsUntilTheRowIsBackOrTheUserLiftsIt() {
+    String yaml = yamlWithVerdicts();
+    sql(ROWS + "; insert into verdicts values ('a', 'banned'), ('b', 'banned'), ('c', 'fine')");
+    startWithoutAudit(yaml);
+
+    sql("truncate verdicts");
+    rig.expectState("db", "paused", "2 takedowns");
+    rig.expect("c", "verdict", "{}");
+    rig.expect("a", "verdict", "{'state':'banned'}");
+    sql("insert into verdicts values ('a', 'banned'), ('b', 'banned')");
+    rig.expectState("db", "running", "");
+
+    sql("begin; truncate verdicts; insert into verdicts values ('a', 'banned'); commit");
+    rig.expectState("db", "paused", "1 takedowns, such as that of 'b'");
+    loseSlot();
+    rig.start().expectState("db", "paused", "1 takedowns");
+    rig.expect("b", "verdict", "{'state':'banned'}");
+    rig.sources.resume("db").join();
+    rig.expect("b", "verdict", "{}");
+    rig.expectState("db", "running", "");
+    rig.expect("a", "verdict", "{'state':'banned'}");
+  }
+
+  @Test
+  void deleteThatTheDatabaseLostStandsUntilItsRowIsDeclaredNew() {
+    sql(ROWS);
+    startWithoutAudit(yaml());
+    sql("delete from videos where id < 'c'");
+    rig.expect("b", "catalog", "deleted");
+    loseSlot();
+    sql("insert into videos values ('a', 'back'), ('b', 'back')");
+    startStreaming();
+    assertThat(rig.letters("db")).hasSize(2);
+    assertThat(rig.sources.replay("db", ALL, false).join().remaining()).isEqualTo(2);
+    rig.expect("a", "catalog", "deleted");
+
+    sql(
+        "update videos set name = 'edited since' where id = 'a'; delete from videos where id = 'b'");
+    catchUp();
+    assertThat(rig.sources.replay("db", ALL, true).join().remaining()).isZero();
+    expectTitle("a", "edited since");
+    rig.expect("b", "catalog", "deleted");
+    sql("update videos set name = 'followed' where id = 'a'");
+    expectTitle("a", "followed");
+  }
+
+  @Test
+  void veryLargeReloadOfTakedownsLiftsNone() {
+    String yaml = yamlWithVerdicts();
+    String bans = "insert into verdicts select n, 'banned' from generate_series(1, 25000) n";
+    sql(bans);
+    startWithoutAudit(yaml);
+    rig.applied.clear();
+    sql("begin; delete from verdicts; " + bans + "; commit");
+    catchUp();
+
+    assertThat(List.copyOf(rig.applied))
+        .hasSize(25_001)
+        .allMatch(change -> change instanceof Change.Valued put && put.fields().get(0) != null);
+  }
+}
