@@ -117,7 +117,7 @@ public final class Server implements AutoCloseable {
     warmUp.start();
     List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
-    own(new HttpListener(routes, door, environment.heapBytes(), meters))
+    own(new HttpListener(routes, door, environment.memory(), meters))
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());

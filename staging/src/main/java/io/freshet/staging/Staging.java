@@ -92,6 +92,9 @@ public interface Staging {
   /** As {@link #read}, for several items of one shard, in the order asked. */
   CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids);
 
+  /** The first of those rows: at least one, and no more once they come to so many bytes. */
+  CompletableFuture<List<Item>> firstRows(int shard, List<ItemId> ids, int bytes);
+
   /** As {@link #read}, for items of any shards. */
   CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids);
 

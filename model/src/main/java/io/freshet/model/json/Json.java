@@ -5,8 +5,6 @@ import com.google.common.base.Utf8;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.io.ByteArrayOutputStream;
-import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -66,16 +64,6 @@ public final class Json {
       content.accept(out);
     }
     return bytes.toByteArray();
-  }
-
-  /** JSON Lines: what {@code line} writes for each element, and a line feed. */
-  public static <T> byte[] renderLines(List<T> elements, BiConsumer<JsonGenerator, T> line) {
-    return render(out -> {
-      for (T element : elements) {
-        line.accept(out, element);
-        out.writeRaw('\n');
-      }
-    });
   }
 
   static JsonParser parser(byte[] utf8, int offset, int length) {

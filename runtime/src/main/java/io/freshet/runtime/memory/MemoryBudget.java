@@ -1,5 +1,6 @@
 package io.freshet.runtime.memory;
 
+import io.freshet.runtime.OverloadedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -103,6 +104,17 @@ public final class MemoryBudget {
         return more <= 0
             || (totalBytes <= SMALL_REPLY_BYTES && tryTake(HeapShare.SMALL_REPLIES, more))
             || tryTake(HeapShare.LARGE_REPLIES, more);
+      }
+    }
+
+    /**
+     * @throws OverloadedException where {@link #tryHoldForReply} would refuse
+     */
+    public void holdForReply(long totalBytes) {
+      if (!tryHoldForReply(totalBytes)) {
+        throw new OverloadedException(
+            "the %d MiB that this node has for large replies are in use; try again, or ask for less"
+                .formatted(HeapShare.LARGE_REPLIES.of(heapBytes) >> 20));
       }
     }
 

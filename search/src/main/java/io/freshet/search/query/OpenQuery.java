@@ -10,6 +10,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ShardsUnansweredException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,8 @@ final class OpenQuery<T> {
   private final long deadlineNanos;
   private final Function<Attempt, CompletableFuture<T>> work;
   private final CompletableFuture<T> result = new CompletableFuture<>();
+
+  private final OpenCalls calls = new OpenCalls();
 
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
@@ -68,6 +71,7 @@ final class OpenQuery<T> {
     result.whenCompleteAsync(
         (_, _) -> {
           deadline.cancel();
+          calls.abandon();
           whenDone.run();
         },
         loop);
@@ -122,7 +126,7 @@ final class OpenQuery<T> {
     if (failedAttempts == 0) {
       obstacle = () -> late("the search replicas were too slow");
     }
-    work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts))
+    work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls))
         .whenComplete((answer, failure) -> {
           if (failure == null) {
             result.complete(answer);

@@ -16,13 +16,15 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.memory.MemoryBudget;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.ReplicaChooser;
-import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Search;
@@ -47,6 +49,7 @@ public final class QueryCoordinator {
   private static final int MAX_OPEN_QUERIES = 8192;
 
   private final Loop loop;
+  private final MemoryBudget budget;
   private final NodeId self;
   private final ClusterView cluster;
   private final CutReader cuts;
@@ -63,6 +66,7 @@ public final class QueryCoordinator {
   public QueryCoordinator(Environment environment, ClusterView cluster, Cuts cuts, Tokens tokens) {
     this.tokens = tokens;
     this.loop = environment.loop();
+    this.budget = environment.memory();
     this.self = environment.self();
     this.cluster = cluster;
     this.cuts = new CutReader(loop, cuts);
@@ -71,18 +75,35 @@ public final class QueryCoordinator {
     QueryRelay.serve(environment, cluster, replicas);
   }
 
-  /** Runs the search that {@code docs/search.md} describes. It parses on the calling thread. */
+  /**
+   * Runs the search that {@code docs/search.md} describes. It parses on the calling thread.
+   * Cancelling the future stops the work on every node.
+   *
+   * @param memory holds the hits, until the caller closes it
+   */
+  public CompletableFuture<SearchResult> search(JsonNode body, Reservation memory) {
+    return search(body, memory, ShardsInPlay::of);
+  }
+
+  /** For the node's own searches, whose hits it does not keep. */
   public CompletableFuture<SearchResult> search(JsonNode body) {
-    return search(body, ShardsInPlay::of);
+    return briefly(memory -> search(body, memory));
   }
 
   /** For a rehearsal, which should cost other nodes next to nothing. */
   CompletableFuture<SearchResult> searchOwnShards(JsonNode body) {
-    return search(body, (_, map) -> ShardsInPlay.on(self, map));
+    return briefly(memory -> search(body, memory, (_, map) -> ShardsInPlay.on(self, map)));
+  }
+
+  private <T> CompletableFuture<T> briefly(Function<Reservation, CompletableFuture<T>> query) {
+    Reservation memory = budget.open();
+    CompletableFuture<T> result = query.apply(memory);
+    result.whenComplete((_, _) -> memory.close());
+    return result;
   }
 
   private CompletableFuture<SearchResult> search(
-      JsonNode body, BiFunction<Search, ClusterMap, BitSet> shards) {
+      JsonNode body, Reservation memory, BiFunction<Search, ClusterMap, BitSet> shards) {
     ClusterMap map = cluster.map();
     Configuration configuration = map == null ? null : map.configuration();
     if (configuration == null) {
@@ -103,7 +124,8 @@ public final class QueryCoordinator {
                     replicas,
                     leases,
                     attempt,
-                    shards.apply(request.search(), attempt.map()))
+                    shards.apply(request.search(), attempt.map()),
+                    memory)
                 .run());
   }
 
@@ -115,13 +137,19 @@ public final class QueryCoordinator {
   }
 
   /** The served record: none if the item is absent, hidden or deleted. */
+  public CompletableFuture<ItemLookup> get(ItemId id, Fence waitFor, Reservation memory) {
+    return lookUp(id, waitFor, Fetch.getDefaultInstance(), memory);
+  }
+
+  /** For the node's own reads, whose record it does not keep. */
   public CompletableFuture<ItemLookup> get(ItemId id, Fence waitFor) {
-    return lookUp(id, waitFor, Fetch.getDefaultInstance());
+    return briefly(memory -> get(id, waitFor, memory));
   }
 
   /** The record as the index holds it, also if it is hidden or deleted. For administrators. */
   public CompletableFuture<ItemLookup> inspect(ItemId id) {
-    return lookUp(id, Fence.NONE, Fetch.newBuilder().setUnserved(true).build());
+    return briefly(
+        memory -> lookUp(id, Fence.NONE, Fetch.newBuilder().setUnserved(true).build(), memory));
   }
 
   /** Gives a cut that covers the fence. From then on, every query reflects the fence. */
@@ -129,22 +157,25 @@ public final class QueryCoordinator {
     return atCut(fence, timeout, attempt -> completedFuture(attempt.cut()));
   }
 
-  private CompletableFuture<ItemLookup> lookUp(ItemId id, Fence waitFor, Fetch fetch) {
+  private CompletableFuture<ItemLookup> lookUp(
+      ItemId id, Fence waitFor, Fetch fetch, Reservation memory) {
     Duration timeout =
         waitFor.equals(Fence.NONE)
             ? RequestParser.DEFAULT_TIMEOUT
             : RequestParser.DEFAULT_WAITING_TIMEOUT;
-    return atCut(waitFor, timeout, attempt -> lookUp(id, fetch, attempt));
+    return atCut(waitFor, timeout, attempt -> lookUp(id, fetch, attempt, memory));
   }
 
-  private CompletableFuture<ItemLookup> lookUp(ItemId id, Fetch fetch, Attempt attempt) {
+  private CompletableFuture<ItemLookup> lookUp(
+      ItemId id, Fetch fetch, Attempt attempt, Reservation memory) {
     int shard = attempt.map().shardOf(id);
     ShardItem item =
         ShardItem.newBuilder().setShard(shard).setId(ByteString.copyFrom(id.utf8())).build();
-    return Scatter.fetch(replicas, attempt, fetch, List.of(item))
-        .thenApply(gathered -> {
-          List<FetchedItem> found = gathered.whole().replies().getFirst().getItemsList();
-          ItemRecord record = found.isEmpty() ? null : RecordFetcher.decode(found.getFirst());
+    return new PageFetch(replicas, attempt, memory)
+        .fetch(fetch, List.of(item))
+        .thenApply(page -> {
+          FetchedItem found = page.get(item.getId());
+          ItemRecord record = found == null ? null : RecordFetcher.decode(found);
           return new ItemLookup(record, shard, attempt.cut().sequence(shard));
         });
   }
@@ -158,7 +189,7 @@ public final class QueryCoordinator {
     if (open.incrementAndGet() > MAX_OPEN_QUERIES) {
       open.decrementAndGet();
       return failedFuture(
-          new UnavailableException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
+          new OverloadedException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
     }
     OpenQuery<T> query = new OpenQuery<>(loop, cluster, cuts, timeout, work);
     loop.execute(() -> query.start(tokens.settle(waitFor, timeout), open::decrementAndGet));

@@ -10,6 +10,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Gathered;
+import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryRequest;
@@ -51,7 +52,8 @@ final class QueryRelay {
     }
     ClusterMap map = cluster.map();
     long deadline = loop.nanoTime() + Duration.ofMillis(request.getTimeoutMillis()).toNanos();
-    Attempt attempt = map == null ? null : new Attempt(map, new Fence(cut), deadline, 0);
+    Attempt attempt =
+        map == null ? null : new Attempt(map, new Fence(cut), deadline, 0, new OpenCalls());
     if (attempt == null
         || attempt.index() != request.getIndex()
         || shards.length() > attempt.map().shards().size()
@@ -59,9 +61,12 @@ final class QueryRelay {
             .allMatch(at -> at.equals(attempt.cutOf(at.getShard())))) {
       return failedFuture(new UnavailableException("its map is not the gateway's"));
     }
-    return new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards(), false)
-        .ask(shards)
-        .thenApply(gathered -> pack(gathered, request.getMergedDepth()));
+    CompletableFuture<RelayedReplies> answer =
+        new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards(), false)
+            .ask(shards)
+            .thenApply(gathered -> pack(gathered, request.getMergedDepth()));
+    answer.whenComplete((_, _) -> attempt.calls().abandon());
+    return answer;
   }
 
   private static RelayedReplies pack(Gathered gathered, int depth) {

@@ -1,6 +1,5 @@
 package io.freshet.search.query;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.runtime.Environment;
@@ -23,6 +22,7 @@ import io.freshet.search.query.wire.ShardItem;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,7 +53,11 @@ public final class QueryServer {
   public QueryServer(Environment environment, Views views) {
     this.environment = environment;
     this.views = new HeldViews(environment.loop(), views);
-    this.queue = new CallQueue(environment.loop()::nanoTime);
+    this.queue =
+        new CallQueue(
+            environment.loop()::nanoTime,
+            task -> environment.workers().queries().execute(task),
+            environment.workers().cores());
     this.cache = new SegmentCache(environment.heapBytes());
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
@@ -62,7 +66,9 @@ public final class QueryServer {
 
   private CompletableFuture<QueryReply> answer(QueryRequest request) {
     QueryReply held = request.getHoldMillis() > 0 ? hold(request) : null;
-    return held == null || request.hasSearch() ? admit(request) : completedFuture(held);
+    return held == null || request.hasSearch() || request.hasFetch()
+        ? admit(request)
+        : completedFuture(held);
   }
 
   /** How many searches it has taken, not counting reads by id. On the loop only. */
@@ -103,10 +109,13 @@ public final class QueryServer {
         new Deadline(environment.loop()::nanoTime, Duration.ofMillis(request.getTimeoutMillis()));
     CompletableFuture<QueryReply> answer = new CompletableFuture<>();
     open.incrementAndGet();
+    answer.whenComplete((_, _) -> deadline.abandon());
     Runnable work =
         () -> {
           try {
-            answer.complete(run(request, held, deadline, reply));
+            answer.complete(run(request, held, deadline, reply.clone()));
+          } catch (CallQueue.PutOff later) {
+            throw later;
           } catch (RefusedException e) {
             answer.complete(refusal(e.refusal()));
           } catch (IOException | RuntimeException e) {
@@ -114,18 +123,16 @@ public final class QueryServer {
             // stays up.
             LOG.warn("A query failed on shards {}", held.keySet(), e);
             answer.completeExceptionally(new UnavailableException("the query failed: " + e));
-          } finally {
-            held.values().forEach(IndexView::release);
-            open.decrementAndGet();
           }
+          held.values().forEach(IndexView::release);
+          open.decrementAndGet();
         };
     if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
       searches++;
       queue.addSearch(deadline, request.getLot(), work);
     } else {
-      queue.addRead(work);
+      queue.addRead(deadline, work);
     }
-    environment.workers().queries().execute(() -> queue.take().run());
     return answer;
   }
 
@@ -136,7 +143,7 @@ public final class QueryServer {
       QueryReply.Builder reply)
       throws IOException {
     deadline.check();
-    RecordFetcher fetcher = new RecordFetcher(request.getFetch(), deadline);
+    List<ShardItem> wanted = new ArrayList<>(request.getItemsList());
     if (request.hasSearch()) {
       new NodeSearch(request.getSearch(), ownItems(request, held), cache, deadline).answer(reply);
       if (request.hasFetch() && reply.getMissingShardsCount() == 0) {
@@ -144,17 +151,13 @@ public final class QueryServer {
             request.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
         for (RankedItem hit :
             ranked.subList(Math.min(request.getFirstHit(), ranked.size()), ranked.size())) {
-          fetcher
-              .fetch(requireNonNull(held.get(hit.getShard())), hit.getId())
-              .ifPresent(reply::addItems);
+          wanted.add(PageFetch.itemOf(hit));
         }
       }
     }
-    for (ShardItem item : request.getItemsList()) {
-      IndexView view = held.get(item.getShard());
-      if (view != null) {
-        fetcher.fetch(view, item.getId()).ifPresent(reply::addItems);
-      }
+    wanted.removeIf(item -> !held.containsKey(item.getShard()));
+    if (!wanted.isEmpty()) {
+      new RecordFetcher(request.getFetch(), deadline).fetchInto(reply, wanted, held);
     }
     return reply.build();
   }

@@ -8,7 +8,6 @@ import io.freshet.search.query.request.NamedField;
 import io.freshet.search.query.wire.Highlight;
 import io.freshet.search.query.wire.Piece;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -45,22 +44,17 @@ public record SearchResult(
   public record Bucket(
       @Nullable Object value, @Nullable Object from, @Nullable Object to, long count) {}
 
-  /**
-   * Writes the reply's JSON object.
-   *
-   * @param recordProperties writes a record's id and groups into the open object of its hit
-   */
-  public void writeTo(JsonGenerator out, Consumer<ItemRecord> recordProperties) {
+  /** Writes one element of the reply's array of hits. */
+  public void writeHit(JsonGenerator out, Hit hit) {
     out.writeStartObject();
-    out.writeArrayPropertyStart("hits");
-    for (Hit hit : hits) {
-      out.writeStartObject();
-      recordProperties.accept(hit.record());
-      out.writeNumberProperty("score", hit.score());
-      writeHighlights(out, hit.highlights());
-      out.writeEndObject();
-    }
-    out.writeEndArray();
+    RecordWriter.writeRecordProperties(out, configuration, hit.record());
+    out.writeNumberProperty("score", hit.score());
+    writeHighlights(out, hit.highlights());
+    out.writeEndObject();
+  }
+
+  /** Writes the reply's other properties. */
+  public void writeRest(JsonGenerator out) {
     if (total != null) {
       out.writeNumberProperty("total", total);
     }
@@ -71,7 +65,6 @@ public record SearchResult(
     out.writeStringProperty("cut", cut.toString(configuration.epoch()));
     writeShards(out, "partial", "missing_shards", missingShards);
     writeShards(out, "lagging", "lagging_shards", laggingShards);
-    out.writeEndObject();
   }
 
   private void writeHighlights(JsonGenerator out, List<Highlight> highlights) {

@@ -2,11 +2,12 @@ package io.freshet.search.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.SearchResult.Hit;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.Cursors;
@@ -21,12 +22,9 @@ import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
-import io.freshet.search.query.wire.ShardItem;
 import io.freshet.search.query.wire.WordStatistics;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,7 @@ final class SearchRun {
   private final ReplicaChooser replicas;
   private final Attempt attempt;
   private final BitSet shards;
-  private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
+  private final PageFetch fetched;
   private final ViewLeases.Lease lease;
 
   SearchRun(
@@ -48,11 +46,13 @@ final class SearchRun {
       ReplicaChooser replicas,
       ViewLeases leases,
       Attempt attempt,
-      BitSet shards) {
+      BitSet shards,
+      Reservation memory) {
     this.request = request;
     this.replicas = replicas;
     this.attempt = attempt;
     this.shards = shards;
+    this.fetched = new PageFetch(replicas, attempt, memory);
     this.lease = leases.new Lease(attempt, shards);
   }
 
@@ -102,27 +102,13 @@ final class SearchRun {
     boolean mayLackShards = request.partial() && attempt.earlierFailures() > 0;
     Gathered ranked = mayLackShards ? answers : answers.whole();
     List<RankedItem> page = Rankings.page(request, ranked.replies());
-    remember(ranked);
-    List<ShardItem> unfetched =
-        page.stream()
-            .filter(hit -> !fetched.containsKey(hit.getId()))
-            .map(hit -> ShardItem.newBuilder().setShard(hit.getShard()).setId(hit.getId()).build())
-            .toList();
+    fetched.take(ranked);
     Fetch fetch = request.fetch();
-    if (fetch == null || unfetched.isEmpty()) {
-      return completedFuture(result(ranked, page));
-    }
-    return Scatter.fetch(replicas, attempt, fetch, unfetched)
-        .thenApply(records -> {
-          remember(records.whole());
-          return result(ranked, page);
-        });
-  }
-
-  private void remember(Gathered gathered) {
-    for (QueryReply reply : gathered.replies()) {
-      reply.getItemsList().forEach(item -> fetched.put(item.getId(), item));
-    }
+    return fetch == null
+        ? completedFuture(result(ranked, page))
+        : fetched
+            .fetch(fetch, Lists.transform(page, PageFetch::itemOf))
+            .thenApply(_ -> result(ranked, page));
   }
 
   private SearchResult result(Gathered ranked, List<RankedItem> page) {

@@ -4,23 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.search.query.execute.Deadline;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CallQueueTest {
   private final AtomicLong clock = new AtomicLong();
-  private final CallQueue queue = new CallQueue(clock::get);
+  private final Deque<Runnable> threads = new ArrayDeque<>();
+  private final CallQueue queue = new CallQueue(clock::get, threads::add, 1);
   private final List<String> ran = new ArrayList<>();
 
   @Test
   void readsGoFirstAndSearchesInTurn() {
     search(3, 5000);
     search(1, 5000);
-    queue.addRead(() -> ran.add("read"));
-    assertThat(runAll(3)).containsExactly("read", "lot 3", "lot 1");
+    queue.addRead(deadline(5000), () -> ran.add("read"));
+    assertThat(runAll()).containsExactly("read", "lot 3", "lot 1");
   }
 
   @Test
@@ -29,7 +31,7 @@ class CallQueueTest {
     search(2, 5000);
     clock.set(Duration.ofSeconds(2).toNanos());
     search(1, 5000);
-    assertThat(runAll(3)).containsExactly("lot 1", "lot 2", "lot 3");
+    assertThat(runAll()).containsExactly("lot 1", "lot 2", "lot 3");
   }
 
   @Test
@@ -38,18 +40,45 @@ class CallQueueTest {
     search(2, 5000);
     search(1, 5000);
     clock.set(Duration.ofSeconds(2).toNanos());
-    assertThat(runAll(3)).containsExactly("lot 3", "lot 1", "lot 2");
+    assertThat(runAll()).containsExactly("lot 3", "lot 1", "lot 2");
+  }
+
+  @Test
+  void aCostlySearchLetsQuickOnesPassAndASecondOneWaitsForIt() {
+    costly(
+        "first",
+        () -> assertThat(runAll()).containsExactly("first began", "second began", "lot 3"));
+    costly("second", () -> {});
+    search(3, 5000);
+    assertThat(runAll()).endsWith("first ended", "second began", "second ended");
+  }
+
+  private void costly(String name, Runnable meanwhile) {
+    Deadline deadline = deadline(5000);
+    queue.addSearch(
+        deadline,
+        0,
+        () -> {
+          ran.add(name + " began");
+          clock.addAndGet(2 * CallQueue.COSTLY_AFTER.toNanos());
+          deadline.check();
+          meanwhile.run();
+          ran.add(name + " ended");
+        });
   }
 
   private void search(int lot, int timeoutMillis) {
-    queue.addSearch(
-        new Deadline(clock::get, Duration.ofMillis(timeoutMillis)),
-        lot,
-        () -> ran.add("lot " + lot));
+    queue.addSearch(deadline(timeoutMillis), lot, () -> ran.add("lot " + lot));
   }
 
-  private List<String> runAll(int count) {
-    IntStream.range(0, count).forEach(_ -> queue.take().run());
+  private Deadline deadline(int millis) {
+    return new Deadline(clock::get, Duration.ofMillis(millis));
+  }
+
+  private List<String> runAll() {
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
     return ran;
   }
 }

@@ -18,7 +18,6 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
-import io.freshet.model.json.RecordWriter;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
@@ -331,9 +330,12 @@ final class TestCluster implements AutoCloseable, ClusterView {
   JsonNode search(Node through, JsonNode request) {
     SearchResult result = world.await(through.queries.search(request));
     return Json.readTree(
-        Json.render(out ->
-            result.writeTo(
-                out, record -> RecordWriter.writeRecordProperties(out, CONFIGURATION, record))));
+        Json.render(out -> {
+          out.writeStartObject().writeArrayPropertyStart("hits");
+          result.hits().forEach(hit -> result.writeHit(out, hit));
+          result.writeRest(out.writeEndArray());
+          out.writeEndObject();
+        }));
   }
 
   JsonNode search(String request) {

@@ -7,16 +7,18 @@ import com.google.common.primitives.Ints;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
+import io.freshet.runtime.OverloadedException;
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.server.security.Grant;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +32,17 @@ public final class Call {
   private static final int MAX_NAME_CHARS = 64;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
+  private static final CompletableFuture<?> ENDED = CompletableFuture.completedFuture(true);
+
   private final RoutingContext routing;
   private final Context context;
-  private final MemoryBudget budget;
+  private final Reservation memory;
   private final Grant grant;
-  private final Map<MemoryBudget.Pool, Long> held = new EnumMap<>(MemoryBudget.Pool.class);
 
-  Call(RoutingContext routing, Context context, MemoryBudget budget, Grant grant) {
+  Call(RoutingContext routing, Context context, Reservation memory, Grant grant) {
     this.routing = routing;
     this.context = context;
-    this.budget = budget;
+    this.memory = memory;
     this.grant = grant;
   }
 
@@ -106,13 +109,22 @@ public final class Call {
     return text == null ? Fence.NONE : Fence.parse(text);
   }
 
-  /** Counts memory against the node's budget until the request ends, if there is room. */
-  public boolean tryHold(MemoryBudget.Pool pool, long bytes) {
-    boolean taken = budget.tryTake(pool, bytes, held.getOrDefault(pool, 0L));
-    if (taken) {
-      held.merge(pool, bytes, Long::sum);
+  /** What the request holds of the node's budget, until its reply has been sent. */
+  public Reservation memory() {
+    return memory;
+  }
+
+  /** Gives the same work, and cancels it if the client leaves first. */
+  public <T> CompletableFuture<T> whileClientWaits(CompletableFuture<T> work) {
+    if (routing.response().closed()) {
+      work.cancel(false);
+    } else {
+      // An idle connection keeps its last handler, which must not keep the result.
+      AtomicReference<CompletableFuture<?>> open = new AtomicReference<>(work);
+      work.whenComplete((_, _) -> open.set(ENDED));
+      routing.response().closeHandler(_ -> requireNonNull(open.get()).cancel(false));
     }
-    return taken;
+    return work;
   }
 
   /** The whole body. The future completes on the event loop. */
@@ -121,8 +133,9 @@ public final class Call {
     return stream(
             MAX_JSON_BYTES,
             chunk -> {
-              if (!tryHold(MemoryBudget.Pool.OTHER, chunk.length)) {
-                throw new Refusal(ErrorCode.THROTTLED, "this node is busy; try again shortly");
+              if (!memory.tryTake(HeapShare.REQUESTS, chunk.length)) {
+                throw new OverloadedException(
+                    "this node's memory for requests is full; try again shortly");
               }
               body.writeBytes(chunk);
             })
@@ -150,7 +163,14 @@ public final class Call {
                         new Refusal(
                             ErrorCode.TOO_SLOW,
                             "the body took over " + MAX_BODY_TIME.toSeconds() + " s to arrive")));
+    Runnable giveWay =
+        () ->
+            ended.completeExceptionally(
+                new OverloadedException(
+                    "the body stalled, and other requests needed its memory; nothing was applied"));
+    memory.awaitClient(() -> eventLoop().execute(giveWay));
     request.handler(chunk -> {
+      memory.clientMoved(chunk.length());
       try {
         if (request.bytesRead() > maxBytes) {
           throw tooLarge(maxBytes);
@@ -165,12 +185,12 @@ public final class Call {
     request.exceptionHandler(
         _ -> ended.completeExceptionally(new InvalidInputException("the body broke off")));
     request.endHandler(_ -> ended.complete(request.bytesRead()));
-    return ended.whenComplete((_, _) -> routing.vertx().cancelTimer(timer));
-  }
-
-  void release() {
-    held.forEach(budget::giveBack);
-    held.clear();
+    return ended.whenComplete((_, _) -> {
+      // The handler would keep all that the receiver has gathered for as long as the body goes on.
+      request.handler(null);
+      memory.clientIsDone();
+      routing.vertx().cancelTimer(timer);
+    });
   }
 
   private static Refusal tooLarge(int maxBytes) {

@@ -6,7 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.memory.MemoryBudget;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.CutTimeoutException;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
@@ -14,9 +17,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -37,9 +39,6 @@ import org.slf4j.LoggerFactory;
 /** Takes a request through the door to its endpoint, and writes the reply or the error. */
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-
-  /** How long a refused body may go on arriving. Closing at once could lose the reply. */
-  private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
 
   private final List<Route> routes;
   private final Door door;
@@ -102,13 +101,13 @@ final class Dispatcher {
       admitted = admitted.whenCompleteAsync((_, _) -> request.resume(), eventLoop);
     }
     admitted.whenComplete((grant, refused) -> {
-      Call call = new Call(routing, context, budget, refused == null ? grant : Grant.NOTHING);
+      Reservation memory = budget.open();
+      Call call = new Call(routing, context, memory, refused == null ? grant : Grant.NOTHING);
       CompletableFuture<Reply> answered =
           refused == null ? answer(route, routing, call) : failedFuture(refused);
       answered.whenCompleteAsync(
           (reply, failure) -> {
-            call.release();
-            int status = send(request, failure == null ? reply : errorReply(failure));
+            int status = send(request, memory, failure == null ? reply : errorReply(failure));
             timers.apply(status).record(System.nanoTime() - startedAt, TimeUnit.NANOSECONDS);
           },
           eventLoop);
@@ -166,6 +165,8 @@ final class Dispatcher {
           case Refusal given -> given;
           case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
           case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
+          case OverloadedException _ -> new Refusal(ErrorCode.THROTTLED, message);
+          case CancellationException _ -> new Refusal(ErrorCode.TOO_SLOW, "the client has left");
           case UnavailableException _ -> new Refusal(ErrorCode.UNAVAILABLE, message);
           case HttpException _ -> new Refusal(ErrorCode.INVALID, "the URL is malformed");
           default -> {
@@ -177,40 +178,23 @@ final class Dispatcher {
     return refusal.toReply();
   }
 
-  private static void refuse(RoutingContext routing, ErrorCode code, String message) {
+  private void refuse(RoutingContext routing, ErrorCode code, String message) {
     send(routing.request(), new Refusal(code, message).toReply());
   }
 
-  /** Renders and writes a reply, and gives the status that was sent. */
-  static int send(HttpServerRequest request, Reply reply) {
-    byte[] body;
-    try {
-      body = reply.body().get();
-    } catch (RuntimeException e) {
-      return send(request, errorReply(e));
-    }
-    HttpServerResponse response = request.response();
-    if (!response.closed()) {
-      response.setStatusCode(reply.status());
-      response.putHeader("Content-Type", reply.contentType());
-      response.putHeader("X-Content-Type-Options", "nosniff");
-      reply.headers().forEach(response::putHeader);
-      if (ErrorCode.asksForRetry(reply.status())) {
-        response.putHeader("Retry-After", "1");
-      } else if (reply.status() == ErrorCode.UNAUTHENTICATED.status()) {
-        response.putHeader("WWW-Authenticate", "Bearer");
-      }
-      response.end(Buffer.buffer(body));
-      closeIfBodyGoesOn(request);
-    }
-    return reply.status();
+  void send(HttpServerRequest request, Reply reply) {
+    send(request, budget.open(), reply);
   }
 
-  private static void closeIfBodyGoesOn(HttpServerRequest request) {
-    if (!request.isEnded()) {
-      Vertx vertx = Objects.requireNonNull(Vertx.currentContext()).owner();
-      long timer = vertx.setTimer(DRAIN_TIME.toMillis(), _ -> request.connection().close());
-      request.endHandler(_ -> vertx.cancelTimer(timer));
+  /** Renders and writes a reply, and gives the status that was sent. */
+  private static int send(HttpServerRequest request, Reservation memory, Reply reply) {
+    try {
+      new ReplySender(request, memory).send(reply);
+      return reply.status();
+    } catch (RuntimeException e) {
+      Reply error = errorReply(e);
+      new ReplySender(request, memory).send(error);
+      return error.status();
     }
   }
 

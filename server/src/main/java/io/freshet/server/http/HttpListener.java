@@ -1,6 +1,7 @@
 package io.freshet.server.http;
 
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.server.security.NodeCredentials;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.TooLongFrameException;
@@ -30,7 +31,6 @@ public final class HttpListener implements AutoCloseable {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final Duration IDLE_TIME = Duration.ofMinutes(2);
   private static final Duration STOP_TIME = Duration.ofSeconds(5);
-  private static final int HEAP_SHARE = 8;
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
   private final int eventLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
@@ -39,8 +39,7 @@ public final class HttpListener implements AutoCloseable {
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final AtomicInteger connections = new AtomicInteger();
 
-  public HttpListener(List<Route> routes, Door door, long heapBytes, MeterRegistry meters) {
-    MemoryBudget budget = new MemoryBudget(heapBytes / HEAP_SHARE);
+  public HttpListener(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     dispatcher = new Dispatcher(routes, door, budget, meters);
     meters.gauge("freshet.http.connections", connections);
     meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
@@ -89,7 +88,7 @@ public final class HttpListener implements AutoCloseable {
         .createHttpServer(options)
         .connectionHandler(this::count)
         .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
-        .invalidRequestHandler(HttpListener::refuseMalformed)
+        .invalidRequestHandler(this::refuseMalformed)
         .requestHandler(dispatcher.newRouter(vertx))
         .listen()
         .onSuccess(servers::add);
@@ -103,14 +102,14 @@ public final class HttpListener implements AutoCloseable {
     }
   }
 
-  private static void refuseMalformed(HttpServerRequest request) {
+  private void refuseMalformed(HttpServerRequest request) {
     Refusal refusal =
         request.decoderResult().cause() instanceof TooLongFrameException
             ? new Refusal(
                 ErrorCode.TOO_LARGE,
                 "the URL and the headers may each have at most " + MAX_HEAD_BYTES + " bytes")
             : new Refusal(ErrorCode.INVALID, "the request is not well-formed HTTP");
-    Dispatcher.send(request, refusal.toReply().withHeaders(Map.of("Connection", "close")));
+    dispatcher.send(request, refusal.toReply().withHeaders(Map.of("Connection", "close")));
     request.connection().close();
   }
 

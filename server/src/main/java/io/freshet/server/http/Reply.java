@@ -1,16 +1,45 @@
 package io.freshet.server.http;
 
+import com.google.common.collect.Iterators;
 import io.freshet.model.json.Json;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
 /** An answer that is cheap to make: its body is rendered later, on the request's event loop. */
 public record Reply(
-    int status, String contentType, Map<String, String> headers, Supplier<byte[]> body) {
+    int status, String contentType, Map<String, String> headers, Iterable<byte[]> body) {
   public static Reply of(String contentType, Supplier<byte[]> body) {
-    return new Reply(200, contentType, Map.of(), body);
+    return new Reply(200, contentType, Map.of(), () -> Iterators.singletonIterator(body.get()));
+  }
+
+  /** JSON that may be long. Each step is taken only once the client has read the earlier ones. */
+  public static Reply inSteps(String contentType, Iterable<Consumer<JsonGenerator>> steps) {
+    return new Reply(200, contentType, Map.of(), () -> new JsonPieces(steps.iterator()));
+  }
+
+  /**
+   * One JSON object that begins with a long array.
+   *
+   * @param rest writes the other properties
+   */
+  public static <T> Reply list(
+      String name,
+      List<T> elements,
+      BiConsumer<JsonGenerator, T> element,
+      Consumer<JsonGenerator> rest) {
+    List<Consumer<JsonGenerator>> steps = new ArrayList<>(elements.size() + 2);
+    steps.add(out -> out.writeStartObject().writeArrayPropertyStart(name));
+    elements.forEach(each -> steps.add(out -> element.accept(out, each)));
+    steps.add(out -> {
+      rest.accept(out.writeEndArray());
+      out.writeEndObject().writeRaw('\n');
+    });
+    return inSteps("application/json", steps);
   }
 
   /** One JSON value. */

@@ -105,16 +105,20 @@ public final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<List<Item>> rows(int shard, List<ItemId> ids) {
-    ReadRequest.Builder request = about(shard, null);
-    ids.forEach(id -> request.addIds(ByteString.copyFrom(id.utf8())));
-    return ask(StagingMethods.ROWS, request)
-        .thenApply(reply -> ReadReplies.toPage(reply).items())
+    return firstRows(shard, ids, Integer.MAX_VALUE)
         .thenCompose(first ->
             first.size() == ids.size()
                 ? completedFuture(first)
                 : rows(shard, ids.subList(first.size(), ids.size()))
-                    .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList()))
-        .thenCompose(items -> unlessMoved(shard, items));
+                    .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList()));
+  }
+
+  @Override
+  public CompletableFuture<List<Item>> firstRows(int shard, List<ItemId> ids, int bytes) {
+    ReadRequest.Builder request = about(shard, null).setLimit(bytes);
+    ids.forEach(id -> request.addIds(ByteString.copyFrom(id.utf8())));
+    return ask(StagingMethods.ROWS, request)
+        .thenCompose(reply -> unlessMoved(shard, ReadReplies.toPage(reply).items()));
   }
 
   /** The same items, read again if a split has taken some of them from the shard. */

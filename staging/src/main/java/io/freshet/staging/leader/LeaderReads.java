@@ -32,7 +32,8 @@ public final class LeaderReads {
         .readBarrier()
         .thenApply(_ -> {
           ByteWriter out = new ByteWriter(1024);
-          for (int i = 0; i < request.getIdsCount() && out.size() < MAX_REPLY_BYTES; i++) {
+          int bytes = Math.min(request.getLimit(), MAX_REPLY_BYTES);
+          for (int i = 0; i < request.getIdsCount() && out.size() < bytes; i++) {
             ItemId id = ItemId.fromUtf8(request.getIds(i).toByteArray());
             out.sized(id.utf8()).sized(leader.shard().wholeRow(id).bytes());
           }

@@ -105,6 +105,11 @@ public class MemoryStaging implements Staging {
   }
 
   @Override
+  public CompletableFuture<List<Item>> firstRows(int shard, List<ItemId> ids, int bytes) {
+    return rows(shard, ids);
+  }
+
+  @Override
   public synchronized CompletableFuture<Fence> fence() {
     return completedFuture(Fence.of(0, sequence));
   }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.freshet.model.Cell;
@@ -12,24 +14,25 @@ import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.FieldId;
-import io.freshet.search.query.wire.QueryReply.Refusal;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.ShardItem;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one reply, cut down to the chosen fields, with their highlights. */
 public final class RecordFetcher {
-  /** Half of what a message between nodes may hold. */
-  private static final int MAX_REPLY_BYTES = 32 << 20;
+  /** What a reply may carry unless the gateway has reserved more. */
+  private static final int UNRESERVED_BYTES = 128 << 10;
 
   private final Fetch fetch;
   private final Deadline deadline;
   private final @Nullable Highlighter highlighter;
   private final Map<Integer, BitSet> chosen = new HashMap<>();
   private final BitSet neededGroups = new BitSet();
-  private long bytes;
 
   public RecordFetcher(Fetch fetch, Deadline deadline) {
     this.fetch = fetch;
@@ -60,7 +63,34 @@ public final class RecordFetcher {
   }
 
   /**
-   * @throws RefusedException if the reply has grown too large, or the time is up
+   * Adds the items' records in order, for as long as they fit. The reply then says about how much
+   * room the rest needs.
+   */
+  public void fetchInto(
+      QueryReply.Builder reply, List<ShardItem> items, Map<Integer, IndexView> views) {
+    long room = Math.max(UNRESERVED_BYTES, fetch.getMaxBytes());
+    long bytes = 0;
+    for (int i = 0; i < items.size(); i++) {
+      ShardItem wanted = items.get(i);
+      FetchedItem item =
+          fetch(requireNonNull(views.get(wanted.getShard())), wanted.getId()).orElse(null);
+      if (item == null) {
+        continue;
+      }
+      int size = item.getSerializedSize();
+      bytes += size;
+      if (bytes > room) {
+        reply
+            .setNextItemBytes(size)
+            .setUnsentBytes(size + bytes / (i + 1) * (items.size() - i - 1));
+        return;
+      }
+      reply.addItems(item);
+    }
+  }
+
+  /**
+   * @throws RefusedException if the time is up
    */
   public Optional<FetchedItem> fetch(IndexView view, ByteString id) {
     deadline.check();
@@ -74,10 +104,6 @@ public final class RecordFetcher {
       return Optional.empty();
     }
     Row row = fetch.hasChosen() ? chosenPart(record.row()) : record.row();
-    bytes += row.bytes().length;
-    if (bytes > MAX_REPLY_BYTES) {
-      throw new RefusedException(Refusal.TOO_LARGE);
-    }
     FetchedItem.Builder item =
         FetchedItem.newBuilder()
             .setId(id)

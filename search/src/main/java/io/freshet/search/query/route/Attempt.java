@@ -11,7 +11,8 @@ import io.freshet.search.query.wire.ShardCut;
  * @param cut read after the query arrived
  * @param deadlineNanos on the loop's clock
  */
-public record Attempt(ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures) {
+public record Attempt(
+    ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures, OpenCalls calls) {
   /** The index that serves under this attempt's map. */
   public long index() {
     Configuration configuration = map.configuration();

@@ -6,18 +6,15 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
-import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.route.Gathered.Obstacle;
-import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
-import io.freshet.search.query.wire.ShardItem;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,18 +69,6 @@ public final class Scatter {
     this.partial = partial;
   }
 
-  public static CompletableFuture<Gathered> fetch(
-      ReplicaChooser replicas, Attempt attempt, Fetch fetch, List<ShardItem> items) {
-    BitSet shards = new BitSet();
-    items.forEach(item -> shards.set(item.getShard()));
-    Function<BitSet, QueryRequest.Builder> question =
-        some ->
-            QueryRequest.newBuilder()
-                .setFetch(fetch)
-                .addAllItems(items.stream().filter(item -> some.get(item.getShard())).toList());
-    return new Scatter(replicas, attempt, question, false).ask(shards);
-  }
-
   /** Fails only if the question itself is too costly to answer. */
   public CompletableFuture<Gathered> ask(BitSet shards) {
     return ask(shards, List.of(), Obstacle.NO_REPLICA);
@@ -116,7 +101,7 @@ public final class Scatter {
 
   private List<Call> plan(BitSet shards, List<NodeId> tried) {
     List<Call> calls = new ArrayList<>();
-    if (remaining().isPositive()) {
+    if (remaining().isPositive() && !attempt.calls().areAbandoned()) {
       replicas
           .choose(attempt.map(), shards, tried)
           .forEach((node, some) -> calls.add(new Call(node, some, tried, Kind.DIRECT)));
@@ -179,10 +164,14 @@ public final class Scatter {
       CompletableFuture<CompletableFuture<Gathered>> answer =
           switch (kind) {
             case DIRECT ->
-                node.call(request.build(), timeout)
+                attempt
+                    .calls()
+                    .add(node.call(request.build(), timeout))
                     .handle((reply, failure) -> answered(reply, failure, this::take));
             case RELAYED ->
-                node.relay(request.build(), timeout)
+                attempt
+                    .calls()
+                    .add(node.relay(request.build(), timeout))
                     .handle((replies, failure) -> answered(replies, failure, this::takeRelayed));
           };
       answer.thenCompose(Function.identity()).whenComplete(this::settle);
@@ -218,11 +207,7 @@ public final class Scatter {
         case TOO_SLOW ->
             failedFuture(
                 new UnavailableException("the query reached its time limit on " + node.id()));
-        case TOO_LARGE ->
-            failedFuture(
-                new InvalidInputException(
-                    "the hits are too large for one reply; lower 'limit', or choose fewer 'fields'"));
-        case UNRECOGNIZED -> askOthers(new Obstacle(node.id() + " runs a newer release", false));
+        case UNRECOGNIZED -> throw new IllegalStateException("an unknown refusal");
       };
     }
 

@@ -1,6 +1,7 @@
 package io.freshet.search.query.route;
 
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -98,9 +99,9 @@ final class SearchNode {
   CompletableFuture<QueryReply> call(QueryRequest request, Duration timeout) {
     long sent = loop.nanoTime();
     int ahead = openCalls++;
-    return rpc.call(id, Scatter.QUERY, request, timeout)
-        .whenComplete((reply, failure) -> {
-          openCalls--;
+    CompletableFuture<QueryReply> call = rpc.call(id, Scatter.QUERY, request, timeout);
+    CompletableFuture<QueryReply> learnt =
+        call.whenComplete((reply, failure) -> {
           if (failure == null) {
             heard();
             learn(request, reply, heardNanos - sent, ahead);
@@ -108,16 +109,23 @@ final class SearchNode {
             down = true;
           }
         });
+    learnt.whenComplete((_, _) -> {
+      openCalls--;
+      long took = loop.nanoTime() - sent;
+      // A call that was given up would have taken at least so long.
+      if (learnt.isCancelled() && took > callNanos) {
+        timed(took, ahead);
+        probeIfQuietFor(Duration.ofNanos(took));
+      }
+    });
+    return Futures.cancelling(call, learnt);
   }
 
   /** Has the node put a search to others. Its time says nothing of the node's own speed. */
   CompletableFuture<RelayedReplies> relay(QueryRequest request, Duration timeout) {
-    return rpc.call(id, Scatter.RELAY, request, timeout)
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            heard();
-          }
-        });
+    CompletableFuture<RelayedReplies> call = rpc.call(id, Scatter.RELAY, request, timeout);
+    call.thenRun(this::heard);
+    return call;
   }
 
   /**
@@ -165,13 +173,18 @@ final class SearchNode {
     }
     boolean worked = request.hasSearch() || request.hasFetch();
     if (worked && reply.getMissingShardsCount() < request.getShardsCount()) {
-      double kept = (1 - RECENCY) * fade(heardNanos);
-      callNanos = kept * callNanos + (1 - kept) * tookNanos;
-      nanosPerOpenCall = kept * nanosPerOpenCall + (1 - kept) * tookNanos / (1 + ahead);
-      timedNanos = heardNanos;
+      timed(tookNanos, ahead);
       roundTripNanos =
           Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
     }
+  }
+
+  private void timed(long tookNanos, int ahead) {
+    long now = loop.nanoTime();
+    double kept = (1 - RECENCY) * fade(now);
+    callNanos = kept * callNanos + (1 - kept) * tookNanos;
+    nanosPerOpenCall = kept * nanosPerOpenCall + (1 - kept) * tookNanos / (1 + ahead);
+    timedNanos = now;
   }
 
   private void lacked(int shard) {

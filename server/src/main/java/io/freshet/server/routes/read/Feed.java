@@ -6,7 +6,6 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -14,6 +13,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.Staging;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,8 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the changes after a cursor, from the shards' recent notices or else by a scan.
@@ -52,24 +51,30 @@ final class Feed {
     this.maps = maps;
   }
 
-  CompletableFuture<Page> read(FeedCursor cursor, int limit) {
+  /**
+   * @param rows is to read the noticed rows, which may shorten the page; null for notices alone
+   */
+  CompletableFuture<Page> read(FeedCursor cursor, int limit, @Nullable NoticedRows rows) {
     ClusterMap map = maps.get();
     return staging
         .fence()
-        .thenCompose(heads -> read(cursor.admitting(map), map, heads, limit))
+        .thenCompose(heads -> read(cursor.admitting(map), map, heads, limit, rows))
         .thenCompose(page -> {
           if (maps.get().shards().size() != map.shards().size()) {
             // A scan may have ended early, at the new end of a shard that was split meanwhile.
-            return read(cursor, limit);
+            return read(cursor, limit, rows);
           }
           boolean admitted =
               page.next().read().sequences().size()
                   > cursor.admitting(map).read().sequences().size();
-          return admitted && page.isIdle(cursor) ? read(page.next(), limit) : completedFuture(page);
+          return admitted && page.isIdle(cursor)
+              ? read(page.next(), limit, rows)
+              : completedFuture(page);
         });
   }
 
-  private CompletableFuture<Page> read(FeedCursor cursor, ClusterMap map, Fence heads, int limit) {
+  private CompletableFuture<Page> read(
+      FeedCursor cursor, ClusterMap map, Fence heads, int limit, @Nullable NoticedRows rows) {
     FeedCursor.Scan scan = cursor.scan();
     if (!isWithin(cursor.read(), heads)
         || (scan != null && !isWithin(Fence.of(scan.shard(), scan.through()), heads))) {
@@ -86,8 +91,22 @@ final class Feed {
             behind.stream()
                 .map(shard -> staging.notices(shard, cursor.read().sequence(shard), share))
                 .toList())
-        .thenCompose(
-            replies -> continueScan(gather(cursor, map, heads, behind, replies), heads, limit));
+        .thenCompose(replies -> {
+          SortedMap<Integer, List<Notice>> recent = new TreeMap<>();
+          for (int i = 0; i < behind.size(); i++) {
+            int shard = behind.get(i);
+            replies
+                .get(i)
+                .filter(some -> !some.isEmpty())
+                .ifPresent(some -> recent.put(shard, some));
+          }
+          Comparator<Integer> furthestBehind =
+              Comparator.comparingLong(
+                  shard -> cursor.read().sequence(shard) - heads.sequence(shard));
+          return (rows == null ? completedFuture(recent) : rows.cover(recent, furthestBehind))
+              .thenApply(given -> gather(cursor, map, heads, behind, replies, given));
+        })
+        .thenCompose(page -> continueScan(page, heads, limit));
   }
 
   /** The notices of a page, those that its scanned rows stand for included. */
@@ -109,22 +128,6 @@ final class Feed {
     return notices;
   }
 
-  /** The whole row of each item of a page. */
-  CompletableFuture<List<Staging.Item>> rowsOf(Page page, ClusterMap map) {
-    Map<Integer, List<ItemId>> byShard =
-        page.notices().stream()
-            .map(Notice::id)
-            .distinct()
-            .collect(Collectors.groupingBy(map::shardOf));
-    return Futures.all(
-            byShard.entrySet().stream()
-                .map(ids -> staging.rows(ids.getKey(), ids.getValue()))
-                .toList())
-        .thenApply(noticed ->
-            Stream.concat(page.scanned().stream(), noticed.stream().flatMap(List::stream))
-                .toList());
-  }
-
   private static boolean isWithin(Fence fence, Fence heads) {
     return heads.covers(fence)
         && heads.sequences().keySet().containsAll(fence.sequences().keySet());
@@ -135,18 +138,21 @@ final class Feed {
       ClusterMap map,
       Fence heads,
       List<Integer> shards,
-      List<Optional<List<Notice>>> replies) {
+      List<Optional<List<Notice>>> replies,
+      Map<Integer, List<Notice>> given) {
     SortedMap<Integer, Long> read = new TreeMap<>(cursor.read().sequences());
     List<Notice> notices = new ArrayList<>();
     FeedCursor.Scan scan = cursor.scan();
     long oldest = Long.MAX_VALUE;
     for (int i = 0; i < shards.size(); i++) {
       int shard = shards.get(i);
-      List<Notice> recent = replies.get(i).orElse(null);
-      if (recent != null && !recent.isEmpty()) {
+      List<Notice> recent = given.get(shard);
+      if (recent != null) {
         notices.addAll(recent);
-        read.put(shard, recent.getLast().sequence());
-      } else if (recent != null) {
+        if (!recent.isEmpty()) {
+          read.put(shard, recent.getLast().sequence());
+        }
+      } else if (replies.get(i).isPresent()) {
         // It has no notice left, so none from before any of its splits.
         read.merge(shard, map.sharding().lastSealOf(shard), Math::max);
       } else if (cursor.scan() == null

@@ -22,7 +22,9 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The feed, for users' own derivers and sinks. */
@@ -30,6 +32,7 @@ public final class FeedRoutes {
   private static final int MAX_READERS = 256;
   private static final int MAX_NOTICES = 10_000;
   private static final int MAX_RECORDS = 1_000;
+  private static final int NOTICE_BYTES = 128;
   private static final int MAX_WAIT_MILLIS = 30_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -53,34 +56,30 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> notices(Call call) {
-    return page(call, MAX_NOTICES)
+    return page(call, MAX_NOTICES, null)
         .thenApply(page -> {
           Configuration configuration = backend.configuration();
-          return reply(
-              page,
-              out ->
-                  Feed.noticesOf(page, configuration)
-                      .forEach(notice -> writeNotice(out, configuration, notice)));
+          List<Notice> notices = Feed.noticesOf(page, configuration);
+          call.memory().holdForReply((long) notices.size() * NOTICE_BYTES);
+          return reply(page, notices, (out, notice) -> writeNotice(out, configuration, notice));
         });
   }
 
   private CompletableFuture<Reply> records(Call call) {
-    return page(call, MAX_RECORDS)
-        .thenCompose(page ->
-            feed.rowsOf(page, backend.map())
-                .thenApply(items -> {
-                  Configuration configuration = backend.configuration();
-                  RecordBuilder builder = new RecordBuilder(configuration);
-                  return reply(
-                      page,
-                      out ->
-                          items.forEach(item ->
-                              writeRecord(
-                                  out, configuration, builder.build(item.id(), item.row()))));
-                }));
+    NoticedRows noticed = new NoticedRows(backend.staging(), call.memory());
+    return page(call, MAX_RECORDS, noticed)
+        .thenApply(page -> {
+          noticed.count(page.scanned());
+          Configuration configuration = backend.configuration();
+          RecordBuilder builder = new RecordBuilder(configuration);
+          return reply(
+              page,
+              Stream.concat(page.scanned().stream(), noticed.rows().stream()).toList(),
+              (out, item) -> writeRecord(out, configuration, builder.build(item.id(), item.row())));
+        });
   }
 
-  private CompletableFuture<Feed.Page> page(Call call, int maxLimit) {
+  private CompletableFuture<Feed.Page> page(Call call, int maxLimit, @Nullable NoticedRows rows) {
     FeedCursor cursor = FeedCursor.parse(call.parameter("cursor"), Fences.epoch(backend.map()));
     int limit = call.number("limit", MAX_RECORDS, 1, maxLimit);
     long wait = TimeUnit.MILLISECONDS.toNanos(call.number("wait_ms", 0, 0, MAX_WAIT_MILLIS));
@@ -88,25 +87,22 @@ public final class FeedRoutes {
       throw new Refusal(
           ErrorCode.THROTTLED, "this node has " + MAX_READERS + " readers of the feed already");
     }
-    return poll(cursor, limit, backend.environment().loop().nanoTime() + wait)
+    return poll(cursor, limit, rows, backend.environment().loop().nanoTime() + wait)
         .whenComplete((_, _) -> readers.release());
   }
 
-  private CompletableFuture<Feed.Page> poll(FeedCursor cursor, int limit, long deadline) {
-    return feed.read(cursor, limit)
+  private CompletableFuture<Feed.Page> poll(
+      FeedCursor cursor, int limit, @Nullable NoticedRows rows, long deadline) {
+    return feed.read(cursor, limit, rows)
         .thenCompose(page ->
             page.isIdle(cursor) && backend.environment().loop().nanoTime() - deadline < 0
-                ? backend.pause(POLL).thenCompose(_ -> poll(page.next(), limit, deadline))
+                ? backend.pause(POLL).thenCompose(_ -> poll(page.next(), limit, rows, deadline))
                 : completedFuture(page));
   }
 
-  private Reply reply(Feed.Page page, Consumer<JsonGenerator> entries) {
-    return Reply.object(out -> {
-      out.writeArrayPropertyStart("entries");
-      entries.accept(out);
-      out.writeEndArray();
-      out.writeStringProperty("cursor", page.next().toString(Fences.epoch(backend.map())));
-    });
+  private <T> Reply reply(Feed.Page page, List<T> entries, BiConsumer<JsonGenerator, T> entry) {
+    String cursor = page.next().toString(Fences.epoch(backend.map()));
+    return Reply.list("entries", entries, entry, out -> out.writeStringProperty("cursor", cursor));
   }
 
   private static void writeNotice(JsonGenerator out, Configuration configuration, Notice notice) {

@@ -1,11 +1,11 @@
 package io.freshet.server.routes.read;
 
+import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
-import io.freshet.search.query.SearchResult;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -21,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** What viewers see: search, get-by-id and the cut. */
 public final class QueryRoutes {
-  /** A thousand records take 20 ms to write out, and every other request would wait for them. */
-  private static final int MOST_HITS_ON_THE_EVENT_LOOP = 64;
 
   private final Backend backend;
 
@@ -41,29 +39,19 @@ public final class QueryRoutes {
     return call.body()
         .thenApply(Json::readTree)
         .thenCompose(query ->
-            backend
-                .queries()
-                .search(query.isMissingNode() ? Json.MAPPER.createObjectNode() : query))
-        .thenCompose(this::reply);
-  }
-
-  private CompletableFuture<Reply> reply(SearchResult result) {
-    Reply reply =
-        Reply.json(out ->
-            result.writeTo(
-                out,
-                record -> RecordWriter.writeRecordProperties(out, result.configuration(), record)));
-    return result.hits().size() <= MOST_HITS_ON_THE_EVENT_LOOP
-        ? CompletableFuture.completedFuture(reply)
-        : CompletableFuture.supplyAsync(reply.body(), backend.environment().workers().queries())
-            .thenApply(body -> Reply.of(reply.contentType(), () -> body));
+            call.whileClientWaits(
+                backend
+                    .queries()
+                    .search(
+                        query.isMissingNode() ? Json.MAPPER.createObjectNode() : query,
+                        call.memory())))
+        .thenApply(
+            result -> Reply.list("hits", result.hits(), result::writeHit, result::writeRest));
   }
 
   private CompletableFuture<Reply> item(Call call) {
     String id = call.path("id");
-    return backend
-        .queries()
-        .get(ItemId.of(id), Fences.read(backend.map(), call.parameter("wait_for")))
+    return call.whileClientWaits(backend.queries().get(ItemId.of(id), awaited(call), call.memory()))
         .thenApply(found -> {
           ItemRecord record = found.record();
           if (record == null) {
@@ -77,9 +65,11 @@ public final class QueryRoutes {
 
   private CompletableFuture<Reply> cut(Call call) {
     Duration timeout = Duration.ofMillis(call.number("timeout_ms", 5_000, 1, 60_000));
-    return backend
-        .queries()
-        .await(Fences.read(backend.map(), call.parameter("wait_for")), timeout)
+    return call.whileClientWaits(backend.queries().await(awaited(call), timeout))
         .thenApply(cut -> Reply.value(Map.of("cut", Fences.write(backend.map(), cut))));
+  }
+
+  private Fence awaited(Call call) {
+    return Fences.read(backend.map(), call.parameter("wait_for"));
   }
 }

@@ -44,6 +44,7 @@ public final class StagingRoutes {
             throw new Refusal(
                 ErrorCode.NOT_FOUND, "nothing was ever written to " + Names.quote(id.toString()));
           }
+          call.memory().holdForReply(row.bytes().length);
           Configuration configuration = backend.configuration();
           return Reply.json(out ->
               RecordWriter.writeStagingRow(

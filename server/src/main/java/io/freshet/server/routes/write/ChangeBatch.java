@@ -2,6 +2,7 @@ package io.freshet.server.routes.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
@@ -12,15 +13,15 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.ChangeReader;
-import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
-import io.freshet.server.http.MemoryBudget;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.security.Grant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,11 @@ final class ChangeBatch {
   static final int MAX_BODY_BYTES = 32 << 20;
   static final int MAX_LINES = 200_000;
 
-  /** What a parsed line and its answer take on the heap, for each byte of an average line. */
+  /**
+   * What a parsed line and its answer take on the heap: so much, and more for each of its bytes.
+   */
+  private static final int HEAP_PER_LINE = 128;
+
   private static final int HEAP_PER_BYTE = 4;
 
   /** How much of a live request may fall back on the urgent pool. */
@@ -76,6 +81,10 @@ final class ChangeBatch {
 
   private final LineSplitter splitter = new LineSplitter(this::add);
   private final List<Line> lines = new ArrayList<>();
+
+  /** The numbers of the lines that came after memory ran out. */
+  private final BitSet unread = new BitSet();
+
   private int lineNumber;
   private int bytesRead;
   private boolean outOfRoom;
@@ -106,7 +115,12 @@ final class ChangeBatch {
   /** Once memory runs out, all later lines are throttled, so one item's changes stay in order. */
   private void accept(byte[] chunk) {
     bytesRead += chunk.length;
-    outOfRoom = outOfRoom || !tryHold((long) chunk.length * HEAP_PER_BYTE);
+    int ended = 0;
+    for (byte each : chunk) {
+      ended += each == '\n' ? 1 : 0;
+    }
+    outOfRoom =
+        outOfRoom || !tryHold((long) chunk.length * HEAP_PER_BYTE + (long) ended * HEAP_PER_LINE);
     splitter.accept(chunk);
     if (outOfRoom) {
       splitter.dropUnfinished();
@@ -115,10 +129,10 @@ final class ChangeBatch {
 
   private boolean tryHold(long bytes) {
     if (bulk) {
-      return call.tryHold(MemoryBudget.Pool.BULK, bytes);
+      return call.memory().tryTake(HeapShare.BULK_WRITES, bytes);
     }
-    return call.tryHold(MemoryBudget.Pool.LIVE, bytes)
-        || (bytesRead <= URGENT_BYTES && call.tryHold(MemoryBudget.Pool.URGENT, bytes));
+    return call.memory().tryTake(HeapShare.LIVE_WRITES, bytes)
+        || (bytesRead <= URGENT_BYTES && call.memory().tryTake(HeapShare.URGENT_WRITES, bytes));
   }
 
   private void add(byte[] bytes, int offset, int length) {
@@ -130,8 +144,12 @@ final class ChangeBatch {
     if (isBlank(bytes, offset, length)) {
       return;
     }
+    if (outOfRoom) {
+      unread.set(lineNumber);
+      return;
+    }
     try {
-      Change change = outOfRoom ? null : permitted(reader.read(bytes, offset, length));
+      Change change = permitted(reader.read(bytes, offset, length));
       lines.add(new Line(lineNumber, length, change, BUSY));
     } catch (InvalidInputException e) {
       lines.add(
@@ -182,7 +200,10 @@ final class ChangeBatch {
   Reply reply(Consumer<Map<Outcome, Integer>> tally) {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
     SortedMap<Integer, Long> token = new TreeMap<>();
-    int failed = 0;
+    int failed = unread.cardinality();
+    if (failed > 0) {
+      counts.put(Outcome.THROTTLED, failed);
+    }
     for (Line line : lines) {
       WriteResult result = line.result;
       counts.merge(result.outcome(), 1, Integer::sum);
@@ -196,11 +217,13 @@ final class ChangeBatch {
     if (!token.isEmpty()) {
       headers.put("Freshet-Token", new Fence(token).toString(configuration.epoch()));
     }
-    return new Reply(
-        status(counts.keySet()),
-        "application/x-ndjson",
-        headers,
-        () -> Json.renderLines(lines, this::write));
+    Iterable<Line> throttled =
+        () -> unread.stream().mapToObj(number -> new Line(number, 0, null, BUSY)).iterator();
+    Iterable<Consumer<JsonGenerator>> answers =
+        Iterables.transform(Iterables.concat(lines, throttled), line -> out -> write(out, line));
+    return Reply.inSteps("application/x-ndjson", answers)
+        .withStatus(status(counts.keySet()))
+        .withHeaders(headers);
   }
 
   private int status(Set<Outcome> seen) {
@@ -235,7 +258,7 @@ final class ChangeBatch {
     if (result.reason() != null) {
       out.writeStringProperty("reason", result.reason());
     }
-    out.writeEndObject();
+    out.writeEndObject().writeRaw('\n');
   }
 
   private GroupSpec groupOf(Change change) {

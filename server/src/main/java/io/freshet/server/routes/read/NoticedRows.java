@@ -1,0 +1,89 @@
+package io.freshet.server.routes.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import io.freshet.staging.Staging;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the rows that one page's notices name, until the page is full. */
+final class NoticedRows {
+  private static final int PAGE_BYTES = 4 << 20;
+
+  /** Each gives at least one row, however large. */
+  private static final int SHARDS_AT_A_TIME = 8;
+
+  private final Staging staging;
+  private final Reservation memory;
+  private final Map<ItemId, Staging.Item> rows = new LinkedHashMap<>();
+  private long bytes;
+
+  NoticedRows(Staging staging, Reservation memory) {
+    this.staging = staging;
+    this.memory = memory;
+  }
+
+  List<Staging.Item> rows() {
+    return List.copyOf(rows.values());
+  }
+
+  /** Holds memory for more rows of the same page. */
+  void count(List<Staging.Item> items) {
+    items.forEach(item -> bytes += item.row().bytes().length);
+    memory.holdForReply(bytes);
+  }
+
+  /**
+   * Gives each shard's notices up to the first whose row was not read.
+   *
+   * @param urgency orders the shards, so that full pages starve none
+   */
+  CompletableFuture<SortedMap<Integer, List<Notice>>> cover(
+      SortedMap<Integer, List<Notice>> notices, Comparator<Integer> urgency) {
+    rows.clear();
+    bytes = 0;
+    List<Integer> shards = new ArrayList<>(notices.keySet());
+    shards.sort(urgency);
+    return read(shards, notices)
+        .thenApply(_ -> {
+          SortedMap<Integer, List<Notice>> covered = new TreeMap<>();
+          notices.forEach((shard, all) ->
+              covered.put(
+                  shard, all.stream().takeWhile(notice -> rows.containsKey(notice.id())).toList()));
+          return covered;
+        });
+  }
+
+  private CompletableFuture<Boolean> read(
+      List<Integer> shards, Map<Integer, List<Notice>> notices) {
+    if (shards.isEmpty() || bytes >= PAGE_BYTES) {
+      return completedFuture(true);
+    }
+    int now = Math.min(shards.size(), SHARDS_AT_A_TIME);
+    int each = (int) Math.ceilDiv(PAGE_BYTES - bytes, now);
+    return Futures.all(
+            shards.subList(0, now).stream()
+                .map(shard ->
+                    staging.firstRows(shard, idsOf(notices.getOrDefault(shard, List.of())), each))
+                .toList())
+        .thenCompose(replies -> {
+          replies.forEach(this::count);
+          replies.forEach(items -> items.forEach(item -> rows.put(item.id(), item)));
+          return read(shards.subList(now, shards.size()), notices);
+        });
+  }
+
+  private static List<ItemId> idsOf(List<Notice> notices) {
+    return notices.stream().map(Notice::id).distinct().toList();
+  }
+}
