@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -82,6 +81,7 @@ public final class Endpoint<Q, R> implements Running {
   private final Transport<Q, R> transport;
   private final Limits limits;
   private final Budget.Account budget;
+  private final Pause pause;
   private final Semaphore openRequests;
   private final CircuitBreaker<Object> breaker =
       CircuitBreaker.builder().withFailureThreshold(12).withDelay(Duration.ofMillis(500)).build();
@@ -91,10 +91,18 @@ public final class Endpoint<Q, R> implements Running {
   private final Deque<List<Ask<Q, R>>> halves = new ArrayDeque<>();
   private final Thread dispatcher;
   private volatile String lastFailure = "";
-  private final AtomicLong pausedUntil = new AtomicLong(System.nanoTime());
   private boolean closed;
 
   public Endpoint(String name, Transport<Q, R> transport, Limits limits, Budget.Account budget) {
+    this(name, transport, limits, budget, new Pause());
+  }
+
+  /**
+   * @param pause shared by the endpoints that ask one server
+   */
+  Endpoint(
+      String name, Transport<Q, R> transport, Limits limits, Budget.Account budget, Pause pause) {
+    this.pause = pause;
     this.name = name;
     this.transport = transport;
     this.limits = limits;
@@ -132,7 +140,7 @@ public final class Endpoint<Q, R> implements Running {
         }
         boolean affordable = budget.awaitTurn();
         List<Ask<Q, R>> batch = nextBatch();
-        boolean paused = pausedUntil.get() - System.nanoTime() > 0;
+        boolean paused = pause.isOn();
         if (affordable && !batch.isEmpty() && !paused && breaker.tryAcquirePermit()) {
           Thread.startVirtualThread(() -> request(batch));
         } else {
@@ -140,7 +148,11 @@ public final class Endpoint<Q, R> implements Running {
             budget.unused();
           }
           openRequests.release();
-          fail(batch, affordable ? new UnavailableException(lastFailure) : busy());
+          fail(
+              batch,
+              affordable
+                  ? new UnavailableException(paused ? pause.reason() : lastFailure)
+                  : busy());
         }
       }
     } catch (InterruptedException e) {
@@ -198,8 +210,7 @@ public final class Endpoint<Q, R> implements Running {
     } catch (Exception e) {
       lastFailure = name + ": " + Activity.describe(e);
       if (e instanceof PauseException wish) {
-        pausedUntil.accumulateAndGet(
-            System.nanoTime() + wish.pause.toNanos(), (old, next) -> next - old > 0 ? next : old);
+        pause.extend(wish.pause, lastFailure);
       }
       boolean refused = e instanceof RefusedException;
       // That a server again refuses what failed before says nothing about its health.

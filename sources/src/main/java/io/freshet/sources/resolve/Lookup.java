@@ -55,7 +55,8 @@ public final class Lookup implements Payer, Running {
 
   private static Endpoint<ItemId, Found> open(
       String name, LookupSettings.Copy copy, Budget.Account budget, Activity activity) {
-    return new Endpoint<>(name, copy.transport().apply(activity.secrets()), copy.limits(), budget);
+    return new Endpoint<>(
+        name, copy.transport().apply(activity.secrets()), copy.limits(), budget, copy.pause());
   }
 
   public Activity activity() {

@@ -55,7 +55,8 @@ public final class LookupCheck implements Check {
             settings.replica.transport().apply(secrets),
             new Endpoint.Limits(
                 limits.batchSize(), Math.clamp(limits.concurrency() / 4, 1, MOST_OPEN_REQUESTS)),
-            Budget.UNLIMITED);
+            Budget.UNLIMITED,
+            settings.replica.pause());
   }
 
   @Override

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class LookupSettings {
   /** One copy of the source, and how it is asked. */
   record Copy(
-      Function<Secrets, Endpoint.Transport<ItemId, Found>> transport, Endpoint.Limits limits) {}
+      Function<Secrets, Endpoint.Transport<ItemId, Found>> transport,
+      Endpoint.Limits limits,
+      Pause pause) {}
 
   private static final int MAX_BATCH = 10_000;
 
@@ -82,7 +84,8 @@ public final class LookupSettings {
       throw block.get("query").error("needs a place for the ids, as in: where id = any(?)");
     }
     SqlLookup.Query query = new SqlLookup.Query(sql, group, timeout(block));
-    return new Copy(secrets -> new SqlLookup(database, query, secrets), batched(block));
+    return new Copy(
+        secrets -> new SqlLookup(database, query, secrets), batched(block), new Pause());
   }
 
   private static Copy httpCopy(Setting block, Setting url, GroupSpec group) {
@@ -101,7 +104,8 @@ public final class LookupSettings {
     JsonPath items = single ? null : JsonPath.read(paths.get("items"), "items");
     return new Copy(
         secrets -> new HttpLookup(new HttpService(address, secrets), mapping, items),
-        single ? new Endpoint.Limits(1, concurrency(block, 32)) : batched(block));
+        single ? new Endpoint.Limits(1, concurrency(block, 32)) : batched(block),
+        new Pause());
   }
 
   private static Endpoint.Limits batched(Setting block) {

@@ -3,6 +3,7 @@ package io.freshet.sources.stream;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,8 +35,9 @@ final class Batch {
    *
    * @param index its place in its wave; negative if no later change may be folded into it
    * @param ordered whether later events must wait for it
+   * @param highest the highest version among the target's changes so far
    */
-  private record Slot(int wave, int index, boolean ordered) {}
+  private record Slot(int wave, int index, boolean ordered, @Nullable Version highest) {}
 
   final List<Wave> waves = new ArrayList<>();
 
@@ -70,7 +72,7 @@ final class Batch {
       Target target = new Target(id, rejection.group());
       Slot slot = newest.get(target);
       wave = Math.max(slot == null ? 0 : slot.wave(), lastDeleteOrCreation.getOrDefault(id, 0));
-      note(target, new Slot(wave, -1, true));
+      note(target, new Slot(wave, -1, true, slot == null ? null : slot.highest()));
     }
     wave(wave).rejections().put(event, rejection);
   }
@@ -92,9 +94,11 @@ final class Batch {
       return false;
     }
     List<Entry> entries = wave(slot.wave()).entries();
-    Change folded = fold(entries.get(slot.index()).change(), change);
+    Change.Versioned folded = fold(entries.get(slot.index()).change(), change);
     if (folded != null) {
       entries.set(slot.index(), new Entry(folded, event));
+      newest.put(
+          Target.of(change), new Slot(slot.wave(), slot.index(), slot.ordered(), folded.version()));
     }
     return folded != null;
   }
@@ -118,7 +122,11 @@ final class Batch {
       lastDeleteOrCreation.put(id, wave);
     }
     List<Entry> entries = wave(wave).entries();
-    note(target, new Slot(wave, entries.size(), !commutes));
+    Version before = slot == null ? null : slot.highest();
+    Version version = change instanceof Change.Versioned named ? named.version() : null;
+    // An amendment must not take its unchanged values from a change that came late.
+    int index = version != null && version.isAfter(before) ? entries.size() : -1;
+    note(target, new Slot(wave, index, !commutes, Version.max(before, version)));
     entries.add(new Entry(change, event));
     return wave;
   }
@@ -139,7 +147,7 @@ final class Batch {
   }
 
   /** One change with the effect of both; null if there is none. */
-  private static @Nullable Change fold(Change earlier, Change later) {
+  private static Change.@Nullable Versioned fold(Change earlier, Change later) {
     if (!(earlier instanceof Change.Versioned first)
         || !(later instanceof Change.Versioned next)
         || !next.version().isAfter(first.version())) {
