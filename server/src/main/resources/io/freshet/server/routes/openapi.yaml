@@ -446,6 +446,7 @@ paths:
       summary: Tries letters again, and says how many were `replayed` and are `remaining`.
       x-roles: [admin]
       parameters:
+        - {name: as_new, in: query, schema: {type: boolean, default: false}, description: Makes new items of the rows that were refused as deleted.}
         - {$ref: "#/components/parameters/source"}
         - {$ref: "#/components/parameters/position"}
         - {name: after, in: query, schema: {type: string}, description: Starts after this position.}
