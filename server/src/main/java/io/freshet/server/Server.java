@@ -143,7 +143,7 @@ public final class Server implements AutoCloseable {
         unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
       }
     });
-    own(new ResourceWatch(environment, settings.data(), node.shards().room()));
+    own(new ResourceWatch(environment, settings.data(), node.shards().room(), indexes::heldBytes));
     Control control = node.control();
     Sources sources =
         own(new Sources(environment, node.staging(), control.metadata(), control.view()));

@@ -1,6 +1,7 @@
 package io.freshet.staging;
 
 import io.freshet.runtime.Rpc;
+import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
 import io.freshet.staging.wire.Noticed;
@@ -26,6 +27,9 @@ public final class StagingMethods {
       new Rpc.Signal<>("staging.released", Released.parser());
   public static final Rpc.Signal<Shortage> SHORTAGE =
       new Rpc.Signal<>("staging.shortage", Shortage.parser());
+
+  public static final Rpc.Signal<Allowance> ALLOWANCE =
+      new Rpc.Signal<>("staging.allowance", Allowance.parser());
 
   /** Any replica at or past the fence answers. */
   public static final Rpc.Method<FetchRequest, FetchReply> FETCH =

@@ -11,9 +11,11 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,7 @@ class RoomTest {
   private static final Shortage NO_HEAP = SHORT.toBuilder().setOutOfHeap(true).build();
   private static final Shortage NO_DISK =
       Shortage.newBuilder().setResource("disk").setOutOfDisk(true).build();
+  private static final int SHARDS = 3;
   private static final Origin LIVE = Origin.live("test");
   private static final Origin BULK = Origin.bulk("test");
 
@@ -33,6 +36,8 @@ class RoomTest {
           groups:
             catalog: {fields: {title: text}}
             quality: {fields: {score: double}}
+            specs: {fields: {a: long, b: long, c: long}}
+            transcript: {fields: {words: text}}
             moderation: {fields: {state: keyword}, hide_when: {state: [down]}}
           """);
 
@@ -79,6 +84,71 @@ class RoomTest {
     assertThat(write(LIVE, put("first", "catalog", 1))).containsExactly(APPLIED);
     report(2, NO_DISK);
     assertThat(write(LIVE, put("second", "catalog", 1))).containsExactly(THROTTLED);
+  }
+
+  @Test
+  void newValuesOfExistingItemsSpendTheAllowance() {
+    grant(Allowance.newBuilder().setGrowthBytes(100).setItemBytes(1 << 20));
+    assertThat(write(LIVE, specs("old", 1, 1L, 2L, null), specs("old", 2, 1L, 2L, 3L)))
+        .containsExactly(APPLIED, THROTTLED);
+    assertThat(
+            write(
+                LIVE,
+                specs("old", 2, 5L, 6L, null),
+                specs("old", 3, 5L, 6L, 7L),
+                put("new", "catalog", 1),
+                put("unknown", "moderation", 1)))
+        .containsExactly(APPLIED, THROTTLED, THROTTLED, APPLIED);
+
+    grant(Allowance.newBuilder().setItemBytes(1 << 20).setReserveIsSpent(true));
+    assertThat(write(LIVE, put("other", "moderation", 1), put("unknown", "moderation", 2)))
+        .containsExactly(THROTTLED, APPLIED);
+
+    grant(Allowance.newBuilder().setGrowthBytes(100).setItemBytes(1 << 20));
+    assertThat(write(LIVE, specs("old", 3, 5L, 6L, 7L))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void anItemGrowsNoLargerThanItsNodesCanIndex() {
+    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    assertThat(write(LIVE, text("catalog", 2, 6000), text("transcript", 1, 6000)))
+        .containsExactly(APPLIED, THROTTLED);
+    assertThat(write(LIVE, text("transcript", 1, 6000))).containsExactly(THROTTLED);
+    assertThat(write(LIVE, text("catalog", 3, 3000), text("transcript", 1, 6000)))
+        .containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
+  void longTextsWaitForTheCutWhileOrdinaryWritesPassThem() {
+    cluster.releases = false;
+    for (int version = 2; version < 4; version++) {
+      assertThat(write(LIVE, text("catalog", version, 900_000))).containsExactly(APPLIED);
+    }
+    assertThat(write(LIVE, text("catalog", 5, 900_000))).containsExactly(THROTTLED);
+    assertThat(write(LIVE, text("transcript", 1, 100))).containsExactly(APPLIED);
+    cluster.releases = true;
+    assertThat(write(LIVE, text("transcript", 2, 100))).containsExactly(APPLIED);
+    assertThat(write(LIVE, text("catalog", 5, 900_000))).containsExactly(APPLIED);
+  }
+
+  private Change specs(String id, long version, @Nullable Object... values) {
+    return put(id, "specs", version, Fields.of(values));
+  }
+
+  private Change text(String group, long version, int bytes) {
+    return put("old", group, version, Fields.of("x".repeat(bytes)));
+  }
+
+  private Change put(String id, String group, long version, Fields fields) {
+    int groupId = cluster.configuration().group(group).id();
+    return new Change.Put(ItemId.of(id), groupId, Version.of(version), fields);
+  }
+
+  private void grant(Allowance.Builder allowance) {
+    long forEachShard = allowance.getGrowthBytes();
+    allowance.setGrowthBytes(forEachShard * SHARDS);
+    cluster.service(1).room().grant(allowance.build());
+    cluster.world.runFor(Duration.ofMillis(100));
   }
 
   private void report(int node, Shortage shortage) {

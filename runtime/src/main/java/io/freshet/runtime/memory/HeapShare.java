@@ -7,6 +7,10 @@ package io.freshet.runtime.memory;
 public enum HeapShare {
   /** Columns and overlays of all search replicas. */
   INDEX(0.35),
+  /** The most that search replicas hold for their items. Their overlays give way to it. */
+  INDEXED_ITEMS(0.4),
+  /** The values of one item, which take up to twenty times as much while they are indexed. */
+  ONE_ITEM(1.0 / 128),
   /** Rows and recent changes of all staging replicas. */
   ROW_CACHE(0.2),
   /** What searches have worked out about segments. */

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** What a node's indexes share: threads, a clock, and a heap that is divided among them. */
 final class NodeResources {
   private static final double LEAST_OVERLAY_SHARE = 0.02;
-  private static final double MOST_OVERLAY_SHARE = 0.10;
+  private static final double MOST_OVERLAY_SHARE = 0.06;
 
   /**
    * Spare room, overlays being drained, and old views bring an overlay's cost to this many times

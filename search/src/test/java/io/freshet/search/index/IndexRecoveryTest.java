@@ -144,7 +144,7 @@ class IndexRecoveryTest {
   void textThatIsSoonReplacedIsWrittenOnlyOnceItSettles() throws IOException {
     Random random = new Random(20);
     ModelShard shard = new ModelShard(random, 150);
-    SteppedNode node = new SteppedNode(random, 3 * TINY_HEAP / 2);
+    SteppedNode node = new SteppedNode(random, 5 * TINY_HEAP / 2);
     try (ShardIndex index = node.open(root)) {
       int leaves = 0;
       for (int second = 0; second < 30 || leaves < 2; second++) {

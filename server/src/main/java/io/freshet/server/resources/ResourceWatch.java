@@ -15,17 +15,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples the heap and the disk, and reports a shortage for as long as it lasts. */
+/**
+ * Samples the heap and the disk, grants the shards room to grow, and reports a shortage for as long
+ * as it lasts.
+ */
 public final class ResourceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResourceWatch.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int SAMPLES_PER_FOLDER_WALK = 15;
-  private static final double SHORT_HEAP = 0.75;
-  private static final double OUT_OF_HEAP = 0.85;
   private static final double MARGIN = 1.05;
 
   /** Twice what the log needs to go on. Compactions and merges need a share of the data besides. */
@@ -42,7 +44,7 @@ public final class ResourceWatch implements AutoCloseable {
     OUT;
 
     static Level ofHeap(double liveShare) {
-      return liveShare >= OUT_OF_HEAP ? OUT : liveShare >= SHORT_HEAP ? SHORT : ENOUGH;
+      return liveShare >= HeapRoom.OUT ? OUT : liveShare >= HeapRoom.SHORT ? SHORT : ENOUGH;
     }
 
     static Level ofDisk(long freeBytes, long dataBytes) {
@@ -67,14 +69,20 @@ public final class ResourceWatch implements AutoCloseable {
   private final Environment environment;
   private final Path data;
   private final Room room;
+  private final LongSupplier indexedBytes;
   private final LiveHeap liveHeap = new LiveHeap();
   private final Thread thread;
   private volatile double liveShare;
   private volatile Level heap = Level.ENOUGH;
   private volatile Level disk = Level.ENOUGH;
 
-  /** Starts watching. */
-  public ResourceWatch(Environment environment, Path data, Room room) {
+  /**
+   * Starts watching.
+   *
+   * @param indexedBytes the heap that the search replicas hold for their items
+   */
+  public ResourceWatch(Environment environment, Path data, Room room, LongSupplier indexedBytes) {
+    this.indexedBytes = indexedBytes;
     this.environment = environment;
     this.data = data;
     this.room = room;
@@ -100,10 +108,15 @@ public final class ResourceWatch implements AutoCloseable {
         if (samples % SAMPLES_PER_FOLDER_WALK == 0) {
           dataBytes = sizeOf(data);
         }
-        liveShare = (double) liveHeap.sample() / Runtime.getRuntime().maxMemory();
+        HeapRoom now =
+            new HeapRoom(
+                Runtime.getRuntime().maxMemory(), liveHeap.sample(), indexedBytes.getAsLong());
+        liveShare = (double) now.liveBytes() / now.heapBytes();
+        double pressure = now.pressure();
         heap =
             logged(
-                "heap", heap, heap.next(Level.ofHeap(liveShare), Level.ofHeap(liveShare * MARGIN)));
+                "heap", heap, heap.next(Level.ofHeap(pressure), Level.ofHeap(pressure * MARGIN)));
+        room.grant(now.allowance(heap == Level.OUT));
         long free = environment.disk().freeBytes();
         disk =
             logged(

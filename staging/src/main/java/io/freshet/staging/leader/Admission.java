@@ -45,6 +45,10 @@ final class Admission {
     final Deque<Write> writes = new ArrayDeque<>();
     long bytes;
 
+    boolean mayGo(Predicate<Batch> held) {
+      return !writes.isEmpty() && !held.test(writes.element().batch());
+    }
+
     Write take() {
       Write write = writes.remove();
       bytes -= write.bytes();
@@ -92,16 +96,22 @@ final class Admission {
    * @param pacedRoom how many rows of fan-outs and bulk jobs may go; the last request may overshoot
    *     it
    * @param bulkOpen whether bulk jobs may use that room
+   * @param held whether a write that is not urgent must wait, and those behind it in its queue
    */
-  List<Write> take(boolean liveOpen, long pacedRoom, boolean bulkOpen) {
+  List<Write> take(boolean liveOpen, long pacedRoom, boolean bulkOpen, Predicate<Batch> held) {
     List<Write> taken = new ArrayList<>();
     long bytes = 0;
     while (!urgent.writes.isEmpty() && bytes < MAX_ENTRY_BYTES) {
       bytes += move(urgent, taken);
     }
-    while (liveOpen && !live.isEmpty() && bytes < MAX_ENTRY_BYTES) {
+    for (int passed = 0; liveOpen && passed < live.size() && bytes < MAX_ENTRY_BYTES; ) {
       Map.Entry<String, Lane> turn = live.pollFirstEntry();
-      bytes += move(turn.getValue(), taken);
+      if (turn.getValue().mayGo(held)) {
+        bytes += move(turn.getValue(), taken);
+        passed = 0;
+      } else {
+        passed++;
+      }
       if (!turn.getValue().writes.isEmpty()) {
         live.put(turn.getKey(), turn.getValue());
       }
@@ -109,7 +119,7 @@ final class Admission {
     // One paced request may go even into a full entry, so that bulk keeps a small share.
     long room = pacedRoom;
     for (Lane lane : bulkOpen ? List.of(fanOut, bulk) : List.of(fanOut)) {
-      while (room > 0 && !lane.writes.isEmpty()) {
+      while (room > 0 && lane.mayGo(held)) {
         bytes += move(lane, taken);
         room = bytes < MAX_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
       }

@@ -21,16 +21,16 @@ import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Shortage;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -39,11 +39,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a shard from growing while a node that holds it is short of heap or disk. Such a node tells
  * the shard's staging nodes, and the leader throttles what would add to the shard before it reaches
- * the log. Changes to what exists, deletes and takedowns go on. On the loop only.
+ * the log. Deletes, takedowns and changes of values that exist go on. {@link Allowances} bound how
+ * fast the rest may add. On the loop only.
  */
 public final class Room {
   /** A node repeats its report each second, so one that has stopped or died is soon forgotten. */
-  private static final Duration MEMORY = Duration.ofSeconds(5);
+  static final Duration MEMORY = Duration.ofSeconds(5);
 
   private record Heard(Shortage shortage, long atNanos) {}
 
@@ -52,11 +53,13 @@ public final class Room {
 
   private final Environment env;
   private final ClusterView cluster;
+  private final Allowances allowances;
   private final Map<NodeId, Heard> heard = new TreeMap<>();
 
   public Room(Environment env, ClusterView cluster) {
     this.env = env;
     this.cluster = cluster;
+    this.allowances = new Allowances(env, cluster);
     env.rpc()
         .listen(
             StagingMethods.SHORTAGE,
@@ -75,6 +78,11 @@ public final class Room {
     }
   }
 
+  /** Says how much this node's search replicas may grow, all together. Any thread may call. */
+  public void grant(Allowance allowance) {
+    allowances.grant(allowance);
+  }
+
   /** What the shard refuses and why; empty if nothing. */
   public String describe(int shard) {
     Limit limit = limit(shard);
@@ -89,29 +97,54 @@ public final class Room {
       return completedFuture(WriteReply.newBuilder().setThrottled(limit.reason()).build());
     }
     Configuration configuration = leader.shard().configuration();
-    if (limit == null
-        || configuration == null
-        || batch.getChanges().isEmpty()
-        || !(batch.getBulk() || limit.live())) {
+    if (configuration == null || batch.getChanges().isEmpty()) {
       return leader.write(request);
     }
-    ByteWriter kept = new ByteWriter(batch.getChanges().size());
-    BitSet refused = new BitSet();
-    Set<ItemId> waiting = new HashSet<>();
+    String noGrowth = limit != null && (batch.getBulk() || limit.live()) ? limit.reason() : null;
+    Allowances.Spending spending = allowances.payFor(request.getShard(), batch, configuration);
+    if (noGrowth == null && spending == null) {
+      return leader.write(request);
+    }
+    List<Change> kept = new ArrayList<>();
+    Map<Integer, String> refused = new HashMap<>();
+    Map<ItemId, String> waiting = new HashMap<>();
     int place = 0;
     for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); place++) {
       Change change = ChangeCodec.read(in);
+      boolean mayHide = mayHide(configuration, change);
       // Once one of an item's changes waits, so do its later ones, which must not overtake it.
-      if (!mayHide(configuration, change)
-          && (waiting.contains(change.id())
-              || grows(leader.shard(), configuration, change, batch.getBulk()))) {
-        waiting.add(change.id());
-        refused.set(place);
+      String why = mayHide ? null : waiting.get(change.id());
+      if (why == null
+          && noGrowth != null
+          && !mayHide
+          && grows(leader.shard(), configuration, change, batch.getBulk())) {
+        why = noGrowth;
+      }
+      if (why == null && spending != null) {
+        why = spending.refusal(change, leader.shard().rows(), mayHide);
+      }
+      if (why == null) {
+        kept.add(change);
       } else {
-        ChangeCodec.write(kept, change);
+        waiting.put(change.id(), why);
+        refused.put(place, why);
       }
     }
-    int count = batch.getCount() - refused.cardinality();
+    return refused.isEmpty() ? leader.write(request) : writeSome(leader, request, kept, refused);
+  }
+
+  /**
+   * @param refused the reasons, by the changes' places in the batch
+   */
+  private static CompletableFuture<WriteReply> writeSome(
+      ShardLeader leader,
+      WriteRequest request,
+      List<Change> changes,
+      Map<Integer, String> refused) {
+    Batch batch = request.getBatch();
+    ByteWriter kept = new ByteWriter(batch.getChanges().size());
+    changes.forEach(change -> ChangeCodec.write(kept, change));
+    int count = changes.size();
     CompletableFuture<WriteReply> reply =
         count == 0
             ? completedFuture(WriteReply.getDefaultInstance())
@@ -123,7 +156,7 @@ public final class Room {
     return reply.thenApply(answer ->
         answer.hasRedirect() || !answer.getThrottled().isEmpty()
             ? answer
-            : withRefusals(answer, batch.getCount(), refused, limit.reason()));
+            : withRefusals(answer, batch.getCount(), refused));
   }
 
   private static boolean mayHide(Configuration configuration, Change change) {
@@ -138,7 +171,7 @@ public final class Room {
       Shard shard, Configuration configuration, Change change, boolean bulk) {
     Row row = shard.rows().get(change.id()).row;
     if (row.isDeleted() || change.deletes()) {
-      return change instanceof Change.Create || change instanceof Change.AnnounceCreation;
+      return Growth.creates(change);
     }
     return (bulk || change.group() == configuration.owner())
         ? row.cell(change.group()).latest() == null
@@ -146,13 +179,13 @@ public final class Room {
   }
 
   private static WriteReply withRefusals(
-      WriteReply answer, int count, BitSet refused, String reason) {
+      WriteReply answer, int count, Map<Integer, String> refused) {
     ByteReader decided = new ByteReader(answer.getDecisions());
     ByteWriter out = new ByteWriter(8 * count);
     for (int place = 0; place < count; place++) {
       WriteResult result =
-          refused.get(place)
-              ? WriteResult.refused(Outcome.THROTTLED, reason)
+          refused.containsKey(place)
+              ? WriteResult.refused(Outcome.THROTTLED, refused.get(place))
               : ChangeCodec.readResult(decided, 0, 0);
       ChangeCodec.write(
           out,

@@ -50,6 +50,7 @@ public final class ShardLeader {
   private final Shard shard;
   private final Admission admission;
   private final Pacer pacer;
+  private final LargeBacklog largeBacklog = new LargeBacklog();
   private final CommitGap gap;
   private final LinkWork links;
   private final long headWhenElected;
@@ -202,8 +203,13 @@ public final class ShardLeader {
     boolean open =
         Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? pacer.bulkRoom() : 0;
+    boolean holdsLarge = largeBacklog.isFull(paced());
     List<Admission.Write> writes =
-        admission.take(open || !env.has(Defence.BULK_PACING), bulkRoom, !links.isFull());
+        admission.take(
+            open || !env.has(Defence.BULK_PACING),
+            bulkRoom,
+            !links.isFull(),
+            batch -> holdsLarge && LargeBacklog.surplusOf(batch) > 0);
     Configuration newer = newerConfiguration();
     if (writes.isEmpty() && newer == null) {
       return;
@@ -268,6 +274,7 @@ public final class ShardLeader {
         write.reply().complete(moved());
         continue;
       }
+      largeBacklog.took(write.batch(), shard.sequence());
       if (write.batch().hasSplit()) {
         // The live writes that it must leave room for are those of the node's other shards.
         pacer.tookLive(env.loop().nanoTime());

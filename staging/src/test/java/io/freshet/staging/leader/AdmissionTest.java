@@ -27,7 +27,7 @@ class AdmissionTest {
   }
 
   private List<String> take(boolean liveOpen, long bulkRoom) {
-    return admission.take(liveOpen, bulkRoom, true).stream()
+    return admission.take(liveOpen, bulkRoom, true, _ -> false).stream()
         .map(write -> write.request().getSource())
         .toList();
   }

@@ -116,6 +116,6 @@ final class KeyTable {
   }
 
   long bytes() {
-    return Long.BYTES * ((long) used + slots.length);
+    return Long.BYTES * ((long) entries.length + slots.length);
   }
 }

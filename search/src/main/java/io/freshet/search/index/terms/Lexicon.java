@@ -39,6 +39,11 @@ final class Lexicon {
     return runs.computeIfAbsent(analysis, _ -> new Runs(analysis, this));
   }
 
+  /** Frees what only the adding of text needs. */
+  void forgetRuns() {
+    runs.clear();
+  }
+
   /** The term's id, or {@link KeyTable#ABSENT}. */
   int find(BytesRef term) {
     long[] key = Keys.of(term);

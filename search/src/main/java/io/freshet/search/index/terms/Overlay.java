@@ -37,7 +37,8 @@ final class Overlay implements Segment.Postings {
 
   /** It starts without the lexicon if that is a large part of what filled this one. */
   Overlay successorWhenFull() {
-    return next(lexicon.bytes() < bytes(0) / 4, /* sameRoom= */ true);
+    boolean mostlyPostings = lexicon.bytes() < bytes(0) / 4;
+    return next(mostlyPostings, /* sameRoom= */ lexicon.bytes() < MAX_INHERITED_BYTES);
   }
 
   /**
@@ -52,6 +53,11 @@ final class Overlay implements Segment.Postings {
   private Overlay next(boolean inherits, boolean sameRoom) {
     Overlay next =
         inherits && lexicon.bytes() < MAX_INHERITED_BYTES ? new Overlay(lexicon) : new Overlay();
+    fields.values().forEach(OverlayField::finish);
+    ownLexicons.forEach(Lexicon::forgetRuns);
+    if (!next.lexicon.equals(lexicon)) {
+      lexicon.forgetRuns();
+    }
     if (sameRoom) {
       fields.values().stream()
           .limit(FIELDS_SHARING_A_LEXICON)

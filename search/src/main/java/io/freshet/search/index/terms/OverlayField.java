@@ -137,6 +137,12 @@ final class OverlayField {
     }
   }
 
+  /** Nothing more will be added. */
+  void finish() {
+    lookUp();
+    runs = null;
+  }
+
   long bytes() {
     return postings.bytes() + norms.length;
   }

@@ -1,0 +1,166 @@
+package io.freshet.staging.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
+import io.freshet.control.Placement;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.shard.Rows;
+import io.freshet.staging.wire.Allowance;
+import io.freshet.staging.wire.Batch;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves a search replica's heap before a change is acknowledged. Measuring the heap afterwards
+ * is too late, since one request can fill it, and what was acknowledged must be indexed. So each
+ * search node says every second how much its shards may grow, and their leaders spend that. On the
+ * loop only.
+ */
+final class Allowances {
+  /** Values below an item's limit divided by this are not checked against it. */
+  private static final int MOST_GROUPS = 64;
+
+  /** A takedown adds no more than this. A larger write to a group that can hide has to fit. */
+  private static final long TAKEDOWN_BYTES = Growth.ITEM_BYTES + 8 * Growth.VALUE_BYTES;
+
+  /** One node's allowance, and what each shard has spent of it. */
+  private record Grant(NodeId node, Allowance given, long atNanos, Map<Integer, Long> spent) {
+    long left(int shard) {
+      return given.getGrowthBytes() - spent.getOrDefault(shard, 0L);
+    }
+  }
+
+  private final Environment env;
+  private final ClusterView cluster;
+  private final Map<NodeId, Grant> grants = new TreeMap<>();
+
+  Allowances(Environment env, ClusterView cluster) {
+    this.env = env;
+    this.cluster = cluster;
+    env.rpc()
+        .listen(
+            StagingMethods.ALLOWANCE,
+            (from, given) ->
+                grants.put(from, new Grant(from, given, env.loop().nanoTime(), new HashMap<>())));
+  }
+
+  /** Divides an allowance for the whole node among its shards. Any thread may call. */
+  void grant(Allowance whole) {
+    ClusterMap map = cluster.map();
+    List<Placement> held =
+        map == null
+            ? List.of()
+            : map.placements().stream().filter(at -> at.search().contains(env.self())).toList();
+    Allowance each =
+        whole.toBuilder().setGrowthBytes(whole.getGrowthBytes() / Math.max(1, held.size())).build();
+    held.stream()
+        .flatMap(shard -> shard.staging().stream())
+        .distinct()
+        .forEach(node -> env.rpc().send(node, StagingMethods.ALLOWANCE, each));
+  }
+
+  /**
+   * Pays for a batch that fits whatever it holds, and then returns null. Otherwise each of its
+   * changes must be asked for.
+   */
+  @Nullable Spending payFor(int shard, Batch batch, Configuration configuration) {
+    if (grants.isEmpty()) {
+      return null;
+    }
+    grants.values().removeIf(g -> env.loop().nanoTime() - g.atNanos() > Room.MEMORY.toNanos());
+    List<Grant> payers =
+        requireNonNull(cluster.map()).placement(shard).search().stream()
+            .filter(grants::containsKey)
+            .map(grants::get)
+            .toList();
+    if (payers.isEmpty()) {
+      return null;
+    }
+    Spending spending = new Spending(shard, payers);
+    long most = Growth.atMost(batch, configuration);
+    // The rough bound may take only half, so that it never causes a refusal.
+    if (payers.stream().anyMatch(g -> g.left(shard) - most < g.given().getGrowthBytes() / 2)) {
+      return spending;
+    }
+    spending.pay(most);
+    spending.isPaid = true;
+    return batch.getChanges().size() > spending.ordinaryBytes() ? spending : null;
+  }
+
+  /** Decides on one batch's changes, in their order. */
+  static final class Spending {
+    private final int shard;
+    private final List<Grant> payers;
+    private final Grant smallest;
+    private final Grant poorest;
+
+    /** By item and group, the bytes of the large values that this batch has been allowed. */
+    private final Map<ItemId, Map<Integer, Integer>> large = new HashMap<>();
+
+    private boolean isPaid;
+
+    private Spending(int shard, List<Grant> payers) {
+      this.shard = shard;
+      this.payers = payers;
+      smallest = Collections.min(payers, Comparator.comparingLong(g -> g.given().getItemBytes()));
+      poorest = Collections.min(payers, Comparator.comparingLong(g -> g.left(shard)));
+    }
+
+    /** Why the change does not fit; null if it does, and then it is paid for. */
+    @Nullable String refusal(Change change, Rows rows, boolean mayHide) {
+      int bytes = Growth.valuesOf(change).bytes().length;
+      if (bytes > ordinaryBytes() && outgrowsItemLimit(change, bytes, rows.get(change.id()))) {
+        return "the item would hold more than the %d KiB that node %s can index with its heap"
+            .formatted(smallest.given().getItemBytes() >> 10, smallest.node());
+      }
+      long growth = isPaid || change.deletes() ? 0 : Growth.of(change, rows.get(change.id()));
+      boolean fromReserve =
+          mayHide
+              && growth <= TAKEDOWN_BYTES
+              && payers.stream().noneMatch(grant -> grant.given().getReserveIsSpent());
+      if (growth > 0 && growth > poorest.left(shard) && !fromReserve) {
+        return "there is no room for new values, because node %s is short of heap"
+            .formatted(poorest.node());
+      }
+      pay(growth);
+      return null;
+    }
+
+    private long ordinaryBytes() {
+      return smallest.given().getItemBytes() / MOST_GROUPS;
+    }
+
+    private boolean outgrowsItemLimit(Change change, int bytes, Rows.Held held) {
+      Map<Integer, Integer> sizes = large.computeIfAbsent(change.id(), _ -> new HashMap<>());
+      for (Cell cell : held.row.cells()) {
+        sizes.computeIfAbsent(cell.group(), _ -> Growth.bytesOf(cell, held));
+      }
+      int added = bytes - sizes.getOrDefault(change.group(), 0);
+      long total = sizes.values().stream().mapToLong(size -> size).sum() + added;
+      if (added > 0 && total > smallest.given().getItemBytes()) {
+        return true;
+      }
+      sizes.put(change.group(), bytes);
+      return false;
+    }
+
+    private void pay(long bytes) {
+      if (bytes > 0) {
+        payers.forEach(grant -> grant.spent().merge(shard, bytes, Long::sum));
+      }
+    }
+  }
+}

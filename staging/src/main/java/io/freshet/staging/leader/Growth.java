@@ -1,0 +1,72 @@
+package io.freshet.staging.leader;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.config.Configuration;
+import io.freshet.staging.shard.Rows;
+import io.freshet.staging.wire.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** Upper bounds on the heap that changes add to a search replica, for as long as they stand. */
+final class Growth {
+  /** A value in the emptiest page that a column makes for new values. */
+  static final int VALUE_BYTES = 48;
+
+  /** An item's place, before it has any value. */
+  static final int ITEM_BYTES = 128;
+
+  /** A value is encoded in no less. */
+  private static final int LEAST_ENCODED_BYTES = 2;
+
+  private Growth() {}
+
+  /** Reads neither the changes nor their rows. */
+  static long atMost(Batch batch, Configuration configuration) {
+    int widest = configuration.groups().stream().mapToInt(g -> g.fields().size()).max().orElse(0);
+    long values =
+        Math.min((long) batch.getCount() * widest, batch.getChanges().size() / LEAST_ENCODED_BYTES);
+    return values * VALUE_BYTES + (long) batch.getCount() * ITEM_BYTES;
+  }
+
+  /** A new item costs its place, and any change costs the fields that had no value. */
+  static long of(Change change, Rows.Held held) {
+    if (held.row.isDeleted() && !creates(change)) {
+      return 0;
+    }
+    boolean isNew = held.row.isDeleted() || held.row.sequence() == 0;
+    Fields before = isNew ? Fields.EMPTY : held.row.cell(change.group()).valueOrEmpty(held);
+    @Nullable Object[] after = valuesOf(change).toArray(0);
+    @Nullable Object[] old = before.toArray(after.length);
+    long bytes = isNew ? ITEM_BYTES : 0;
+    for (int field = 0; field < after.length; field++) {
+      boolean isValue = after[field] != null && !(after[field] instanceof Fields.Marker);
+      bytes += isValue && old[field] == null ? VALUE_BYTES : 0;
+    }
+    return bytes;
+  }
+
+  static boolean creates(Change change) {
+    return change instanceof Change.Create
+        || change instanceof Change.AnnounceCreation
+        || (change instanceof Change.Replay replay && creates(replay.change()));
+  }
+
+  /** The bytes of a group's value as it is staged. */
+  static int bytesOf(Cell cell, Rows.Held held) {
+    return cell.valueOrEmpty(held).bytes().length;
+  }
+
+  static Fields valuesOf(Change change) {
+    return switch (change) {
+      case Change.Valued valued -> valued.fields();
+      case Change.Expect expect -> expect.fields();
+      case Change.Add add -> add.amounts();
+      case Change.Patch patch -> patch.fields();
+      case Change.AsOf row -> row.fields();
+      case Change.Restore restore -> restore.fields();
+      case Change.Replay replay -> valuesOf(replay.change());
+      default -> Fields.EMPTY;
+    };
+  }
+}
