@@ -40,7 +40,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Source {{ $labels.source }} is paused or keeps failing."
+          summary: "Source {{ $labels.source }} is paused, behind or keeps failing."
           runbook: docs/monitoring.md#freshetsourcestopped
 
       - alert: FreshetControlUnreachable

@@ -103,7 +103,11 @@ public final class FoldedFields {
               .thenAccept(this::adopt)
               .exceptionally(_ -> null);
       if (age >= USABLE_NANOS) {
-        reading = read.copy().completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+        // The queries that waited are parsed next, which must not hold up the node's loop.
+        reading =
+            read.copy()
+                .completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                .thenRunAsync(() -> {}, Thread::startVirtualThread);
       }
     }
     return reading;

@@ -45,7 +45,7 @@ class ParentSourcesTest {
     postgres = PostgresServer.start("fsync=off");
     postgres.execute(
         "postgres",
-        "create table creators (id text primary key, state text); insert into creators values ('table', 'ok')");
+        "create extension citext; create table creators (id text primary key, state citext); insert into creators values ('table', 'ok')");
     kafka = new KafkaBroker();
     kafka.createTopic("creators", 1);
     service =
@@ -98,7 +98,11 @@ class ParentSourcesTest {
 
   @Test
   void aTableBansAndOnlyTheUserLiftsABanWhoseRowLeftWithNoEvent() {
-    postgres.execute("postgres", "update creators set state = 'banned'");
+    String inAnyCase = "{\"filter\":{\"table.state\":\"OK\"},\"count\":true,\"limit\":0}";
+    eventually(() ->
+        assertThat(node.send("POST", "/v1/search", inAnyCase).json().path("total").asInt())
+            .isEqualTo(ITEMS));
+    postgres.execute("postgres", "update creators set state = 'Banned'");
     expectVisible("table", 0);
 
     postgres.execute(

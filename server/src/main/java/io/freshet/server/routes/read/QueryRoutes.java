@@ -38,6 +38,7 @@ public final class QueryRoutes {
   private CompletableFuture<Reply> search(Call call) {
     return call.body()
         .thenApply(Json::readTree)
+        .thenCompose(backend.sources()::spellFilter)
         .thenCompose(query ->
             call.whileClientWaits(
                 backend

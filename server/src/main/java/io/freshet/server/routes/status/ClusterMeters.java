@@ -155,7 +155,7 @@ final class ClusterMeters {
         statuses.stream().collect(Collectors.groupingBy(SourceStatus::name));
     set(
         "source.working",
-        "0 if the source is retrying, paused or unreachable",
+        "1 if the source is running or taking a snapshot",
         "source",
         sources,
         parts -> parts.stream().allMatch(ClusterStatus::isWorking) ? 1 : 0);
