@@ -75,6 +75,17 @@ public final class FreshetClient implements AutoCloseable {
   }
 
   /**
+   * As {@link #writeBulk}, for rows that also replace what bulk rows wrote before a fence.
+   *
+   * @param replaces the version of the wrong values, as JSON; null for each row's own
+   */
+  public List<WriteResult> correctBulk(
+      String job, String fence, @Nullable String replaces, List<byte[]> lines) {
+    return gateways.write(
+        CHANGES.with("bulk", job).with("correct", fence).with("replaces", replaces), lines);
+  }
+
+  /**
    * Reads, changes and writes a group that staging numbers, again if another writer came between.
    *
    * @param modify takes the stored fields (empty if there are none), and may be called many times

@@ -147,10 +147,22 @@ public sealed interface Change {
   record AsOf(ItemId id, int group, long fence, Fields fields) implements Change {}
 
   /**
-   * A backup's value of a group numbered by staging, which keeps its version. It loses to a higher
-   * one, and to any live write.
+   * An earlier release's backup of a group numbered by staging, which keeps its version. It loses
+   * to a higher one, and to any live write.
    */
   record Restore(ItemId id, int group, Version version, Fields fields) implements Change {}
+
+  /**
+   * A backup's copy of one cell, with all that the cell remembers. Its sequences mean nothing here.
+   *
+   * @param deletedAt the tombstone's version, if the cell is one of a tombstone's
+   */
+  record RestoreCell(ItemId id, Cell cell, @Nullable Version deletedAt) implements Change {
+    @Override
+    public int group() {
+      return cell.group();
+    }
+  }
 
   /**
    * Makes a derived or linked group owed if it has inputs, and no value of the configured model.

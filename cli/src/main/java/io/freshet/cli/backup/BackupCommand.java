@@ -109,11 +109,12 @@ public final class BackupCommand extends RemoteCommand {
   }
 
   /**
-   * Lines written under another configuration might not load under this one, and a fence of other
+   * Lines of another format or configuration might not load under this one, and a fence of other
    * shards says nothing about these.
    */
   private boolean canAddTo(Manifest last, JsonNode start) {
     return !full
+        && last.format() == Manifest.FORMAT
         && last.configuration() == start.get("configuration").asLong()
         && start.get("shards").equals(last.shards());
   }

@@ -43,7 +43,8 @@ record Manifest(
     @Nullable Long items,
     List<List<Part>> runs,
     List<Part> state) {
-  static final int FORMAT = 2;
+  /** Before format 3, a line was a put, an announcement or a delete, and kept no marks. */
+  static final int FORMAT = 3;
 
   /** The configuration without its connectors, for starting the cluster to restore into. */
   static final String GROUPS_FILE = "groups.yaml";
@@ -63,7 +64,7 @@ record Manifest(
       int format = json.path("format").asInt(0);
       if (format == 1) {
         upgrade((ObjectNode) json);
-      } else if (format != FORMAT) {
+      } else if (format < 1 || format > FORMAT) {
         throw new InvalidInputException(
             file + " is of format " + format + ", and this Freshet reads 1 to " + FORMAT);
       }

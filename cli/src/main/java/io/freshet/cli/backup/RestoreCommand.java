@@ -85,9 +85,7 @@ public final class RestoreCommand extends RemoteCommand {
     requireEmptyOrResumed(client, interim);
     try (FreshetClient patient = connect(PATIENCE)) {
       prepare(patient, interim, backup);
-      // Of two bulk rows at one version the first stays, and a later run may hold the stream's
-      // value
-      // that won such a tie. So the newest run goes first, and ends before the next begins.
+      // The first copy of a cell stays, so the newest run goes first and ends before the next.
       for (List<Manifest.Part> run : backup.runs().reversed()) {
         InParallel.run(
             run.stream()
@@ -195,7 +193,8 @@ public final class RestoreCommand extends RemoteCommand {
         file,
         lines -> {
           for (WriteResult result : client.writeBulk("restore", null, lines)) {
-            if (result.outcome().isFailure()) {
+            // In an earlier release's backup, an older run's value may tie with a newer one's.
+            if (result.outcome().isFailure() && result.outcome() != WriteResult.Outcome.CONFLICT) {
               throw new CommandException(
                   "a change in " + file + " was not restored: " + result.reason());
             }

@@ -68,6 +68,17 @@ public final class ImportCommand extends RemoteCommand {
       description = "For a group that staging numbers: a fence from before the export.")
   private @Nullable String asOf;
 
+  @Option(
+      names = "--correct",
+      description = "Replaces what an earlier import wrote at the same version.")
+  private boolean correct;
+
+  @Option(
+      names = "--replaces",
+      paramLabel = "V",
+      description = "Replaces what an earlier import wrote at this mistyped version.")
+  private @Nullable String replaces;
+
   @Mixin private FileOptions options = new FileOptions();
 
   // Declared here because this command's --version displaces the standard pair.
@@ -85,14 +96,14 @@ public final class ImportCommand extends RemoteCommand {
       throw new InvalidInputException(
           "give exactly one of --version, --version-column and --as-of; without one, a bulk row could overwrite a newer value");
     }
+    JsonNode schema = client.call(Request.of("GET", "/v1/config"));
     Target target =
-        Target.of(
-            client.call(Request.of("GET", "/v1/config")),
-            group,
-            parseVersion(),
-            versionColumn,
-            asOf,
-            options);
+        Target.of(schema, group, parseVersion("--version", version), versionColumn, asOf, options);
+    Correction correction =
+        correct || replaces != null
+            ? Correction.begin(
+                client, schema.path("groups").path(group), parseVersion("--replaces", replaces))
+            : null;
     ProgressBar bar = new ProgressBar(err());
     JobRecord job;
     JsonNode done;
@@ -101,7 +112,7 @@ public final class ImportCommand extends RemoteCommand {
       job =
           new JobRecord(
               patient, client, jobName(input, target), group, path.toAbsolutePath().toString());
-      done = new Importer(patient, input, target, job, bar).run();
+      done = new Importer(patient, input, target, correction, job, bar).run();
     } finally {
       bar.clear();
     }
@@ -112,7 +123,12 @@ public final class ImportCommand extends RemoteCommand {
           .println(
               "The import changed next to nothing: its rows lost to stored values"
                   + (job.lostTo() == null ? "" : ", such as one at version " + job.lostTo())
-                  + ", or their items are deleted.");
+                  + ", or their items are deleted. If an earlier import had a mistyped version, name it with --replaces.");
+    }
+    if (job.count(Outcome.CONFLICT) > 0) {
+      err()
+          .println(
+              "A row in conflict differs from one imported at the same version. If this file is the right one, import it with --correct.");
     }
     return job.failures() == 0 && !lost ? 0 : 1;
   }
@@ -129,7 +145,7 @@ public final class ImportCommand extends RemoteCommand {
         : version != null && superseded > 9 * stored;
   }
 
-  private @Nullable JsonNode parseVersion() {
+  private static @Nullable JsonNode parseVersion(String flag, @Nullable String version) {
     try {
       JsonNode parsed = version == null ? null : Json.readTree(version.getBytes(UTF_8));
       if (parsed != null) {
@@ -138,14 +154,16 @@ public final class ImportCommand extends RemoteCommand {
       return parsed;
     } catch (InvalidInputException e) {
       throw new InvalidInputException(
-          "--version takes an integer such as 20260301, or parts such as [3,17]: "
-              + e.getMessage());
+          flag + " takes an integer such as 20260301, or parts such as [3,17]: " + e.getMessage());
     }
   }
 
   /** The same command on the same files is the same job, which is how a rerun finds its place. */
   private String jobName(Input input, Target target) throws IOException {
-    String hash = Hashing.sha256().hashString(input.fingerprint() + target, UTF_8).toString();
+    String hash =
+        Hashing.sha256()
+            .hashString(input.fingerprint() + target + correct + replaces, UTF_8)
+            .toString();
     return "import-" + hash.substring(0, NAME_HASH_CHARS);
   }
 

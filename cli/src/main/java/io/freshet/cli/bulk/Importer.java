@@ -42,6 +42,7 @@ final class Importer {
   private final FreshetClient client;
   private final Input input;
   private final Target target;
+  private final @Nullable Correction correction;
   private final JobRecord job;
   private final ProgressBar bar;
   private final Deque<Batch> underWay = new ArrayDeque<>();
@@ -52,7 +53,14 @@ final class Importer {
   private boolean cancelled;
   private @Nullable InvalidInputException unreadable;
 
-  Importer(FreshetClient client, Input input, Target target, JobRecord job, ProgressBar bar) {
+  Importer(
+      FreshetClient client,
+      Input input,
+      Target target,
+      @Nullable Correction correction,
+      JobRecord job,
+      ProgressBar bar) {
+    this.correction = correction;
     this.client = client;
     this.input = input;
     this.target = target;
@@ -134,10 +142,14 @@ final class Importer {
         new Batch(
             places,
             input.progress(),
-            CompletableFuture.supplyAsync(
-                () -> client.writeBulk(job.name(), target.asOf(), lines),
-                Thread::startVirtualThread)));
+            CompletableFuture.supplyAsync(() -> write(lines), Thread::startVirtualThread)));
     return row;
+  }
+
+  private List<WriteResult> write(List<byte[]> lines) {
+    return correction == null
+        ? client.writeBulk(job.name(), target.asOf(), lines)
+        : client.correctBulk(job.name(), correction.fence(), correction.replaces(), lines);
   }
 
   /** A file that breaks off ends the input, so that the rows before it are settled first. */

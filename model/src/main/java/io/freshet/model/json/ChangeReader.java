@@ -56,9 +56,13 @@ public final class ChangeReader {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw Json.expected("a JSON object", in);
       }
+      String first = in.nextName();
+      if (fromBackup && SavedCells.FIRST_KEY.equals(first)) {
+        return SavedCells.read(in, configuration);
+      }
       ChangeLine line = new ChangeLine();
       line.fromBackup = fromBackup;
-      for (String name = in.nextName(); name != null; name = in.nextName()) {
+      for (String name = first; name != null; name = in.nextName()) {
         ChangeLine.Key key = line.claim(name);
         in.nextToken();
         if (key.holdsFields()) {

@@ -40,6 +40,8 @@ public final class LinkWork {
 
   public void step() {
     Configuration configuration = shard.configuration();
+    // A rollback may bring a removed group back, and its backfill must then begin again.
+    resolvers.keySet().removeIf(id -> configuration == null || configuration.group(id) == null);
     if (stopped
         || shard.isClosed()
         || configuration == null

@@ -8,6 +8,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.staging.rules.WriteRules.Decision;
@@ -35,6 +36,7 @@ public final class ChangeCodec {
   private static final int RELEASE = 16;
   private static final int ANNOUNCE_CREATION = 17;
   private static final int DELETE_LATEST = 18;
+  private static final int RESTORE_CELL = 19;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -83,6 +85,10 @@ public final class ChangeCodec {
       case Change.AsOf asOf -> out.varint(AS_OF).varint(asOf.fence()).sized(asOf.fields().bytes());
       case Change.Restore restore ->
           restore.version().writeTo(out.varint(RESTORE).sized(restore.fields().bytes()));
+      case Change.RestoreCell saved ->
+          writeOptional(
+              out.varint(RESTORE_CELL).sized(Row.EMPTY.with(saved.cell()).bytes()),
+              saved.deletedAt());
       case Change.Rederive _ -> out.varint(REDERIVE);
     }
   }
@@ -127,6 +133,8 @@ public final class ChangeCodec {
         Fields fields = fields(in);
         yield new Change.Restore(id, group, Version.readFrom(in), fields);
       }
+      case RESTORE_CELL ->
+          new Change.RestoreCell(id, Row.wrap(in.sized()).cell(group), optionalVersion(in));
       case REDERIVE -> new Change.Rederive(id, group);
       default -> throw new IllegalStateException("unknown kind of change " + kind);
     };

@@ -89,6 +89,7 @@ public final class Parents {
       case Change.Replay replay ->
           new Change.Replay((Change.Versioned) address(replay.change()), replay.stamp());
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
+      case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
       default -> change;
     };
   }

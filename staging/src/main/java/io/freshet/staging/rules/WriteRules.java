@@ -80,7 +80,9 @@ public final class WriteRules {
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     Version deletedAt = step.row().deletedAt();
-    return deletedAt == null ? decideForGroup(change) : decideForTombstone(change, deletedAt);
+    return deletedAt == null || change instanceof Change.RestoreCell
+        ? decideForGroup(change)
+        : decideForTombstone(change, deletedAt);
   }
 
   private Decision decideForTombstone(Change change, Version deletedAt) {
@@ -145,6 +147,7 @@ public final class WriteRules {
           cell.version() == null || cell.bulk()
               ? source.put(restore.version(), restore.fields())
               : Decision.unchanged(Outcome.SUPERSEDED, cell.version());
+      case Change.RestoreCell saved -> new Restores(step, group).restore(saved);
       case Change.Rederive _ ->
           group.link() != null ? backfillLink(group, cell) : rederive(group, cell);
     };
@@ -161,6 +164,7 @@ public final class WriteRules {
           derived || group.link() != null ? null : "is neither derived nor linked";
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";
+      case Change.RestoreCell _ -> null;
 
       case Change.Versioned _, Change.Withdraw _, Change.Replay _, Change.Release _ ->
           group.numberedByStaging()
@@ -243,10 +247,18 @@ public final class WriteRules {
     return step.owe(step.owingDerived(cell, input, derivation));
   }
 
+  /** A group that a rollback brought back may also have missed a change of its link. */
   private Decision backfillLink(GroupSpec group, Cell cell) {
-    if (cell.latest() != null || Parents.of(step.row(), group, step.largeValues()) == null) {
+    boolean hasParent = Parents.of(step.row(), group, step.largeValues()) != null;
+    long linkChangedAt = step.row().cell(requireNonNull(group.link()).group()).changedAt();
+    boolean mayBeStale =
+        step.keepsMarks()
+            && linkChangedAt > cell.changedAt()
+            && (hasParent || cell.owed() != null || !step.valueOf(cell).equals(Fields.EMPTY));
+    if (cell.latest() == null ? !hasParent : !mayBeStale) {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.latest());
     }
-    return step.owe(LinkRules.relinked(step.row(), group, true, step.bulk(), step.sequence()));
+    Cell relinked = LinkRules.relinked(step.row(), group, hasParent, step.bulk(), step.sequence());
+    return step.set(Outcome.APPLIED, requireNonNull(relinked.latest()), relinked);
   }
 }

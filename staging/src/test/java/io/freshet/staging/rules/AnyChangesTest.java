@@ -23,7 +23,7 @@ import net.jqwik.api.Property;
 class AnyChangesTest {
   private static final Fields TAKEN_DOWN = Fields.of("taken_down");
 
-  private record Write(Change change, boolean bulk) {}
+  record Write(Change change, boolean bulk) {}
 
   @Property(tries = 6000, seed = "1")
   void noReadGoesBackAndNothingHiddenOrDeletedReturnsUnasked(@ForAll long seed) {
@@ -90,7 +90,7 @@ class AnyChangesTest {
     }
   }
 
-  private static Write next(Random random, Item item, int step) {
+  static Write next(Random random, Item item, int step) {
     int group = random.nextInt(2);
     Version version = Version.of(1 + step / 4 + random.nextInt(3));
     Version other = Version.of(1 + step / 4 + random.nextInt(3));

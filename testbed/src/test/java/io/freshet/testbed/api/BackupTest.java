@@ -73,7 +73,7 @@ class BackupTest {
           "{'id':'i1','group':'moderation','announce':2}",
           "{'id':'i2','delete':true,'version':4}");
       assertThat(node.command("backup", backup).out())
-          .contains("An incremental backup of 5 changes");
+          .contains("An incremental backup of 4 changes");
       assertThat(node.command("restore", backup).err()).contains("restore into a new one");
     }
     try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 3)) {
@@ -208,6 +208,19 @@ class BackupTest {
   }
 
   @Test
+  void incrementalBackupOfTheSecondReleaseRestores() throws Exception {
+    Path backup = Path.of("src/test/resources/backups/0.2.0");
+    try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 2)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      assertThat(node.get("/v1/items/a").body()).contains("stream", "\"views\":5");
+      assertThat(node.get("/v1/items/down").status()).isEqualTo(404);
+      assertThat(node.write(put("gone", "catalog", 9, "{}"), add(1).replace("i0", "a")).outcomes())
+          .containsExactly("deleted", "duplicate");
+    }
+  }
+
+  @Test
   void connectorsBringARestoredClusterUpToTheirSources() throws Exception {
     Path backup = dir.resolve("backup");
     try (PostgresServer postgres = PostgresServer.start();
@@ -256,7 +269,7 @@ class BackupTest {
         assertThat(node.command("restore", backup).err()).isEmpty();
         await(node, "/v1/items/v1", body -> body.contains("after") && body.contains("Ann"));
         await(node, "/v1/items/v21", body -> body.contains("after"));
-        await(node, "/v1/staging/v2", body -> body.contains("deleted"));
+        await(node, "/v1/staging/v2", body -> body.contains("withdrawn"));
         await(node, "/v1/items/v3", body -> body.contains("before") && !body.contains("Ann"));
         await(node, "/v1/staging/v5", body -> body.contains("taken_down"));
         // Reading from the oldest event would have made the discarded letter again.

@@ -138,6 +138,28 @@ class ImportTest {
   }
 
   @Test
+  void correctionReplacesABadFileOrAMistypedVersionButNeverTheStream() throws IOException {
+    Path bad = Files.writeString(folder.resolve("bad.csv"), "id,score\nfix,0.0\nlive-fix,0.0\n");
+    Path good = Files.writeString(folder.resolve("good.csv"), "id,score\nfix,0.9\nlive-fix,0.9\n");
+    node.write(put("fix", "catalog", 1, "{}"), put("live-fix", "catalog", 1, "{}"));
+    node.write(put("live-fix", "quality", 100, "{'score':0.7}"));
+    assertThat(importScores(bad, 100).exitCode()).isZero();
+    Run refused = importScores(good, 100);
+    assertThat(refused.exitCode()).isEqualTo(1);
+    assertThat(refused.err()).contains("--correct");
+    assertThat(importScores(good, 100, "--correct").exitCode()).isZero();
+    assertThat(node.get("/v1/items/fix").body()).contains("[100,1]", "0.9");
+    assertThat(node.get("/v1/items/live-fix").body()).contains("0.7");
+
+    assertThat(importScores(bad, 1010).exitCode()).isZero();
+    assertThat(importScores(good, 102).err()).contains("at version 1010", "--replaces");
+    assertThat(importScores(good, 102, "--replaces=1010").exitCode()).isZero();
+    assertThat(node.get("/v1/items/fix").body()).contains("[1010,1]", "0.9");
+    assertThat(importScores(bad, 103).exitCode()).isZero();
+    assertThat(node.get("/v1/items/fix").body()).contains("[1010,2]").doesNotContain("0.9");
+  }
+
+  @Test
   void jobThatStopsOnAnErrorHasFailed() throws IOException {
     Path parts = Files.createDirectory(folder.resolve("broken"));
     Files.writeString(parts.resolve("a.csv"), "id,score\nsound,0.5\n");

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +164,37 @@ class RebuildTest {
     assertThat(search("{'count':true}")).contains("\"total\":3");
     assertThat(node.command("config", "rollback").out()).contains("restore group verdict");
     assertThat(search("{'count':true}")).contains("\"total\":1", "\"ok\"");
+  }
+
+  @Test
+  @Timeout(60)
+  void aLinkedGroupComesBackWithTheLinksThatChangedMeanwhile() throws Exception {
+    node.write(
+        put("top", "shelf", 1, "{'name':'Top'}"),
+        put("low", "shelf", 1, "{'name':'Low'}"),
+        put("stays", "catalog", 1, "{'shelf':'top'}"),
+        put("moves", "catalog", 1, "{'shelf':'top'}"),
+        put("leaves", "catalog", 1, "{'shelf':'top'}"),
+        put("goes", "catalog", 1, "{'shelf':'top'}"));
+    awaitItem("leaves", body -> body.contains("Top"));
+    assertThat(apply(YAML.substring(0, YAML.indexOf("  shelf:\n"))).exitCode()).isZero();
+    node.write(
+        put("moves", "catalog", 2, "{'shelf':'low'}"),
+        put("leaves", "catalog", 2, "{}"),
+        "{'id':'goes','delete':true,'version':2}");
+
+    assertThat(apply(YAML).out()).contains("restore group shelf");
+    awaitItem("moves", body -> body.contains("Low"));
+    awaitItem("leaves", body -> !body.contains("Top"));
+    String token = node.write(put("top", "shelf", 2, "{'name':'Attic'}")).token();
+    assertThat(search("{'q':'attic','count':true,'wait_for':'" + token + "'}"))
+        .contains("stays", "\"total\":1");
+  }
+
+  private void awaitItem(String id, Predicate<String> wanted) throws InterruptedException {
+    while (!wanted.test(node.get("/v1/items/" + id).body())) {
+      Thread.sleep(50);
+    }
   }
 
   private Run apply(String yaml) throws IOException {

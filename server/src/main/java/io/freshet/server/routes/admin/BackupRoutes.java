@@ -1,20 +1,17 @@
 package io.freshet.server.routes.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Cell;
-import io.freshet.model.Fields;
+import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.model.json.Conversions;
-import io.freshet.model.json.Json;
-import io.freshet.model.json.RecordWriter;
+import io.freshet.model.json.SavedCells;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.http.Call;
@@ -32,13 +29,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /**
- * Reads staging out as the lines of {@code /v1/changes} that would build it again. The lines
- * commute, so those of several backups can be sent in any order, and more than once.
+ * Reads staging out as the lines of {@code /v1/changes} that would build it again. Those of several
+ * runs are sent newest first, and may be sent more than once.
  */
 public final class BackupRoutes {
   /** The bulk job that loads a backup. */
@@ -198,53 +193,17 @@ public final class BackupRoutes {
     ItemId parent = item.parentName();
     ItemId id = parent != null ? parent : item.id();
     Version deletedAt = item.row().deletedAt();
-    if (deletedAt != null) {
-      lines.add(
-          line(
-              id,
-              out ->
-                  RecordWriter.writeVersion(
-                      out.writeBooleanProperty("delete", true), "version", deletedAt)));
+    List<Cell> cells = new ArrayList<>(item.row().cellsChangedAfter(after));
+    if (deletedAt != null
+        && cells.stream().noneMatch(cell -> cell.group() == configuration.owner())) {
+      cells.add(item.row().cell(configuration.owner()));
     }
-    for (Cell cell : item.row().cellsChangedAfter(after)) {
+    for (Cell cell : cells) {
       GroupSpec group = configuration.group(cell.group());
-      if (group == null || group.derive() != null || (group.link() != null && parent == null)) {
-        continue;
-      }
-      if (cell.version() != null) {
-        lines.add(line(id, out -> writeValue(out, configuration, group, cell)));
-      }
-      if (cell.owed() != null) {
-        lines.add(
-            line(
-                id,
-                out ->
-                    RecordWriter.writeVersion(
-                        out.writeStringProperty("group", group.name()), "announce", cell.owed())));
+      if (group != null && group.derive() == null && (group.link() == null || parent != null)) {
+        Change.RestoreCell saved = new Change.RestoreCell(id, cell, deletedAt);
+        lines.add(new String(SavedCells.write(configuration, group, saved), UTF_8));
       }
     }
-  }
-
-  private static void writeValue(
-      JsonGenerator out, Configuration configuration, GroupSpec group, Cell cell) {
-    Fields stored = requireNonNull(cell.fields());
-    out.writeStringProperty("group", group.name());
-    RecordWriter.writeVersion(
-        out, group.numberedByStaging() ? "restore" : "version", cell.version());
-    RecordWriter.writeFields(
-        out.writeName("fields"),
-        group,
-        configuration.indexing().reshaped().contains(group.id())
-            ? Conversions.convert(group, stored)
-            : stored);
-  }
-
-  private static String line(ItemId id, Consumer<JsonGenerator> rest) {
-    byte[] json =
-        Json.render(out -> {
-          rest.accept(out.writeStartObject().writeStringProperty("id", id.toString()));
-          out.writeEndObject();
-        });
-    return new String(json, UTF_8);
   }
 }
