@@ -48,6 +48,7 @@ final class SharedLog {
   private final TreeMap<String, StoredGroup> groups = new TreeMap<>();
   private DiskState disk = DiskState.getDefaultInstance();
   private boolean damaged;
+  private boolean closed;
 
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private long segmentBytes = Long.MAX_VALUE;
@@ -203,6 +204,10 @@ final class SharedLog {
   }
 
   private void attempt(Frame frame, List<Segment> obsolete) {
+    if (closed) {
+      // Appending would create the last segment anew, in place of all that it holds.
+      return;
+    }
     // Batches of other records come several times a second, and carry the chores.
     boolean onlyEntries = frame.batch().getRecordsList().stream().allMatch(LogRecord::hasEntries);
     long knownFree = freeBytes;
@@ -350,10 +355,17 @@ final class SharedLog {
     return List.of(Collections.min(busy, Comparator.comparingLong(StoredGroup::oldestSegment)));
   }
 
-  /** Syncs what it can, and closes the file. Nothing may be written afterwards. */
+  /** Syncs what it can, and closes the file. A later write never becomes durable. */
   CompletableFuture<Void> close() {
-    return failing
-        ? completedFuture(null)
-        : sync().thenCompose(_ -> worker.run(files::close)).thenCompose(_ -> sweeper.finished());
+    if (failing) {
+      closed = true;
+      return completedFuture(null);
+    }
+    return sync()
+        .thenCompose(_ -> {
+          closed = true;
+          return worker.run(files::close);
+        })
+        .thenCompose(_ -> sweeper.finished());
   }
 }

@@ -58,6 +58,17 @@ class SharedLogTest {
   }
 
   @Test
+  void aWriteAfterClosingLosesNothingAndIsNotAcknowledged() {
+    world.await(append(1, 1, 10));
+    world.await(log.close());
+    CompletableFuture<Void> late = append(2, 1, 10);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(late).isNotDone();
+    assertThat(recoveredTerms()).containsExactly(1);
+    assertThat(log.isDamaged()).isFalse();
+  }
+
+  @Test
   void positionOutlivesTheSegmentOfTheLastEntries() {
     append(1, 1, (int) LIMITS.segmentBytes());
     world.runFor(Duration.ZERO);

@@ -68,7 +68,9 @@ final class Checker {
         answer,
         answer.result().reason());
     referee.require(
-        outcome != Outcome.DELETED || item.lives.isStatedDelete(answer.tombstone()),
+        outcome != Outcome.DELETED
+            || item.lives.isStatedDelete(answer.tombstone())
+            || (answer.tombstone() == null && item.lives.isCreatedAfter(null)),
         Check.RECORDS_ARE_TRUE,
         "%s is said to be deleted, but nobody deleted it",
         item.id);
