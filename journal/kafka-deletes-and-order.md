@@ -53,4 +53,6 @@ and only the checkpoint waits for all. Puts commute, so a batch waits for an ear
 or a hold. Within a batch those go in waves, since staging lets a delete pass a throttled put.
 
 It exposed one accident. When a topic was created again, the next reader learnt of it only because the stalled old one happened to commit after the broker had
-dropped its offsets. The reader now makes that commit on purpose.
+dropped its offsets. Making that commit on purpose was not enough, and the test failed once more under load: a reader can also end on an error, or find its offset
+out of range and take the new topic for the old. So the connector now remembers its offsets across readers, and checks the topic's id before it rewinds.
+The third failure showed the main cause, which both guesses had missed: the deletion makes the group rebalance, and the same reader rewound under the id that it had cached.

@@ -38,6 +38,7 @@ public final class Checkpoint {
 
   private final Context context;
   private final String key;
+  private final Map<TopicPartition, OffsetAndMetadata> remembered = new HashMap<>();
   private volatile @Nullable Saved saved;
   private long triedAt = System.nanoTime();
 
@@ -82,7 +83,12 @@ public final class Checkpoint {
     stored.update(_ -> new Saved(context.clusterId(), offsets));
   }
 
-  /** The offsets of the stored copy. */
+  /** Notes durable offsets for this node's next reader. The broker drops them with their topic. */
+  void remember(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    remembered.putAll(offsets);
+  }
+
+  /** The last offsets that this node or the stored copy knows of. */
   Map<TopicPartition, OffsetAndMetadata> offsets() throws InterruptedException {
     Saved found = new Stored<>(context.metadata(), key, Saved.class).get();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
@@ -91,6 +97,7 @@ public final class Checkpoint {
           new TopicPartition(offset.topic(), offset.partition()),
           new OffsetAndMetadata(offset.next(), offset.metadata()));
     }
+    offsets.putAll(remembered);
     return offsets;
   }
 

@@ -144,6 +144,7 @@ public final class KafkaSource implements Source {
   @Override
   public Running start(Context context, Activity activity) {
     Sweep sweep = new Sweep(this, context, activity);
+    Checkpoint checkpoint = new Checkpoint(context, name);
     Task sweeper = Task.heavy("kafka-sweep-" + name, activity, sweep::run);
     Task topicReader =
         Task.heavy(
@@ -151,7 +152,7 @@ public final class KafkaSource implements Source {
             activity,
             () -> {
               while (true) {
-                new TopicReader(this, context, activity, sweep).run();
+                new TopicReader(this, context, activity, checkpoint, sweep).run();
               }
             });
     return () -> {

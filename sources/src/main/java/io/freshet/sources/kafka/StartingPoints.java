@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,9 @@ record StartingPoints(
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     // Before any fetch, so that a topic that is replaced later is noticed.
-    partitions.forEach(partition -> topics.stamp(partition.topic()));
+    if (partitions.stream().map(TopicPartition::topic).distinct().anyMatch(topics::isReplacedNow)) {
+      throw new KafkaException("a topic was created again, which takes a new reader");
+    }
     Map<TopicPartition, OffsetAndMetadata> starts =
         new HashMap<>(topics.committed(consumer.groupMetadata().groupId()));
     List<TopicPartition> adrift =

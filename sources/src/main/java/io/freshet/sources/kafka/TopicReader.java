@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 
@@ -54,12 +55,13 @@ final class TopicReader {
   private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long committedAt = System.nanoTime();
 
-  TopicReader(KafkaSource source, Context context, Activity activity, Sweep sweep) {
+  TopicReader(
+      KafkaSource source, Context context, Activity activity, Checkpoint checkpoint, Sweep sweep) {
     this.sweep = sweep;
     this.source = source;
     this.context = context;
     this.activity = activity;
-    checkpoint = new Checkpoint(context, activity.name());
+    this.checkpoint = checkpoint;
     sink = new Sink(context, Origin.live(activity.name()), activity);
     groupId = "freshet-" + context.clusterId() + "-" + activity.name();
     gaps = new Sink(context, Origin.live(activity.name()), activity);
@@ -89,10 +91,12 @@ final class TopicReader {
               checkpoint,
               gaps,
               source.group.id(),
-              (partition, start) ->
-                  progress.put(partition, new Progress(partition, start, topics, sweep))));
+              (partition, start) -> {
+                checkpoint.remember(Map.of(partition, start));
+                progress.put(partition, new Progress(partition, start, topics, sweep));
+              }));
       while (!topics.isAnyReplaced()) {
-        commitNowAndThen(stage(poll()));
+        commitNowAndThen(stage(poll(topics)));
         var _ = sink.send().thenRun(ends.onceStaged(consumer));
         checkpoint.saveNowAndThen(consumer);
         if (sweep.isOwed()) {
@@ -102,9 +106,6 @@ final class TopicReader {
         }
       }
       sink.flush();
-      // The broker dropped the offsets with the topic. From these, the next reader learns of its
-      // end.
-      consumer.commitSync(Progress.offsets(progress, source.group.id()));
     } catch (AuthenticationException e) {
       throw new UnavailableException(KafkaSource.explain(e));
     } finally {
@@ -112,7 +113,7 @@ final class TopicReader {
     }
   }
 
-  private List<Reading> poll() {
+  private List<Reading> poll(Topics topics) {
     List<Reading> readings = new ArrayList<>();
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
@@ -124,6 +125,9 @@ final class TopicReader {
             records.records(partition).forEach(record -> read(record, at, readings));
           });
     } catch (OffsetOutOfRangeException e) {
+      if (e.partitions().stream().map(TopicPartition::topic).anyMatch(topics::isReplacedNow)) {
+        return readings;
+      }
       Rejection missed =
           new Rejection(
               null,
@@ -135,6 +139,11 @@ final class TopicReader {
           .forEach((partition, offset) ->
               readings.add(Reading.refused(new Gap(partition, offset), missed)));
       consumer.seekToBeginning(e.partitions());
+    } catch (KafkaException e) {
+      // What was read of a topic that is gone must still be staged.
+      if (!topics.isAnyReplaced()) {
+        throw e;
+      }
     }
     return readings;
   }
@@ -183,6 +192,7 @@ final class TopicReader {
     reached = Map.copyOf(Maps.filterKeys(reached, consumer.assignment()::contains));
     if (!reached.equals(committed)) {
       consumer.commitAsync(reached, null);
+      checkpoint.remember(reached);
       committed = reached;
     }
     committedAt = System.nanoTime();

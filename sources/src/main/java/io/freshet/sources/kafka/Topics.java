@@ -131,6 +131,14 @@ final class Topics implements AutoCloseable {
     return replaced;
   }
 
+  /** Checks one topic at once. */
+  boolean isReplacedNow(String topic) {
+    if (!stamp(topic).equals(fetchStamp(topic))) {
+      replaced = true;
+    }
+    return replaced;
+  }
+
   private String fetchStamp(String topic) {
     try {
       return stampOf(
