@@ -41,3 +41,10 @@ With the old quorum, on five nodes, 9 of the first 100 seeds of `ambush` failed,
 showed lost writes, one version given twice, views that differ, and the library throwing. Two of the seven were a surprise: the **control**
 group ended with two memberships for good, and no node stopped. The library overwrites a follower's committed entries without a
 word. That led to the first check in [the log's hash](log-hash.md).
+
+## What else the simulator found
+
+Of the first 2,000 seeds with these faults, withdrawals and reused ids, 6 failed.
+
+- In one, an orderly stop erased the last segment of the log. A write came after the log was closed, and the file was created anew. A closed log now writes nothing.
+- In five, a counter took one write more than was acknowledged. A write that had been answered `deleted` arrived once more, after the id was used again. See [the write rules](write-rules.md).
