@@ -68,3 +68,7 @@ bulk correction could have replaced a stream's value.
 Reading the overload paths found a third. Deletes may pass throttled lines, which is safe with a version, since a later delete
 raises the tombstone. A delete with no version that passed its own item's creation left a tombstone below it, and the resent creation
 brought the item back. Such a delete now keeps its place.
+
+The simulator found a fourth (3 nodes, seed 12). An `add` was answered `deleted`, the id was used again, and a delayed copy of the
+same request then counted for the new item. Only applied seqs were remembered, which was enough while a tombstone was the end. A
+seq that meets a tombstone is now remembered too, and is `superseded` for a new item. Answering `deleted` again failed 3 of 60 seeds, since a living item has no tombstone to name.

@@ -19,7 +19,7 @@ final class Fingerprints {
   static final int UNKNOWN = 0;
 
   /** So many fit in four bytes of a stored window. */
-  private static final int BITS = 28;
+  static final int BITS = 28;
 
   private static final HashFunction HASH = Hashing.murmur3_32_fixed();
 

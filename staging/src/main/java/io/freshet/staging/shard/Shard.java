@@ -286,6 +286,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (standing == WriterWindows.Standing.APPLIED) {
       return Decision.unchanged(Outcome.DUPLICATE, row.cell(change.group()).version());
     }
+    if (standing == WriterWindows.Standing.DELETED) {
+      return row.isDeleted()
+          ? Decision.unchanged(Outcome.DELETED, row.deletedAt())
+          : Decision.unchanged(Outcome.SUPERSEDED, row.cell(change.group()).version());
+    }
     if (standing == WriterWindows.Standing.TAKEN) {
       return Decision.invalid(
           "this writer has already used this seq for a different write; a writer whose seqs start"
@@ -314,9 +319,13 @@ public final class Shard implements StateMachine<List<ByteString>> {
           changed.isDeleted() ? current.owner() : change.group(),
           requireNonNull(decision.version()),
           now);
-      if (once != null) {
-        writers.markApplied(once, fingerprint);
-      }
+    }
+    if (once != null && decision.outcome() == Outcome.APPLIED) {
+      writers.markApplied(once, fingerprint);
+    } else if (once != null
+        && decision.outcome() == Outcome.DELETED
+        && edition == Edition.CURRENT) {
+      writers.markDeleted(once, fingerprint);
     }
     return decision;
   }

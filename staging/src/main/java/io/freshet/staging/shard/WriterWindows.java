@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class WriterWindows {
   static final int REMEMBERED = 32_768;
 
+  /** Set in a fingerprint, above its bits. */
+  private static final int MET_A_TOMBSTONE = 1 << Fingerprints.BITS;
+
   static final byte KEY = 'w';
   private static final int SEQS_PER_PIECE = 8192;
   private static final int EXPORT_PAGE_BYTES = 1 << 20;
@@ -36,6 +39,8 @@ final class WriterWindows {
     APPLIED,
     /** It was applied for a different write. */
     TAKEN,
+    /** It was answered {@code deleted}, so a late copy must not count for a new item. */
+    DELETED,
     FORGOTTEN
   }
 
@@ -55,11 +60,19 @@ final class WriterWindows {
     if (at < 0) {
       return Standing.NEW;
     }
-    return Fingerprints.differ(window.prints[at], fingerprint) ? Standing.TAKEN : Standing.APPLIED;
+    int print = window.prints[at];
+    if (Fingerprints.differ(print & ~MET_A_TOMBSTONE, fingerprint)) {
+      return Standing.TAKEN;
+    }
+    return (print & MET_A_TOMBSTONE) != 0 ? Standing.DELETED : Standing.APPLIED;
   }
 
   void markApplied(Change.WriterSeq once, int fingerprint) {
     window(once.writer()).add(once.seq(), fingerprint);
+  }
+
+  void markDeleted(Change.WriterSeq once, int fingerprint) {
+    markApplied(once, fingerprint | MET_A_TOMBSTONE);
   }
 
   /** Adds a backup's piece of a window. Where floors differ, the higher one holds. */

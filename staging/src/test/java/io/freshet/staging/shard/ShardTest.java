@@ -159,6 +159,17 @@ class ShardTest {
   }
 
   @Test
+  void aLateCopyOfAnAddThatMetATombstoneDoesNotCountForTheNewItem() {
+    Change add = new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1));
+    apply(new Change.Delete(A, CATALOG, Version.of(1)), false);
+    assertThat(apply(add, false)).isEqualTo(Outcome.DELETED);
+    apply(new Change.Create(A, CATALOG, Version.of(2), Fields.of("new")), false);
+    reopen();
+    assertThat(apply(add, false)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(shard.wholeRow(A).cell(ENGAGEMENT).version()).isNull();
+  }
+
+  @Test
   void aWindowStoredWithoutFingerprintsStillKnowsItsSeqs() {
     // A floor of 128, and the seqs 130 and 131.
     shard.sideKeys.put(new byte[] {WriterWindows.KEY, 'w'}, new byte[] {(byte) 0x80, 1, 2, 1});
