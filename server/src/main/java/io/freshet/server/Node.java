@@ -62,7 +62,7 @@ public final class Node {
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
     QueryServer server = new QueryServer(env, search);
-    queries = new QueryCoordinator(env, view, control.cuts(), staging::settle);
+    queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
     new Rehearsal(loop, server, queries, search::items).start();
   }
 

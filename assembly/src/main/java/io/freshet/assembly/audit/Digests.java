@@ -23,10 +23,6 @@ import io.freshet.search.replica.SearchReplicas;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiBits;
-import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** Asks search replicas for digests of their records, and answers for this node's. */
@@ -102,19 +98,16 @@ final class Digests {
   private static void list(SearchView view, DigestRequest request, DigestReply.Builder reply) {
     int first = request.getFirstOrdinal();
     for (int ordinal = first; ordinal < first + request.getOrdinalCount(); ordinal++) {
-      if (view.doc(ordinal) >= 0) {
+      if (view.place(ordinal) >= 0) {
         reply.addListed(ByteString.copyFrom(view.id(ordinal).utf8()));
       }
     }
     if (first == 0) {
-      IndexReader reader = view.reader();
-      Bits live = MultiBits.getLiveDocs(reader);
-      reply.setOrdinals(
-          IntStream.range(0, reader.maxDoc())
-              .filter(doc -> live == null || live.get(doc))
-              .map(doc -> view.ordinal(doc) + 1)
-              .max()
-              .orElse(0));
+      int ordinals = view.ordinalLimit();
+      while (ordinals > 0 && view.place(ordinals - 1) < 0) {
+        ordinals--;
+      }
+      reply.setOrdinals(ordinals);
     }
   }
 }

@@ -12,6 +12,9 @@ sealed interface ColumnTest {
   /** Tests ordinals. */
   IntPredicate at(Snapshot snapshot);
 
+  /** Tests an item's latest values, for the writer. */
+  boolean passesNow(int ordinal);
+
   record AnyBit(Column masks, long bits) implements ColumnTest {
     @Override
     public List<Column> columns() {
@@ -23,6 +26,11 @@ sealed interface ColumnTest {
       Column.Reader reader = masks.at(snapshot);
       return ordinal -> (reader.get(ordinal) & bits) != 0;
     }
+
+    @Override
+    public boolean passesNow(int ordinal) {
+      return (masks.get(ordinal) & bits) != 0;
+    }
   }
 
   record Range(NumberColumn field, long min, long max) implements ColumnTest {
@@ -33,11 +41,17 @@ sealed interface ColumnTest {
 
     @Override
     public IntPredicate at(Snapshot snapshot) {
-      NumberColumn.Reader numbers = field.at(snapshot);
+      Numbers numbers = field.at(snapshot);
       return ordinal -> {
         long value = numbers.get(ordinal);
         return value >= min && value <= max && numbers.isValue(ordinal, value);
       };
+    }
+
+    @Override
+    public boolean passesNow(int ordinal) {
+      long value = field.latest(ordinal);
+      return value >= min && value <= max && (value != Long.MIN_VALUE || field.isLowest(ordinal));
     }
   }
 }

@@ -1,40 +1,33 @@
 package io.freshet.search.index;
 
-import com.google.common.base.Suppliers;
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.vector.VectorIndex;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.MultiReader;
-import org.apache.lucene.index.ReaderUtil;
-import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of the columns, with the segments that its locations point to. */
 final class ColumnarView implements SearchView {
   final Snapshot snapshot;
   final FieldIndexes.View fields;
-  final Column.Reader hashes;
-  final FilterCache filters;
+  private final Column.Reader hashes;
 
   private final AtomicInteger references = new AtomicInteger(1);
   private final long sequence;
@@ -42,13 +35,10 @@ final class ColumnarView implements SearchView {
   private final VectorIndex.View vectors;
   private final Consumer<RuntimeException> onDamage;
   private final Column.Reader locations;
-  private final SegmentView[] segments;
-  private final int[] docBases;
+  private final List<SegmentView> segments;
+  private final int[] segmentIds;
 
   private final Map<Integer, SearchView> narrowed = new ConcurrentHashMap<>();
-
-  /** Made on demand, since no query asks for most views. */
-  private final Supplier<IndexReader> reader = Suppliers.memoize(this::openReader);
 
   ColumnarView(
       long sequence,
@@ -61,29 +51,24 @@ final class ColumnarView implements SearchView {
     this.snapshot = snapshot;
     this.records = records;
     this.fields = fields;
-    this.filters = fields.filters();
     this.vectors = vectors;
     this.onDamage = onDamage;
     hashes = records.hashes().at(snapshot);
     locations = fields.textLocations().at(snapshot);
-    segments = fields.text().toArray(SegmentView[]::new);
-    docBases = new int[segments.length];
-    for (int i = 1; i < segments.length; i++) {
-      docBases[i] = docBases[i - 1] + segments[i - 1].maxDoc();
-    }
+    segments = fields.text();
+    segmentIds = segments.stream().mapToInt(SegmentView::id).toArray();
   }
 
-  private ColumnarView(ColumnarView whole, SegmentView[] narrowed) {
+  private ColumnarView(ColumnarView whole, List<SegmentView> narrowed) {
     sequence = whole.sequence;
     snapshot = whole.snapshot;
     records = whole.records;
     fields = whole.fields;
-    filters = whole.filters;
     vectors = whole.vectors;
     onDamage = whole.onDamage;
     hashes = whole.hashes;
     locations = whole.locations;
-    docBases = whole.docBases;
+    segmentIds = whole.segmentIds;
     segments = narrowed;
   }
 
@@ -91,11 +76,12 @@ final class ColumnarView implements SearchView {
   public SearchView upTo(int lastHash) {
     return narrowed.computeIfAbsent(
         lastHash,
-        _ -> {
-          SegmentView[] own = new SegmentView[segments.length];
-          Arrays.setAll(own, leaf -> filters.foreign.without(segments[leaf], lastHash, hashes));
-          return new ColumnarView(this, own);
-        });
+        _ ->
+            new ColumnarView(
+                this,
+                segments.stream()
+                    .map(own -> fields.foreign().without(own, lastHash, hashes))
+                    .toList()));
   }
 
   @Override
@@ -117,61 +103,24 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
-  public IndexReader reader() {
-    return reader.get();
-  }
-
-  private IndexReader openReader() {
-    ItemLeaf[] leaves = new ItemLeaf[segments.length];
-    Arrays.setAll(leaves, i -> new ItemLeaf(this, segments[i], i));
-    try {
-      // It is never closed: the segments' files go when the last snapshot that knows them does.
-      return new MultiReader(leaves);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public List<SegmentView> segments() {
+    return segments;
   }
 
   @Override
-  public Query idIn(Collection<ItemId> ids) {
-    return new IdFilter(ids);
+  public ImmutableIntArray textFields() {
+    return fields.textFields();
   }
 
   @Override
-  public Query keywordIn(FieldRef field, Collection<String> values) {
-    return new KeywordFilter(field, new KeywordFilter.AnyOf(Set.copyOf(values)));
+  public DocSet[] passing(ItemFilter filter, Runnable checkTime) {
+    return filter.in(this, checkTime);
   }
 
   @Override
-  public Query keywordRange(FieldRef field, @Nullable Bound lower, @Nullable Bound upper) {
-    return new KeywordFilter(field, new KeywordFilter.Between(lower, upper));
-  }
-
-  @Override
-  public Query numberRange(FieldRef field, long min, long max) {
-    return new NumberFilter(IndexFields.name(field), min, max);
-  }
-
-  @Override
-  public Query pending(int group) {
-    return new PendingFilter(group);
-  }
-
-  @Override
-  public @Nullable KeywordReader keywords(FieldRef field) throws IOException {
+  public @Nullable KeywordReader keywords(FieldRef field) {
     KeywordIndex.View keywords = fields.keywords().get(field);
     return keywords == null ? null : new KeywordReader(this, field, keywords);
-  }
-
-  @Override
-  public int ordinal(int doc) {
-    int leaf = ReaderUtil.subIndex(doc, docBases);
-    return segments[leaf].ordinals()[doc - docBases[leaf]];
-  }
-
-  @Override
-  public int[] ordinals(LeafReaderContext leaf, int[] docs, int count) {
-    return ((ItemLeaf) leaf.reader()).ordinalsOf(docs, 0, count);
   }
 
   @Override
@@ -180,46 +129,24 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
-  public void numbers(String field, int[] ordinals, long[] values, long missing) {
+  public Numbers numbers(FieldRef field) {
     NumberColumn column = fields.numbers().get(field);
-    if (column != null) {
-      column.at(snapshot).get(ordinals, values, 0, missing);
-    } else if (field.equals(IndexFields.ID_HASH)) {
-      hashes.get(ordinals, values, 0);
-    } else {
-      Arrays.fill(values, 0, ordinals.length, missing);
-    }
+    return column == null ? Numbers.NONE : column.at(snapshot);
   }
 
   @Override
-  public int doc(int ordinal) {
+  public Column.Reader hashes() {
+    return hashes;
+  }
+
+  @Override
+  public long place(int ordinal) {
     long location = ordinal < snapshot.items() ? locations.get(ordinal) : 0;
-    int leaf = leafOf(location);
+    int leaf = Ints.indexOf(segmentIds, TermIndex.segmentOf(location));
     int doc = TermIndex.docOf(location);
-    return leaf >= 0 && segments[leaf].docs().get(doc) ? docBases[leaf] + doc : -1;
-  }
-
-  /** Takes an item's leaf, and its doc in that leaf. */
-  interface Place {
-    void accept(int leaf, int doc);
-  }
-
-  /** Gives the place of an item's document, visible or not, if it has one. */
-  void locate(int ordinal, Place place) {
-    long location = locations.get(ordinal);
-    int leaf = leafOf(location);
-    if (leaf >= 0) {
-      place.accept(leaf, TermIndex.docOf(location));
-    }
-  }
-
-  private int leafOf(long location) {
-    for (int leaf = 0; leaf < segments.length; leaf++) {
-      if (segments[leaf].id() == TermIndex.segmentOf(location)) {
-        return leaf;
-      }
-    }
-    return -1;
+    return leaf >= 0 && segments.get(leaf).docs().contains(doc)
+        ? (long) leaf << Integer.SIZE | doc
+        : -1;
   }
 
   /** The item's ordinal, or -1 if the view has no record of it. */

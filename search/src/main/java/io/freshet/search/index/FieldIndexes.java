@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -16,7 +17,6 @@ import io.freshet.model.config.FieldType;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
-import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.text.WordAnalysis;
 import io.freshet.search.index.text.WordSplitter;
@@ -32,11 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.lucene.index.DocValuesType;
-import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.index.FieldInfos;
-import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +42,14 @@ import org.jspecify.annotations.Nullable;
 final class FieldIndexes implements Closeable {
   /** The fields at one moment. */
   record View(
-      FieldInfos infos,
       List<SegmentView> text,
+      ImmutableIntArray textFields,
       Column textLocations,
-      ImmutableMap<String, NumberColumn> numbers,
+      ImmutableMap<FieldRef, NumberColumn> numbers,
       ImmutableMap<FieldRef, KeywordIndex.View> keywords,
       ImmutableMap<Integer, Column> pending,
-      FilterCache filters) {}
+      FilterCache.View filters,
+      ForeignDocs foreign) {}
 
   /** Reads the latest value of one group of one item. */
   interface Values {
@@ -65,7 +61,7 @@ final class FieldIndexes implements Closeable {
     void set(int ordinal, @Nullable Object value) throws IOException;
   }
 
-  private record Text(int id, TermField field, WordAnalysis analysis) {}
+  private record Text(int id, int key, WordAnalysis analysis) {}
 
   private record Other(int id, Setter setter) {}
 
@@ -107,11 +103,13 @@ final class FieldIndexes implements Closeable {
   private final List<Group> groups = new ArrayList<>();
 
   private final Map<FieldRef, KeywordIndex> keywords = new LinkedHashMap<>();
-  private final FilterCache filters = new FilterCache();
+  private final FilterCache filters;
+  private final ForeignDocs foreign = new ForeignDocs();
   private final WordSplitter splitter = new WordSplitter();
-  private ImmutableMap<String, NumberColumn> numbers = ImmutableMap.of();
+  private final Map<WordAnalysis, WordAnalysis> analyses = new LinkedHashMap<>();
+  private ImmutableMap<FieldRef, NumberColumn> numbers = ImmutableMap.of();
   private int[] textGroups = {};
-  private @Nullable FieldInfos infos;
+  private ImmutableIntArray textFields = ImmutableIntArray.of();
 
   FieldIndexes(Workspace space, VectorIndex vectors, long overlayBudget) {
     overlays = new Overlays(termIndexes, overlayBudget);
@@ -119,12 +117,15 @@ final class FieldIndexes implements Closeable {
     this.vectors = vectors;
     pending = new PendingGroups(space.columns());
     hidden = space.columns().column("hidden");
-    text = new TermIndex(space, "text");
+    filters = new FilterCache(space.columns());
+    text = new TermIndex(space, "text", filters::rewritten);
     termIndexes.add(text);
   }
 
   /** Opens what {@link #checkpoint} described, if anything, and refills the overlays. */
-  void open(@Nullable ByteReader saved, Values values) throws IOException {
+  void open(@Nullable ByteReader saved, Configuration configuration, Values values)
+      throws IOException {
+    text.weigh(IndexedField.weights(configuration));
     BitSet lostText = text.open(saved, this::isVisible);
     for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
@@ -158,6 +159,7 @@ final class FieldIndexes implements Closeable {
 
   /** Starts to index the fields that are new. No item has a value for them yet. */
   void extendTo(Configuration configuration) throws IOException {
+    text.weigh(IndexedField.weights(configuration));
     for (IndexedField field : IndexedField.of(configuration)) {
       if (!fields.containsKey(field.ref())) {
         add(field, null);
@@ -169,7 +171,6 @@ final class FieldIndexes implements Closeable {
   private BitSet add(IndexedField field, @Nullable ByteReader saved) throws IOException {
     FieldRef ref = field.ref();
     fields.put(ref, field);
-    infos = null;
     while (groups.size() <= ref.group()) {
       groups.add(new Group());
     }
@@ -182,8 +183,10 @@ final class FieldIndexes implements Closeable {
           textGroups = Ints.concat(textGroups, new int[] {ref.group()});
           group.writes(text.locations());
         }
-        group.texts.add(
-            new Text(ref.field(), field.asText(), new WordAnalysis(splitter, field.stemmer())));
+        WordAnalysis analysis =
+            analyses.computeIfAbsent(new WordAnalysis(splitter, field.stemmer()), same -> same);
+        group.texts.add(new Text(ref.field(), field.key(), analysis));
+        textFields = ImmutableIntArray.builder().addAll(textFields).add(field.key()).build();
       }
       case VECTOR -> {
         group.others.add(
@@ -202,9 +205,9 @@ final class FieldIndexes implements Closeable {
       default -> {
         NumberColumn number = new NumberColumn(space.columns(), field.name());
         numbers =
-            ImmutableMap.<String, NumberColumn>builder()
+            ImmutableMap.<FieldRef, NumberColumn>builder()
                 .putAll(numbers)
-                .put(field.name(), number)
+                .put(ref, number)
                 .buildOrThrow();
         group.others.add(new Other(ref.field(), number::set));
         group.writes(number.columns().getFirst());
@@ -292,10 +295,10 @@ final class FieldIndexes implements Closeable {
         }
       }
     }
-    overlays.makeRoom(text, held.size(), bytes + 1);
+    overlays.makeRoom(bytes + held.size() + 1);
     text.startDocument(ordinal, isVisible(ordinal));
     for (int i = 0; i < held.size(); i++) {
-      text.addText(held.get(i).field(), words.get(i), held.get(i).analysis());
+      text.addText(held.get(i).key(), words.get(i), held.get(i).analysis());
     }
     return bytes;
   }
@@ -328,37 +331,25 @@ final class FieldIndexes implements Closeable {
       index.upkeep(nowNanos, index.equals(text) ? Overlays.RESTING_BUDGETS * overlayBudget : 0);
     }
     overlays.limitTo(overlayBudget);
+    filters.upkeep(nowNanos, text);
   }
 
   long rewrites() {
-    return termIndexes.stream().mapToLong(TermIndex::rewrites).sum() + vectors.rewrites();
+    return termIndexes.stream().mapToLong(TermIndex::rewrites).sum()
+        + vectors.rewrites()
+        + filters.added();
   }
 
   View view() {
-    if (infos == null) {
-      infos = describe();
-    }
     return new View(
-        infos,
         text.view(),
+        textFields,
         text.locations(),
         numbers,
         ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)),
         pending.view(),
-        filters);
-  }
-
-  private FieldInfos describe() {
-    List<FieldInfo> described = new ArrayList<>();
-    for (Group group : groups) {
-      for (Text field : group.texts) {
-        described.add(field.field().describe(described.size(), DocValuesType.NONE));
-      }
-    }
-    Stream.concat(Stream.of(IndexFields.ORDINAL, IndexFields.ID_HASH), numbers.keySet().stream())
-        .map(name -> new TermField(name, IndexOptions.NONE))
-        .forEach(field -> described.add(field.describe(described.size(), DocValuesType.NUMERIC)));
-    return new FieldInfos(described.toArray(FieldInfo[]::new));
+        filters.view(text),
+        foreign);
   }
 
   @Override

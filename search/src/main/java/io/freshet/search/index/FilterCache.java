@@ -1,159 +1,235 @@
 package io.freshet.search.index;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.math.LongMath;
-import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
-import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.column.Columns;
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.terms.SegmentView;
-import java.math.RoundingMode;
-import java.util.Arrays;
-import java.util.Iterator;
+import io.freshet.search.index.terms.TermIndex;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The docs that pass one shard's most used column tests. Testing a doc reads memory at random,
- * while a bit set lets Lucene skip. An answer is carried from view to view by testing only the new
- * docs and the items whose values changed. Any thread may call.
+ * The docs that pass one shard's most used column tests, as bits. Testing a doc reads memory at
+ * random, while bits are combined 64 at a time. Queries only say what they would like. The writer
+ * finds it, and keeps it current by testing just the new docs and the items that changed.
  */
 final class FilterCache {
   private static final int MAX_TESTS = 128;
 
   /** A test that comes once, such as a range that ends now, is not worth finding every doc. */
-  private static final int USES_BEFORE_FINDING_ALL = 3;
+  private static final int USES_BEFORE_KEEPING = 3;
 
-  private static final int AGE_CLASSES = 3;
-  private static final int BITS_AN_AGE_CLASS = 3;
+  /** Several times what testing a doc takes, so that new tests never keep the writer busy. */
+  private static final int PAUSE_NANOS_PER_DOC = 50;
 
-  private final Cache<ColumnTest, Entry> entries =
-      Caffeine.newBuilder().maximumSize(MAX_TESTS).executor(Runnable::run).build();
+  private static final Duration MOST_PAUSE_SAVED = Duration.ofMillis(300);
+  private static final Duration UNUSED_UNTIL_REPLACED = Duration.ofSeconds(5);
+  private static final Duration UNUSED_UNTIL_DROPPED = Duration.ofMinutes(30);
 
-  final ForeignDocs foreign = new ForeignDocs();
+  private final Cache<ColumnTest, AtomicInteger> uses =
+      Caffeine.newBuilder().maximumSize(4 * MAX_TESTS).executor(Runnable::run).build();
+  private final Queue<ColumnTest> wanted = new ArrayBlockingQueue<>(MAX_TESTS);
 
-  /** By leaf, or null if each doc must be tested. The bits of replaced docs mean nothing. */
-  FixedBitSet @Nullable [] docs(ColumnTest test, ColumnarView view) {
-    Answer answer = entries.get(test, Entry::new).at(test, view);
-    return answer == null ? null : answer.docs();
-  }
+  // The rest is the writer's.
+  private final Columns columns;
+  private final Map<ColumnTest, Kept> kept = new LinkedHashMap<>();
+  private final Map<Column, List<Kept>> byColumn = new HashMap<>();
 
-  private record Answer(Snapshot snapshot, int[] segmentIds, FixedBitSet[] docs) {
-    @Nullable FixedBitSet of(int segmentId) {
-      int leaf = Ints.indexOf(segmentIds, segmentId);
-      return leaf < 0 ? null : docs[leaf];
+  /** By segment id, how many of its docs have been tested. */
+  private final Map<Integer, Integer> tested = new HashMap<>();
+
+  private long nextTestNanos;
+  private long added;
+
+  private static final class Kept {
+    final ColumnTest test;
+
+    /** By segment id. The bits of replaced docs mean nothing. */
+    final Map<Integer, DocBits.Builder> docs = new HashMap<>();
+
+    volatile boolean isUsed;
+    long usedNanos;
+
+    Kept(ColumnTest test, long nowNanos) {
+      this.test = test;
+      this.usedNanos = nowNanos;
+    }
+
+    DocBits.Builder in(int segment) {
+      return docs.computeIfAbsent(segment, _ -> new DocBits.Builder());
     }
   }
 
-  /**
-   * Queries that have waited read older views, and an answer can only be carried forward. So a few
-   * earlier answers are kept, or a queue would make each query in it many times as costly.
-   */
-  private static final class Entry {
-    /** By the number of their snapshots. */
-    private final NavigableMap<Long, Answer> answers = new TreeMap<>();
+  private record Frozen(Kept kept, DocBits[] byLeaf) {}
 
-    private int uses;
+  /** What was kept when a view was opened, for any thread. */
+  final class View {
+    private final Map<ColumnTest, Frozen> frozen = HashMap.newHashMap(kept.size());
 
-    Entry(ColumnTest test) {
-      test.columns().forEach(Column::keepChanges);
-    }
-
-    synchronized @Nullable Answer at(ColumnTest test, ColumnarView view) {
-      long number = view.snapshot.number();
-      Map.Entry<Long, Answer> floor = answers.floorEntry(number);
-      Answer earlier = floor == null ? null : floor.getValue();
-      if (earlier != null && earlier.snapshot().number() == number) {
-        return earlier;
-      }
-      int[] changed = earlier == null ? null : changes(test, earlier.snapshot(), view.snapshot);
-      if (changed == null) {
-        answers.headMap(number).clear();
-        if (++uses < USES_BEFORE_FINDING_ALL) {
-          return null;
+    /** By leaf, or null if each doc must be tested. */
+    DocBits @Nullable [] docs(ColumnTest test) {
+      Frozen found = frozen.get(test);
+      if (found == null) {
+        if (uses.get(test, _ -> new AtomicInteger()).incrementAndGet() % USES_BEFORE_KEEPING == 0
+            && !wanted.contains(test)) {
+          wanted.offer(test);
         }
-        uses = 0;
-      }
-      Answer answer =
-          changed == null
-              ? carry(null, new int[0], test, view)
-              : carry(earlier, changed, test, view);
-      answers.put(number, answer);
-      thin();
-      return answer;
-    }
-
-    /** Keeps the newest answer, and the oldest of those under 8, 64 and 512 views behind it. */
-    private void thin() {
-      long newest = answers.lastKey();
-      int keptClass = AGE_CLASSES;
-      for (Iterator<Long> numbers = answers.headMap(newest).keySet().iterator();
-          numbers.hasNext(); ) {
-        int ageClass =
-            LongMath.log2(newest - numbers.next(), RoundingMode.FLOOR) / BITS_AN_AGE_CLASS;
-        if (ageClass < keptClass) {
-          keptClass = ageClass;
-        } else {
-          numbers.remove();
-        }
-      }
-    }
-  }
-
-  private static int @Nullable [] changes(ColumnTest test, Snapshot from, Snapshot to) {
-    int[] all = {};
-    for (Column column : test.columns()) {
-      int[] changed = column.changedBetween(from, to);
-      if (changed == null) {
         return null;
       }
-      all = Ints.concat(all, changed);
+      if (!found.kept.isUsed) {
+        found.kept.isUsed = true;
+      }
+      return found.byLeaf;
     }
-    return all;
   }
 
-  private static Answer carry(
-      @Nullable Answer earlier, int[] changed, ColumnTest test, ColumnarView view) {
-    IntPredicate passes = new SweepingTest(test, view.snapshot);
-    List<SegmentView> segments = view.fields.text();
-    FixedBitSet[] docs = new FixedBitSet[segments.size()];
-    for (int leaf = 0; leaf < docs.length; leaf++) {
-      SegmentView segment = segments.get(leaf);
-      FixedBitSet known = earlier == null ? null : earlier.of(segment.id());
-      boolean isSame = known != null && known.length() == segment.maxDoc() && changed.length == 0;
-      docs[leaf] = isSame ? requireNonNull(known) : extend(known, segment, passes);
-    }
-    for (int ordinal : changed) {
-      view.locate(
-          ordinal,
-          (leaf, doc) -> {
-            if (passes.test(ordinal)) {
-              docs[leaf].set(doc);
-            } else {
-              docs[leaf].clear(doc);
-            }
-          });
-    }
-    return new Answer(view.snapshot, segments.stream().mapToInt(SegmentView::id).toArray(), docs);
+  FilterCache(Columns columns) {
+    this.columns = columns;
   }
 
-  private static FixedBitSet extend(
-      @Nullable FixedBitSet known, SegmentView segment, IntPredicate passes) {
-    long[] words =
-        Arrays.copyOf(
-            known == null ? new long[0] : known.getBits(),
-            FixedBitSet.bits2words(segment.maxDoc()));
-    int[] ordinals = segment.ordinals();
-    for (int doc = known == null ? 0 : known.length(); doc < segment.maxDoc(); doc++) {
-      words[doc >>> 6] |= (passes.test(ordinals[doc]) ? 1L : 0L) << doc;
+  View view(TermIndex text) {
+    List<SegmentView> segments = catchUp(text);
+    View view = new View();
+    for (Kept one : kept.values()) {
+      DocBits[] byLeaf = new DocBits[segments.size()];
+      for (int leaf = 0; leaf < byLeaf.length; leaf++) {
+        byLeaf[leaf] = one.in(segments.get(leaf).id()).freeze();
+      }
+      view.frozen.put(one.test, new Frozen(one, byLeaf));
     }
-    return new FixedBitSet(words, segment.maxDoc());
+    return view;
+  }
+
+  /** How many tests it has begun to keep. */
+  long added() {
+    return added;
+  }
+
+  private List<SegmentView> catchUp(TermIndex text) {
+    List<SegmentView> segments = text.view();
+    segments.forEach(this::testNewDocs);
+    if (tested.size() > segments.size()) {
+      tested.keySet().retainAll(segments.stream().map(SegmentView::id).toList());
+      kept.values().forEach(one -> one.docs.keySet().retainAll(tested.keySet()));
+    }
+    byColumn.forEach((column, tests) ->
+        column.takeChanges(ordinal -> {
+          long location = text.locations().get(ordinal);
+          for (int i = 0; location != 0 && i < tests.size(); i++) {
+            Kept one = tests.get(i);
+            one.in(TermIndex.segmentOf(location))
+                .set(TermIndex.docOf(location), one.test.passesNow(ordinal));
+          }
+        }));
+    return segments;
+  }
+
+  private void testNewDocs(SegmentView segment) {
+    int first = tested.getOrDefault(segment.id(), 0);
+    if (first < segment.maxDoc()) {
+      for (Kept one : kept.values()) {
+        DocBits.Builder docs = one.in(segment.id());
+        for (int doc = first; doc < segment.maxDoc(); doc++) {
+          docs.set(doc, one.test.passesNow(segment.ordinals()[doc]));
+        }
+      }
+      tested.put(segment.id(), segment.maxDoc());
+    }
+  }
+
+  /** A new segment's bits are those of its sources, closed up. */
+  void rewritten(List<SegmentView> sources, int id) {
+    sources.forEach(this::testNewDocs);
+    for (Kept one : kept.values()) {
+      DocBits.Builder docs = one.in(id);
+      int next = 0;
+      for (SegmentView source : sources) {
+        DocBits old = one.in(source.id()).freeze();
+        for (int doc = 0; doc < source.maxDoc(); doc += Long.SIZE) {
+          long taken = source.docs().word(doc);
+          docs.add(next, Long.compress(old.word(doc), taken));
+          next += Long.bitCount(taken);
+        }
+      }
+    }
+    tested.put(id, sources.stream().mapToInt(source -> (int) source.docs().size()).sum());
+  }
+
+  void upkeep(long nowNanos, TermIndex text) {
+    if (kept.isEmpty() && wanted.isEmpty()) {
+      nextTestNanos = nowNanos - MOST_PAUSE_SAVED.toNanos();
+      return;
+    }
+    List<SegmentView> segments = catchUp(text);
+    for (Kept one : List.copyOf(kept.values())) {
+      if (one.isUsed) {
+        one.isUsed = false;
+        one.usedNanos = nowNanos;
+      } else if (nowNanos - one.usedNanos > UNUSED_UNTIL_DROPPED.toNanos()) {
+        drop(one);
+      }
+    }
+    nextTestNanos = nowNanos + Math.max(nextTestNanos - nowNanos, -MOST_PAUSE_SAVED.toNanos());
+    while (nextTestNanos - nowNanos <= 0 && !wanted.isEmpty()) {
+      ColumnTest test = wanted.remove();
+      if (!kept.containsKey(test) && makeRoom(nowNanos)) {
+        keep(new Kept(test, nowNanos), segments);
+        nextTestNanos += (long) PAUSE_NANOS_PER_DOC * columns.items();
+      }
+    }
+  }
+
+  private boolean makeRoom(long nowNanos) {
+    if (kept.size() == MAX_TESTS) {
+      Kept idlest =
+          Collections.min(kept.values(), Comparator.comparingLong(one -> one.usedNanos - nowNanos));
+      if (nowNanos - idlest.usedNanos > UNUSED_UNTIL_REPLACED.toNanos()) {
+        drop(idlest);
+      }
+    }
+    return kept.size() < MAX_TESTS;
+  }
+
+  private void keep(Kept one, List<SegmentView> segments) {
+    FixedBitSet passing = SweepingTest.sweep(one.test::passesNow, columns.items());
+    for (SegmentView segment : segments) {
+      DocBits.Builder docs = one.in(segment.id());
+      int[] ordinals = segment.ordinals();
+      for (int base = 0; base < segment.maxDoc(); base += Long.SIZE) {
+        long word = 0;
+        for (int doc = base; doc < Math.min(segment.maxDoc(), base + Long.SIZE); doc++) {
+          word |= (passing.get(ordinals[doc]) ? 1L : 0L) << doc;
+        }
+        docs.setWord(base, word);
+      }
+    }
+    kept.put(one.test, one);
+    for (Column column : one.test.columns()) {
+      byColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(one);
+      column.noteChanges(true);
+    }
+    added++;
+  }
+
+  private void drop(Kept one) {
+    kept.remove(one.test);
+    for (Column column : one.test.columns()) {
+      byColumn.computeIfPresent(
+          column, (_, tests) -> tests.remove(one) && tests.isEmpty() ? null : tests);
+      column.noteChanges(byColumn.containsKey(column));
+    }
   }
 }

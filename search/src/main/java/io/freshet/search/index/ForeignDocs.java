@@ -3,6 +3,7 @@ package io.freshet.search.index;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.terms.SegmentView;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,16 @@ final class ForeignDocs {
               hashes);
       found.put(segment.ordinals(), known);
     }
-    if (!known.any() || !segment.docs().intersects(known.docs())) {
+    if (!known.any()) {
       return segment;
     }
-    FixedBitSet own = segment.docs().clone();
-    own.andNot(known.docs());
-    return new SegmentView(segment.id(), segment.postings(), segment.ordinals(), own);
+    DocBits.Builder own = segment.docs().toBuilder();
+    long[] foreign = known.docs().getBits();
+    for (int doc = 0; doc < segment.maxDoc(); doc += Long.SIZE) {
+      own.setWord(doc, segment.docs().word(doc) & ~foreign[doc / Long.SIZE]);
+    }
+    return new SegmentView(
+        segment.id(), segment.maxDoc(), segment.dictionary(), segment.ordinals(), own.freeze());
   }
 
   private static Found extend(

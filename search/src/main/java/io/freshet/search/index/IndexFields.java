@@ -1,32 +1,24 @@
 package io.freshet.search.index;
 
 import io.freshet.model.config.FieldRef;
+import io.freshet.model.config.FieldSpec;
 import java.time.Instant;
 import org.apache.lucene.util.NumericUtils;
 
-/**
- * How an item's indexed fields appear in a {@link SearchView#reader}.
- *
- * <ul>
- *   <li>Text has postings from {@code TextAnalyzer}, with frequencies and norms, and with positions
- *       if the field allows phrases. A field with a language has those of a {@code Stemmer} too.
- *   <li>Longs, doubles, booleans and timestamps are {@code NumericDocValues}, as {@link #toLong}
- *       gives them. {@code DocValues.getNumeric} also serves a leaf that lacks the field.
- *   <li>Keywords are reached only through the view's own methods.
- * </ul>
- */
+/** How the index names fields, and what it makes of their settings and values. */
 public final class IndexFields {
-  /** {@code NumericDocValues} of every doc: the item's ordinal. */
-  public static final String ORDINAL = "_ordinal";
-
-  /** {@code NumericDocValues} of every doc: {@link ItemId#hash}, unsigned, by which ids order. */
-  public static final String ID_HASH = "_hash";
-
   private IndexFields() {}
 
-  /** The field's name in Lucene. It is made of ids, so a field can be renamed. */
+  /** The name of the field's columns and files. It is made of ids, so a field can be renamed. */
   public static String name(FieldRef field) {
     return field.group() + "." + field.field();
+  }
+
+  /**
+   * A word and its stem each earn half the weight, so that a language makes no field count more.
+   */
+  public static float wordWeight(FieldSpec text, float weight) {
+    return text.language() == null ? weight : weight / 2;
   }
 
   /** A long, double, boolean or timestamp as a long that sorts as the value does. */

@@ -8,11 +8,12 @@ import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Language;
-import io.freshet.search.index.terms.TermField;
+import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.text.Stemmer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.IndexOptions;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** All that an index needs to know of a field, and keeps of the configuration. */
@@ -64,8 +65,22 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Lan
     return IndexFields.name(ref);
   }
 
-  TermField asText() {
-    return new TermField(
-        name(), phrases ? IndexOptions.DOCS_AND_FREQS_AND_POSITIONS : IndexOptions.DOCS_AND_FREQS);
+  /** What {@link Layout} calls it. */
+  int key() {
+    return Layout.key(ref.group(), ref.field());
+  }
+
+  /** By key, what a word earns in each text field unless a search says otherwise. */
+  static Map<Integer, Float> weights(Configuration configuration) {
+    Map<Integer, Float> weights = new TreeMap<>();
+    for (GroupSpec group : configuration.groups()) {
+      for (FieldSpec field : group.fields()) {
+        if (field.indexed() && field.type() == FieldType.TEXT) {
+          weights.put(
+              Layout.key(group.id(), field.id()), IndexFields.wordWeight(field, field.weight()));
+        }
+      }
+    }
+    return weights;
   }
 }

@@ -1,115 +1,78 @@
 package io.freshet.search.index;
 
-import java.io.IOException;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import io.freshet.model.ItemId;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.ConstantScoreScorer;
-import org.apache.lucene.search.ConstantScoreWeight;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.ScorerSupplier;
-import org.apache.lucene.search.TwoPhaseIterator;
-import org.apache.lucene.search.Weight;
-import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A filter on values that are kept by ordinal, outside the segments that a query walks. It accepts
- * the items that it lists, and those that pass its test.
+ * the items that it lists, and those that pass its test. None matches a field that is absent,
+ * pending or not indexed.
  */
-abstract class ItemFilter extends Query {
-  /** Two reads at random places in memory, on Lucene's scale where an addition is 1. */
-  private static final float MATCH_COST = 100;
+public abstract class ItemFilter {
+  /** One end of a range of keywords. */
+  public record Bound(String value, boolean inclusive) {}
+
+  ItemFilter() {}
+
+  public static ItemFilter idIn(Collection<ItemId> ids) {
+    return new IdFilter(ids);
+  }
+
+  /** Items that hold any of these values in a keyword field. */
+  public static ItemFilter keywordIn(FieldRef field, Collection<String> values) {
+    return new KeywordFilter(field, new KeywordFilter.AnyOf(Set.copyOf(values)));
+  }
+
+  /**
+   * Items that hold a keyword between two bounds, in UTF-8 order. A null bound is open, so two of
+   * them ask whether the field has any value.
+   */
+  public static ItemFilter keywordRange(
+      FieldRef field, @Nullable Bound lower, @Nullable Bound upper) {
+    return new KeywordFilter(field, new KeywordFilter.Between(lower, upper));
+  }
+
+  /** Items whose number, as {@link IndexFields#toLong} gives it, is from min to max inclusive. */
+  public static ItemFilter numberRange(FieldRef field, long min, long max) {
+    return new NumberFilter(field, min, max);
+  }
+
+  /** Items that wait for this group's value, so that nothing is known of its fields. */
+  public static ItemFilter pending(int group) {
+    return new PendingFilter(group);
+  }
 
   @Nullable ColumnTest test(ColumnarView view) {
     return null;
   }
 
-  void list(ColumnarView view, DocList docs) throws IOException {}
+  void list(ColumnarView view, DocList docs) {}
 
-  /** The filter in one view. If {@code passing} is there, it spares the test. */
-  private record Matches(
-      DocList listed, @Nullable IntPredicate test, FixedBitSet @Nullable [] passing) {}
-
-  private Matches in(ColumnarView view, IndexSearcher searcher) throws IOException {
-    DocList listed = new DocList(view, searcher.getTimeout());
-    listed.checkTime();
+  final DocSet[] in(ColumnarView view, Runnable checkTime) {
+    checkTime.run();
+    DocList listed = new DocList(view, checkTime);
     list(view, listed);
+    DocSet[] docs = listed.byLeaf();
     ColumnTest test = test(view);
-    return test == null
-        ? new Matches(listed, null, null)
-        : new Matches(listed, new SweepingTest(test, view.snapshot), view.filters.docs(test, view));
-  }
-
-  @Override
-  public final Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) {
-    return new ConstantScoreWeight(this, boost) {
-      private final Map<ColumnarView, Matches> byView = new ConcurrentHashMap<>();
-
-      @Override
-      public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
-        ItemLeaf leaf = (ItemLeaf) context.reader();
-        Matches matches = byView.get(leaf.view);
-        if (matches == null) {
-          matches = in(leaf.view, searcher);
-          byView.put(leaf.view, matches);
-        }
-        Scorer scorer = scorerOf(leaf, matches, score(), scoreMode);
-        return scorer == null ? null : new DefaultScorerSupplier(scorer);
-      }
-
-      @Override
-      public boolean isCacheable(LeafReaderContext context) {
-        return false;
-      }
-    };
-  }
-
-  private static @Nullable Scorer scorerOf(
-      ItemLeaf leaf, Matches matches, float score, ScoreMode mode) {
-    FixedBitSet docs = matches.listed().in(leaf.index);
-    if (matches.passing() != null) {
-      FixedBitSet passing = matches.passing()[leaf.index];
-      if (docs == null) {
-        docs = passing;
-      } else {
-        docs.or(passing);
-      }
-    } else if (matches.test() != null) {
-      return new ConstantScoreScorer(score, mode, testEach(leaf, docs, matches.test()));
+    if (test == null) {
+      return docs;
     }
-    return docs == null
-        ? null
-        : new ConstantScoreScorer(
-            score, mode, new BitSetIterator(docs, docs.approximateCardinality()));
-  }
-
-  private static TwoPhaseIterator testEach(
-      ItemLeaf leaf, @Nullable FixedBitSet listed, IntPredicate test) {
-    int[] ordinals = leaf.ordinals;
-    return new TwoPhaseIterator(DocIdSetIterator.all(leaf.maxDoc())) {
-      @Override
-      public boolean matches() {
-        int doc = approximation.docID();
-        return (listed != null && listed.get(doc)) || test.test(ordinals[doc]);
-      }
-
-      @Override
-      public float matchCost() {
-        return MATCH_COST;
-      }
-    };
-  }
-
-  @Override
-  public final void visit(QueryVisitor visitor) {
-    visitor.visitLeaf(this);
+    DocBits[] kept = view.fields.filters().docs(test);
+    IntPredicate passes = kept == null ? new SweepingTest(test, view.snapshot) : _ -> false;
+    for (int leaf = 0; leaf < docs.length; leaf++) {
+      int[] ordinals = view.segments().get(leaf).ordinals();
+      DocSet passing =
+          kept == null ? DocSets.passing(doc -> passes.test(ordinals[doc])) : kept[leaf];
+      docs[leaf] = DocSets.any(List.of(docs[leaf], passing));
+    }
+    return docs;
   }
 }

@@ -1,17 +1,16 @@
 package io.freshet.search.index;
 
 import io.freshet.model.config.FieldRef;
-import io.freshet.search.index.SearchView.Bound;
+import io.freshet.search.index.terms.Dictionary;
+import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.SegmentView;
-import java.io.IOException;
-import java.util.Objects;
+import io.freshet.search.index.terms.Term;
+import io.freshet.search.index.terms.TermCursor;
 import java.util.Set;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /** Items that hold a wanted keyword: by a bit of their mask, or in the postings of rare values. */
@@ -20,8 +19,8 @@ final class KeywordFilter extends ItemFilter {
   sealed interface Wanted {
     boolean includes(String keyword);
 
-    /** Stops at each wanted term. */
-    void walk(TermsEnum terms, IORunnable atTerm) throws IOException;
+    /** Gives the postings of each wanted term. */
+    void walk(Dictionary terms, Consumer<Postings> each);
   }
 
   record AnyOf(Set<String> keywords) implements Wanted {
@@ -31,10 +30,11 @@ final class KeywordFilter extends ItemFilter {
     }
 
     @Override
-    public void walk(TermsEnum terms, IORunnable atTerm) throws IOException {
+    public void walk(Dictionary terms, Consumer<Postings> each) {
       for (String keyword : keywords) {
-        if (terms.seekExact(new BytesRef(keyword))) {
-          atTerm.run();
+        Postings holders = terms.find(new Term(keyword));
+        if (holders != null) {
+          each.accept(holders);
         }
       }
     }
@@ -48,12 +48,13 @@ final class KeywordFilter extends ItemFilter {
     }
 
     @Override
-    public void walk(TermsEnum terms, IORunnable atTerm) throws IOException {
+    public void walk(Dictionary dictionary, Consumer<Postings> each) {
+      TermCursor terms = dictionary.terms();
       BytesRef first = new BytesRef(lower == null ? "" : lower.value());
       BytesRef term = terms.seekCeil(first) == TermsEnum.SeekStatus.END ? null : terms.term();
       for (; term != null && isInside(term, upper, -1); term = terms.next()) {
         if (isInside(term, lower, 1)) {
-          atTerm.run();
+          each.accept(terms.postings());
         }
       }
     }
@@ -92,44 +93,20 @@ final class KeywordFilter extends ItemFilter {
   }
 
   @Override
-  void list(ColumnarView view, DocList docs) throws IOException {
+  void list(ColumnarView view, DocList docs) {
     KeywordIndex.View keywords = view.fields.keywords().get(field);
     if (keywords == null || wanted.equals(ANY)) {
       return;
     }
     for (SegmentView segment : keywords.rare()) {
-      TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
-      docs.checkTime();
-      PostingsEnum[] reused = new PostingsEnum[1];
-      wanted.walk(
-          terms,
-          () -> {
-            PostingsEnum holders = terms.postings(reused[0], PostingsEnum.NONE);
-            reused[0] = holders;
-            while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-              docs.step();
-              if (segment.docs().get(holders.docID())) {
-                docs.add(segment.ordinals()[holders.docID()]);
-              }
+      IntConsumer add =
+          doc -> {
+            docs.step();
+            if (segment.docs().contains(doc)) {
+              docs.add(segment.ordinals()[doc]);
             }
-          });
+          };
+      wanted.walk(segment.dictionary(), holders -> holders.forEachDoc(add));
     }
-  }
-
-  @Override
-  public String toString(String defaultField) {
-    return IndexFields.name(field) + ":" + wanted;
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof KeywordFilter that
-        && field.equals(that.field)
-        && wanted.equals(that.wanted);
-  }
-
-  @Override
-  public int hashCode() {
-    return Objects.hash(field, wanted);
   }
 }

@@ -9,7 +9,6 @@ import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
-import io.freshet.search.index.terms.TermField;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.IndexOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +26,11 @@ import org.jspecify.annotations.Nullable;
  * inverted index of the field's own, so that changing them leaves the text alone.
  */
 final class KeywordIndex {
-  static final String RARE_FIELD = "keyword";
 
   /** Set in the mask of an item that has rare values. */
   static final long HAS_RARE = Long.MIN_VALUE;
 
   private static final int MAX_COMMON = Long.SIZE - 1;
-  private static final TermField RARE = new TermField(RARE_FIELD, IndexOptions.DOCS);
 
   /**
    * The field at one moment.
@@ -52,7 +48,7 @@ final class KeywordIndex {
   static final class Tables {
     private SoftReference<KeywordTable> kept = new SoftReference<>(new KeywordTable());
 
-    synchronized KeywordTable of(List<SegmentView> rare) throws IOException {
+    synchronized KeywordTable of(List<SegmentView> rare) {
       KeywordTable table = kept.get();
       if (table == null || table.isMostlyUnused(rare)) {
         table = new KeywordTable();
@@ -103,10 +99,10 @@ final class KeywordIndex {
       rare.remove(ordinal);
       return;
     }
-    overlays.makeRoom(rare, 1, rareBytes);
+    overlays.makeRoom(rareBytes);
     rare.startDocument(ordinal, true);
     for (byte[] keyword : rareValues) {
-      rare.addKeyword(RARE, keyword);
+      rare.addKeyword(keyword);
     }
   }
 

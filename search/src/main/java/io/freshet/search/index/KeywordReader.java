@@ -7,7 +7,6 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
-import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -35,7 +34,7 @@ public final class KeywordReader {
   private int[] numbers = {};
   private long[] leads = {};
 
-  KeywordReader(ColumnarView view, FieldRef field, KeywordIndex.View keywords) throws IOException {
+  KeywordReader(ColumnarView view, FieldRef field, KeywordIndex.View keywords) {
     this.view = view;
     this.field = field;
     this.keywords = keywords;
@@ -49,9 +48,8 @@ public final class KeywordReader {
     }
   }
 
-  /** Reads the distinct values of some items, for {@link #end} and {@link #number}. */
-  public void read(int[] ordinals) throws IOException {
-    int count = ordinals.length;
+  /** Reads the distinct values of the first so many items, for {@link #end} and {@link #number}. */
+  public void read(int[] ordinals, int count) {
     if (count > ends.length) {
       maskOfItem = new long[count];
       locationOfItem = new long[count];
@@ -60,13 +58,13 @@ public final class KeywordReader {
       ends = new int[count];
     }
 
-    masks.get(ordinals, maskOfItem, 0);
+    masks.get(ordinals, count, maskOfItem);
     if (lists.length > 0) {
-      locations.get(ordinals, locationOfItem, 0);
+      locations.get(ordinals, count, locationOfItem);
     }
     synchronized (table) {
       while (lists.length > 0 && !findLists(count)) {
-        learnLists(ordinals);
+        learnLists(ordinals, count);
       }
       copyNumbers(count);
       leads = table.leads();
@@ -88,8 +86,8 @@ public final class KeywordReader {
     return known;
   }
 
-  private void learnLists(int[] ordinals) throws IOException {
-    for (int i = 0; i < ordinals.length; i++) {
+  private void learnLists(int[] ordinals, int count) {
+    for (int i = 0; i < count; i++) {
       int ordinal = ordinals[i];
       int doc = TermIndex.docOf(locationOfItem[i]);
       if ((maskOfItem[i] & KeywordIndex.HAS_RARE) != 0

@@ -1,15 +1,11 @@
 package io.freshet.search.index;
 
 import io.freshet.search.index.terms.SegmentView;
-import java.io.IOException;
+import io.freshet.search.index.terms.TermCursor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
@@ -45,8 +41,8 @@ final class KeywordTable {
     /**
      * Makes a doc's list known, from its record or, once that has become common, from the postings.
      */
-    void learn(SegmentView segment, int doc, Supplier<List<String>> rareValues) throws IOException {
-      boolean lasts = segment.postings().getCoreCacheHelper() != null;
+    void learn(SegmentView segment, int doc, Supplier<List<String>> rareValues) {
+      boolean lasts = segment.dictionary().identity() != null;
       if (lasts && ++recordsRead > segment.maxDoc() / DOCS_PER_RECORD) {
         invert(segment);
         return;
@@ -60,19 +56,19 @@ final class KeywordTable {
       numbers[used - 1] = ~numbers[used - 1];
     }
 
-    private void invert(SegmentView segment) throws IOException {
+    private void invert(SegmentView segment) {
       IntsRefBuilder pairs = new IntsRefBuilder();
       int[] ends = new int[segment.maxDoc()];
-      TermsEnum terms = Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).iterator();
-      PostingsEnum holders = null;
+      TermCursor terms = segment.dictionary().terms();
       for (BytesRef term = terms.next(); term != null; term = terms.next()) {
         int number = add(term);
-        holders = terms.postings(holders, PostingsEnum.NONE);
-        while (holders.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-          pairs.append(holders.docID());
-          pairs.append(number);
-          ends[holders.docID()]++;
-        }
+        terms
+            .postings()
+            .forEachDoc(doc -> {
+              pairs.append(doc);
+              pairs.append(number);
+              ends[doc]++;
+            });
       }
       used = 1;
       for (int doc = 0; doc < ends.length; doc++) {
@@ -106,10 +102,10 @@ final class KeywordTable {
   }
 
   /** Whether most of its values are no longer in these segments. */
-  synchronized boolean isMostlyUnused(List<SegmentView> segments) throws IOException {
+  synchronized boolean isMostlyUnused(List<SegmentView> segments) {
     long held = SPARE_VALUES;
     for (SegmentView segment : segments) {
-      held += Terms.getTerms(segment.postings(), KeywordIndex.RARE_FIELD).size();
+      held += segment.dictionary().termCount();
     }
     return values.size() > 2 * held;
   }

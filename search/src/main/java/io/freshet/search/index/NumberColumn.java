@@ -30,31 +30,17 @@ final class NumberColumn {
     return List.of(values, isLowest);
   }
 
-  Reader at(Snapshot snapshot) {
-    return new Reader(values.at(snapshot), isLowest.at(snapshot));
+  /** For the writer, as {@link Numbers#get(int)} gives it. */
+  long latest(int ordinal) {
+    return values.get(ordinal) ^ Long.MIN_VALUE;
   }
 
-  /** The field at a snapshot. */
-  record Reader(Column.Reader values, Column.Reader isLowest) {
-    /** The item's value, or the lowest long if it has none. */
-    long get(int ordinal) {
-      return values.get(ordinal) ^ Long.MIN_VALUE;
-    }
+  /** For the writer, whether the item has the lowest long as its value. */
+  boolean isLowest(int ordinal) {
+    return isLowest.get(ordinal) != 0;
+  }
 
-    /**
-     * As {@link Column.Reader#get(int[], long[], int)}, with a default for items without a value.
-     */
-    void get(int[] ordinals, long[] numbers, int offset, long missing) {
-      values.get(ordinals, numbers, offset);
-      for (int i = 0; i < ordinals.length; i++) {
-        long got = numbers[offset + i] ^ Long.MIN_VALUE;
-        numbers[offset + i] = isValue(ordinals[i], got) ? got : missing;
-      }
-    }
-
-    /** Whether what {@link #get(int)} gave is a value. */
-    boolean isValue(int ordinal, long got) {
-      return got != Long.MIN_VALUE || isLowest.get(ordinal) != 0;
-    }
+  Numbers at(Snapshot snapshot) {
+    return new Numbers(values.at(snapshot), isLowest.at(snapshot));
   }
 }

@@ -16,19 +16,4 @@ final class PendingFilter extends ItemFilter {
     Column marks = view.fields.pending().get(group);
     return marks == null ? null : new ColumnTest.AnyBit(marks, 1);
   }
-
-  @Override
-  public String toString(String defaultField) {
-    return "pending:" + group;
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof PendingFilter that && group == that.group;
-  }
-
-  @Override
-  public int hashCode() {
-    return group;
-  }
 }

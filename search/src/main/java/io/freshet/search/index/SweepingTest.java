@@ -30,12 +30,12 @@ final class SweepingTest implements IntPredicate {
       if (testsLeft-- > 0) {
         return test.test(ordinal);
       }
-      passing = sweep();
+      passing = sweep(test, items);
     }
     return passing.get(ordinal);
   }
 
-  private FixedBitSet sweep() {
+  static FixedBitSet sweep(IntPredicate test, int items) {
     long[] words = new long[FixedBitSet.bits2words(items)];
     for (int ordinal = 0; ordinal < items; ordinal++) {
       words[ordinal >>> 6] |= (test.test(ordinal) ? 1L : 0L) << ordinal;

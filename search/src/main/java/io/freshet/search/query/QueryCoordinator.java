@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
+import io.freshet.control.Metadata;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -25,6 +26,7 @@ import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Search;
@@ -56,6 +58,7 @@ public final class QueryCoordinator {
   private final Tokens tokens;
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
+  private final WordTables statistics;
   private final AtomicInteger open = new AtomicInteger();
 
   /** Turns a write's token into the sequences that the cut must reach for queries to show it. */
@@ -63,7 +66,8 @@ public final class QueryCoordinator {
     CompletableFuture<Fence> settle(Fence token, Duration timeout);
   }
 
-  public QueryCoordinator(Environment environment, ClusterView cluster, Cuts cuts, Tokens tokens) {
+  public QueryCoordinator(
+      Environment environment, ClusterView cluster, Cuts cuts, Metadata metadata, Tokens tokens) {
     this.tokens = tokens;
     this.loop = environment.loop();
     this.budget = environment.memory();
@@ -72,6 +76,7 @@ public final class QueryCoordinator {
     this.cuts = new CutReader(loop, cuts);
     this.replicas = new ReplicaChooser(environment);
     this.leases = new ViewLeases(replicas);
+    this.statistics = new WordTables(environment, metadata, replicas);
     QueryRelay.serve(environment, cluster, replicas);
   }
 
@@ -118,15 +123,15 @@ public final class QueryCoordinator {
     return atCut(
         request.waitFor(),
         request.timeout(),
-        attempt ->
-            new SearchRun(
-                    forIndexOf(attempt, request, body),
-                    replicas,
-                    leases,
-                    attempt,
-                    shards.apply(request.search(), attempt.map()),
-                    memory)
-                .run());
+        attempt -> {
+          SearchRequest current = forIndexOf(attempt, request, body);
+          BitSet asked = shards.apply(current.search(), attempt.map());
+          return statistics
+              .complete(current.search(), attempt)
+              .thenCompose(search ->
+                  new SearchRun(current.with(search), replicas, leases, attempt, asked, memory)
+                      .run());
+        });
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */

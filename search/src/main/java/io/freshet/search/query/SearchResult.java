@@ -19,6 +19,7 @@ import tools.jackson.core.JsonGenerator;
  * @param total how many items match, if that was asked
  * @param missingShards what a partial answer lacks; empty for a whole one
  * @param laggingShards shards whose cut cannot move, because too many of their nodes are down
+ * @param provisionalScores whether another node might score differently at this cut
  */
 public record SearchResult(
     Configuration configuration,
@@ -28,7 +29,8 @@ public record SearchResult(
     @Nullable Long total,
     List<Facet> facets,
     List<Integer> missingShards,
-    List<Integer> laggingShards) {
+    List<Integer> laggingShards,
+    boolean provisionalScores) {
 
   /**
    * @param record holds only the fields that the request chose
@@ -65,6 +67,9 @@ public record SearchResult(
     out.writeStringProperty("cut", cut.toString(configuration.epoch()));
     writeShards(out, "partial", "missing_shards", missingShards);
     writeShards(out, "lagging", "lagging_shards", laggingShards);
+    if (provisionalScores) {
+      out.writeBooleanProperty("provisional_scores", true);
+    }
   }
 
   private void writeHighlights(JsonGenerator out, List<Highlight> highlights) {

@@ -22,7 +22,6 @@ import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
-import io.freshet.search.query.wire.WordStatistics;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -71,8 +70,7 @@ final class SearchRun {
   }
 
   private CompletableFuture<Gathered> rank(int depth) {
-    Search search =
-        Cursors.afterSplits(request.search(), attempt.map()).toBuilder().setDepth(depth).build();
+    Search search = request.search().toBuilder().setDepth(depth).build();
     return new Scatter(replicas, attempt, some -> callFor(search, some), request.partial())
         .askThroughRelays(shards);
   }
@@ -119,11 +117,12 @@ final class SearchRun {
         request.configuration(),
         attempt.cut(),
         page.stream().map(this::hit).filter(Objects::nonNull).toList(),
-        next(replies, page),
+        next(page),
         total,
         FacetMerger.merge(request.facets(), replies),
         ranked.missing().stream().boxed().toList(),
-        replicas.laggingShards(attempt.map()));
+        replicas.laggingShards(attempt.map()),
+        request.search().getStatistics().getProvisional());
   }
 
   /** Null only where the testbed has taken away the exact cut, so that two views differ. */
@@ -139,12 +138,10 @@ final class SearchRun {
         : new Hit(RecordFetcher.decode(item), ranked.getScore(), item.getHighlightsList());
   }
 
-  private @Nullable String next(List<QueryReply> replies, List<RankedItem> page) {
+  private @Nullable String next(List<RankedItem> page) {
     if (page.isEmpty() || page.size() < request.limit() || request.search().hasVector()) {
       return null;
     }
-    List<WordStatistics> statistics =
-        replies.stream().flatMap(reply -> reply.getStatisticsList().stream()).toList();
-    return Cursors.write(request.search(), page.getLast(), statistics);
+    return Cursors.write(request.search(), page.getLast());
   }
 }

@@ -16,7 +16,7 @@ final class ShardsInPlay {
   /** The set is never empty. */
   static BitSet of(Search search, ClusterMap map) {
     BitSet shards = new BitSet();
-    for (ByteString id : namedItems(search)) {
+    for (ByteString id : requiredIds(search.getFilter())) {
       shards.set(map.shardOf(ItemId.fromUtf8(id.toByteArray())));
     }
     if (shards.isEmpty()) {
@@ -34,10 +34,7 @@ final class ShardsInPlay {
     return shards;
   }
 
-  /**
-   * The only items that a search must look at; none if it must look at all. That includes one that
-   * scores words, since their statistics come from every item.
-   */
+  /** The items that a search without words is limited to, which makes it a read by id; or none. */
   static List<ByteString> namedItems(Search search) {
     return search.getWords().getWantedCount() == 0 ? requiredIds(search.getFilter()) : List.of();
   }

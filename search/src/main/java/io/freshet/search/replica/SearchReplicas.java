@@ -95,7 +95,7 @@ public final class SearchReplicas implements Views {
     for (SearchReplica replica : replicas.values()) {
       IndexView view = replica.views.acquire(replica.views.newest());
       if (view != null) {
-        items += view instanceof SearchView searchable ? searchable.reader().maxDoc() : 0;
+        items += view instanceof SearchView searchable ? searchable.size() : 0;
         view.release();
       }
     }

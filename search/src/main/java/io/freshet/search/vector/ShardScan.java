@@ -248,7 +248,7 @@ final class ShardScan {
   /** Each step is a loop of its own, so that its cache misses overlap. */
   private void visitItems(int[] ordinals) {
     long[] found = new long[ordinals.length];
-    locations.get(ordinals, found, 0);
+    locations.get(ordinals, ordinals.length, found);
     int[] addresses = new int[ordinals.length];
     int count = 0;
     for (int i = 0; i < ordinals.length; i++) {

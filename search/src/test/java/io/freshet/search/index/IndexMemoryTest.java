@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import static com.google.common.base.Preconditions.checkState;
+import static io.freshet.search.index.Counting.count;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,14 +22,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.FilterLeafReader;
-import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.search.Weight;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,9 +73,9 @@ class IndexMemoryTest {
                       .collect(Collectors.joining(" "))));
       SearchView view = (SearchView) index.openView();
       int onHeap =
-          view.reader().leaves().stream()
-              .filter(leaf -> !(FilterLeafReader.unwrap(leaf.reader()) instanceof SegmentReader))
-              .mapToInt(leaf -> leaf.reader().maxDoc())
+          view.segments().stream()
+              .filter(leaf -> leaf.dictionary().identity() == null)
+              .mapToInt(leaf -> leaf.maxDoc())
               .sum();
       assertThat(onHeap).isLessThanOrEqualTo(6);
       assertThat(IntStream.range(0, 24).map(n -> count(view, "w" + n * 8000))).containsOnly(1);
@@ -93,14 +87,11 @@ class IndexMemoryTest {
     try (ShardIndex index = node.open(root)) {
       apply(index, 3000, n -> record("i" + n, Fields.of("title", "creator" + n)));
       SearchView view = (SearchView) index.openView();
-      IndexSearcher searcher = new IndexSearcher(view.reader());
-      searcher.setQueryCache(null);
       AtomicInteger checksLeft = new AtomicInteger(8);
-      searcher.setTimeout(() -> checksLeft.decrementAndGet() < 0);
-      Query range = view.keywordRange(ModelShard.CREATOR, new SearchView.Bound("a", true), null);
-      Weight weight = searcher.createWeight(range, ScoreMode.COMPLETE_NO_SCORES, 1);
-      assertThatThrownBy(() -> weight.scorerSupplier(view.reader().leaves().getFirst()))
-          .hasMessageContaining("deadline");
+      Runnable checkTime = () -> checkState(checksLeft.decrementAndGet() >= 0, "past the deadline");
+      ItemFilter range =
+          ItemFilter.keywordRange(ModelShard.CREATOR, new ItemFilter.Bound("a", true), null);
+      assertThatThrownBy(() -> view.passing(range, checkTime)).hasMessageContaining("deadline");
     }
   }
 
@@ -121,14 +112,5 @@ class IndexMemoryTest {
   private ItemRecord deleted(String id) {
     return new ItemRecord(
         ItemId.of(id), Visibility.DELETED, Row.tombstone(++sequence, Version.of(sequence)));
-  }
-
-  private static int count(SearchView view, String word) {
-    try {
-      return new IndexSearcher(view.reader())
-          .count(new TermQuery(new Term(IndexFields.name(ModelShard.TITLE), word)));
-    } catch (IOException e) {
-      throw new AssertionError(e);
-    }
   }
 }

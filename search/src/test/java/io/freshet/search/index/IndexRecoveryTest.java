@@ -98,7 +98,7 @@ class IndexRecoveryTest {
       }
       ViewCheck merged = advance(index, shard.change(0));
       // Two segments at most, and the overlay.
-      assertThat(merged.view().reader().leaves()).hasSizeLessThanOrEqualTo(3);
+      assertThat(merged.view().segments()).hasSizeLessThanOrEqualTo(3);
       merged.run(shard);
     }
   }
@@ -130,12 +130,12 @@ class IndexRecoveryTest {
         ViewCheck check = advance(index, shard.change(100));
         assertThat(written).containsAll(files(root.resolve("text")));
         // Those of the merge that waits, as many again, and three overlays.
-        assertThat(check.view().reader().leaves()).hasSizeLessThanOrEqualTo(20);
+        assertThat(check.view().segments()).hasSizeLessThanOrEqualTo(20);
         check.view().release();
         node.stepWithoutSpareTime();
         written.addAll(files(root.resolve("text")));
       }
-      assertThat(written.stream().map(Path::getParent).distinct()).hasSizeGreaterThan(20);
+      assertThat(written).hasSizeGreaterThan(20);
       advance(index, shard.change(0)).run(shard);
     }
   }
@@ -149,7 +149,7 @@ class IndexRecoveryTest {
       int leaves = 0;
       for (int second = 0; second < 30 || leaves < 2; second++) {
         ViewCheck check = advance(index, shard.change(400));
-        leaves = check.view().reader().leaves().size();
+        leaves = check.view().segments().size();
         check.run(shard);
         check.view().release();
         node.step();

@@ -11,7 +11,10 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
-import io.freshet.search.index.text.TextAnalyzer;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.TermCursor;
+import io.freshet.search.index.terms.WholeFields;
+import io.freshet.search.index.text.Token;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,14 +24,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,32 +92,22 @@ class OverlayTextTest {
     }
   }
 
-  private static List<String> analyzed(String text) throws IOException {
-    List<String> found = new ArrayList<>();
-    try (TokenStream terms = TextAnalyzer.INSTANCE.tokenStream("", text)) {
-      terms.reset();
-      for (int position = -1; terms.incrementToken(); ) {
-        position += terms.getAttribute(PositionIncrementAttribute.class).getPositionIncrement();
-        found.add(terms.getAttribute(CharTermAttribute.class) + "@" + position);
-      }
-    }
-    Collections.sort(found);
-    return found;
+  private static List<String> analyzed(String text) {
+    return Token.allOf(text).stream().map(at -> at.term() + "@" + at.position()).sorted().toList();
   }
 
-  private static Map<String, List<String>> indexed(SearchView view) throws IOException {
+  private static Map<String, List<String>> indexed(SearchView view) {
     Map<String, List<String>> found = new TreeMap<>();
-    for (LeafReaderContext leaf : view.reader().leaves()) {
-      TermsEnum terms =
-          Terms.getTerms(leaf.reader(), IndexFields.name(ModelShard.TITLE)).iterator();
+    IntsRefBuilder positions = new IntsRefBuilder();
+    for (SegmentView segment : view.segments()) {
+      TermCursor terms = segment.dictionary().terms();
       for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-        PostingsEnum docs = terms.postings(null, PostingsEnum.POSITIONS);
-        while (docs.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
-          if (leaf.reader().getLiveDocs().get(docs.docID())) {
-            String id = view.id(view.ordinal(leaf.docBase + docs.docID())).toString();
+        for (int doc = 0; doc < segment.maxDoc() && !WholeFields.isMarker(term); doc++) {
+          if (segment.docs().contains(doc) && terms.postings().positions(doc, positions)) {
+            String id = view.id(segment.ordinals()[doc]).toString();
             List<String> own = found.computeIfAbsent(id, _ -> new ArrayList<>());
-            for (int left = docs.freq(); left > 0; left--) {
-              own.add(term.utf8ToString() + "@" + docs.nextPosition());
+            for (int i = 0; i < positions.length(); i++) {
+              own.add(term.utf8ToString() + "@" + positions.intAt(i));
             }
           }
         }

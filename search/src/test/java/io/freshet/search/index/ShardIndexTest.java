@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import static io.freshet.search.index.Counting.count;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +12,6 @@ import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.FieldRef;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -29,11 +29,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.PhraseQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,9 +129,9 @@ class ShardIndexTest {
       try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
         SearchView view = (SearchView) index.openView();
         assertThat(view.get(record.id())).isEqualTo(record);
-        assertThat(count(view, view.keywordIn(ModelShard.TAGS, List.of(tags.getLast())))).isOne();
-        String words = IndexFields.name(ModelShard.WORDS);
-        assertThat(count(view, new PhraseQuery(words, "again", "last"))).isOne();
+        assertThat(count(view, ItemFilter.keywordIn(ModelShard.TAGS, List.of(tags.getLast()))))
+            .isOne();
+        assertThat(count(view, "again", "last")).isOne();
       }
     }
   }
@@ -156,7 +151,7 @@ class ShardIndexTest {
         index.apply(after, List.of(record), new Progress(1, 1));
       }
       try (ShardIndex index = indexes.open(0, before)) {
-        assertThat(count((SearchView) index.openView(), word(new FieldRef(0, 1), "two"))).isOne();
+        assertThat(count((SearchView) index.openView(), "two")).isOne();
       }
     }
   }
@@ -191,8 +186,7 @@ class ShardIndexTest {
           ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
         index.apply(
             ModelShard.CONFIGURATION, List.of(records.getLast()), new Progress(sequence, sequence));
-        assertThat(((SearchView) index.openView()).reader().numDocs())
-            .isEqualTo(Math.min(2, sequence));
+        assertThat(((SearchView) index.openView()).size()).isEqualTo(Math.min(2, sequence));
       }
     }
     try (ShardIndexes indexes = indexes();
@@ -226,8 +220,8 @@ class ShardIndexTest {
       index.apply(ModelShard.CONFIGURATION, records, new Progress(3, 3));
       SearchView view = (SearchView) index.openView();
       assertThat(view.get(ItemId.of("a"))).isEqualTo(records.get(1));
-      assertThat(view.reader().numDocs()).isOne();
-      assertThat(count(view, word(ModelShard.TITLE, "title3"))).isOne();
+      assertThat(view.size()).isOne();
+      assertThat(count(view, "title3")).isOne();
     }
   }
 
@@ -246,9 +240,8 @@ class ShardIndexTest {
         ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
       index.apply(ModelShard.CONFIGURATION, records, new Progress(items, items));
       SearchView view = (SearchView) index.openView();
-      assertThat(count(view, new PhraseQuery(IndexFields.name(ModelShard.TITLE), "all", "of1")))
-          .isEqualTo(items / 8192 + 1);
-      assertThat(count(view, word(ModelShard.TITLE, "all"))).isEqualTo(items);
+      assertThat(count(view, "all", "of1")).isEqualTo(items / 8192 + 1);
+      assertThat(count(view, "all")).isEqualTo(items);
     }
   }
 
@@ -278,13 +271,5 @@ class ShardIndexTest {
 
   private static Cell cell(long sequence, int group, Fields value) {
     return new Cell(group, sequence, Version.of(sequence), null, false, 0, value);
-  }
-
-  private static Query word(FieldRef field, String word) {
-    return new TermQuery(new Term(IndexFields.name(field), word));
-  }
-
-  private static int count(SearchView view, Query query) throws IOException {
-    return new IndexSearcher(view.reader()).count(query);
   }
 }

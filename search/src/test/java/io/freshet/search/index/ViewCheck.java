@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Fields;
@@ -7,37 +8,40 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.BestOfTerms;
+import io.freshet.search.index.terms.Dictionary;
+import io.freshet.search.index.terms.Layout;
+import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.Term;
+import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.vector.Only;
 import io.freshet.search.vector.VectorScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.ReaderUtil;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.search.PhraseQuery;
-import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreDoc;
-import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.index.TermsEnum.SeekStatus;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Compares everything that a view offers with the model at the same sequence. */
 record ViewCheck(SearchView view, ModelShard.State state) {
-  private record Case(Query query, Predicate<ItemRecord> matches) {}
+  /**
+   * @param docs by leaf
+   */
+  private record Case(String name, IntFunction<DocSet> docs, Predicate<ItemRecord> matches) {}
 
   void run(ModelShard draws) throws IOException {
     assertThat(view.sequence()).isEqualTo(state.sequence());
@@ -45,101 +49,129 @@ record ViewCheck(SearchView view, ModelShard.State state) {
     state
         .records()
         .forEach((id, record) -> assertThat(view.get(id)).isEqualTo(ModelShard.served(record)));
-    for (ScoreDoc hit : check(new Case(MatchAllDocsQuery.INSTANCE, _ -> true))) {
-      checkDoc(hit.doc);
-    }
+    check(new Case("everything", _ -> DocSets.EVERY, _ -> true)).forEach(this::checkItem);
     checkVectors();
     List<Case> cases = cases(draws);
     for (Case one : cases) {
       check(one);
       Case other = cases.get(draws.skewed(cases.size()));
-      check(new Case(both(one, Occur.FILTER, other), one.matches().and(other.matches())));
-      check(
-          new Case(both(other, Occur.MUST_NOT, one), other.matches().and(one.matches().negate())));
+      check(both(one, other));
+      check(both(other, not(one)));
     }
   }
 
-  private static Query both(Case first, Occur occur, Case second) {
-    return new BooleanQuery.Builder()
-        .add(first.query(), Occur.MUST)
-        .add(second.query(), occur)
-        .build();
+  private static Case both(Case one, Case other) {
+    return new Case(
+        one.name() + " and " + other.name(),
+        leaf -> DocSets.all(List.of(one.docs().apply(leaf), other.docs().apply(leaf))),
+        one.matches().and(other.matches()));
+  }
+
+  private static Case not(Case one) {
+    return new Case(
+        "not " + one.name(), leaf -> DocSets.not(one.docs().apply(leaf)), one.matches().negate());
   }
 
   private List<Case> cases(ModelShard draws) {
     String word = draws.word();
     String next = draws.word();
-    String words = IndexFields.name(ModelShard.WORDS);
     long min = draws.number();
     long max = draws.number();
     List<Case> cases = new ArrayList<>();
-    for (FieldRef text : List.of(ModelShard.WORDS, ModelShard.TITLE)) {
-      cases.add(
-          new Case(
-              new TermQuery(new Term(IndexFields.name(text), word)),
-              r -> padded(r, text).contains(" " + word + " ")));
-    }
     cases.add(
         new Case(
-            new PhraseQuery(words, word, next),
-            r -> padded(r, ModelShard.WORDS).contains(" " + word + " " + next + " ")));
+            "word " + word,
+            leaf -> requireNonNullElse(dictionary(leaf).find(new Term(word)), DocSets.NONE),
+            record -> text(record).contains(" " + word + " ")));
     cases.add(
         new Case(
-            new PrefixQuery(new Term(words, word)),
-            r -> padded(r, ModelShard.WORDS).contains(" " + word)));
+            "prefix " + word,
+            leaf -> completions(word, leaf),
+            record -> text(record).contains(" " + word)));
     cases.add(
-        new Case(
-            view.numberRange(ModelShard.VIEWS, min, max),
+        filter(
+            ItemFilter.numberRange(ModelShard.VIEWS, min, max),
             r -> value(r, ModelShard.VIEWS) instanceof Long views && views >= min && views <= max));
     cases.add(
-        new Case(
-            view.numberRange(ModelShard.SCORE, IndexFields.toLong(-0.5), Long.MAX_VALUE),
+        filter(
+            ItemFilter.numberRange(ModelShard.SCORE, IndexFields.toLong(-0.5), Long.MAX_VALUE),
             r -> value(r, ModelShard.SCORE) instanceof Double score && score >= -0.5));
     List<ItemId> ids = List.of(ItemId.of("item-1"), ItemId.of("item-" + draws.skewed(999)));
-    cases.add(new Case(view.idIn(ids), record -> ids.contains(record.id())));
+    cases.add(filter(ItemFilter.idIn(ids), record -> ids.contains(record.id())));
     Map<FieldRef, List<String>> wanted = new LinkedHashMap<>();
     wanted.put(ModelShard.TAGS, List.of(word, next, "w399"));
     wanted.put(ModelShard.CREATOR, List.of("c" + draws.skewed(300)));
     wanted.put(ModelShard.STATE, List.of("s" + draws.skewed(4)));
     wanted.forEach((field, values) -> {
       String from = values.getFirst();
-      cases.add(keywordCase(view.keywordIn(field, values), field, values::contains));
-      cases.add(keywordCase(view.keywordRange(field, null, null), field, _ -> true));
+      cases.add(keywordCase(ItemFilter.keywordIn(field, values), field, values::contains));
+      cases.add(keywordCase(ItemFilter.keywordRange(field, null, null), field, _ -> true));
       cases.add(
           keywordCase(
-              view.keywordRange(
-                  field, new SearchView.Bound(from, false), new SearchView.Bound(from + "5", true)),
+              ItemFilter.keywordRange(
+                  field, new ItemFilter.Bound(from, false), new ItemFilter.Bound(from + "5", true)),
               field,
               held -> held.compareTo(from) > 0 && held.compareTo(from + "5") <= 0));
     });
     return cases;
   }
 
-  private static Case keywordCase(Query query, FieldRef field, Predicate<String> accepts) {
-    return new Case(query, record -> keywords(record, field).stream().anyMatch(accepts));
+  private Dictionary dictionary(int leaf) {
+    return view.segments().get(leaf).dictionary();
   }
 
-  private ScoreDoc[] check(Case one) throws IOException {
-    IndexSearcher searcher = new IndexSearcher(view.reader());
-    searcher.setQueryCache(null);
-    ScoreDoc[] hits = searcher.search(one.query(), state.records().size() + 1).scoreDocs;
+  private DocSet completions(String prefix, int leaf) {
+    List<Postings> found = new ArrayList<>();
+    TermCursor terms = dictionary(leaf).terms();
+    BytesRef term = terms.seekCeil(new BytesRef(prefix)) == SeekStatus.END ? null : terms.term();
+    for (; term != null && term.utf8ToString().startsWith(prefix); term = terms.next()) {
+      found.add(terms.postings());
+    }
+    return found.isEmpty()
+        ? DocSets.NONE
+        : BestOfTerms.of(found, view.segments().get(leaf).maxDoc(), () -> {});
+  }
+
+  private Case filter(ItemFilter filter, Predicate<ItemRecord> matches) {
+    return new Case(
+        filter.getClass().getName(), leaf -> view.passing(filter, () -> {})[leaf], matches);
+  }
+
+  private Case keywordCase(ItemFilter filter, FieldRef field, Predicate<String> accepts) {
+    return filter(filter, record -> keywords(record, field).stream().anyMatch(accepts));
+  }
+
+  /** Reads the docs one by one and, where it can, as windows. Returns the items' ordinals. */
+  private List<Integer> check(Case one) {
+    List<Integer> found = new ArrayList<>();
+    for (int leaf = 0; leaf < view.segments().size(); leaf++) {
+      SegmentView segment = view.segments().get(leaf);
+      DocSet docs = DocSets.all(List.of(segment.docs(), one.docs().apply(leaf)));
+      int[] held = IntStream.range(0, segment.maxDoc()).filter(docs::contains).toArray();
+      for (int doc : held) {
+        found.add(segment.ordinals()[doc]);
+        assertThat(view.place(found.getLast())).isEqualTo((long) leaf << 32 | doc);
+      }
+      if (docs.isListed()) {
+        long[] window = new long[DocSet.WINDOW_LONGS];
+        docs.addTo(window, 0);
+        assertThat(BitSet.valueOf(window).stream().toArray()).as(one.name()).isEqualTo(held);
+      }
+    }
     List<ItemId> expected =
         state.records().values().stream()
             .filter(record -> record.visibility() == Visibility.VISIBLE)
             .filter(one.matches())
             .map(ItemRecord::id)
             .toList();
-    assertThat(Arrays.stream(hits).map(hit -> view.id(view.ordinal(hit.doc))).sorted().toList())
-        .as("%s at %s", one.query(), state.sequence())
+    assertThat(found.stream().map(view::id).sorted().toList())
+        .as("%s at %s", one.name(), state.sequence())
         .isEqualTo(expected);
-    assertThat(searcher.count(one.query())).as("count of %s", one.query()).isEqualTo(hits.length);
-    return hits;
+    return found;
   }
 
-  private void checkDoc(int doc) throws IOException {
-    int ordinal = view.ordinal(doc);
+  private void checkItem(int ordinal) {
     ItemRecord record = state.records().get(view.id(ordinal));
-    assertThat(view.doc(ordinal)).isEqualTo(doc);
     assertThat(view.record(ordinal)).isEqualTo(record);
     assertThat(view.get(record.id(), group -> group == 3).row())
         .isEqualTo(
@@ -149,23 +181,40 @@ record ViewCheck(SearchView view, ModelShard.State state) {
                 .withValuesAfter(-1, group -> group == 3 ? record.row().cell(3).fields() : null));
     assertThat(view.value(ordinal, 0)).isEqualTo(record.row().cell(0).fields());
 
-    List<LeafReaderContext> leaves = view.reader().leaves();
-    LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(doc, leaves));
-    int inLeaf = doc - leaf.docBase;
-    assertThat(number(leaf, IndexFields.ORDINAL, inLeaf)).isEqualTo(ordinal);
-    assertThat(number(leaf, IndexFields.ID_HASH, inLeaf))
-        .isEqualTo(Integer.toUnsignedLong(record.id().hash()));
-    assertThat(number(leaf, IndexFields.name(ModelShard.VIEWS), inLeaf))
-        .isEqualTo(value(record, ModelShard.VIEWS));
+    assertThat(view.hashes().get(ordinal)).isEqualTo(Integer.toUnsignedLong(record.id().hash()));
+    assertThat(number(ModelShard.VIEWS, ordinal)).isEqualTo(value(record, ModelShard.VIEWS));
+    for (FieldRef text : List.of(ModelShard.WORDS, ModelShard.TITLE)) {
+      checkPositions(ordinal, text, padded(record, text).strip());
+    }
     for (FieldRef field : List.of(ModelShard.TAGS, ModelShard.CREATOR, ModelShard.STATE)) {
       KeywordReader reader = view.keywords(field);
-      reader.read(view.ordinals(leaf, new int[] {inLeaf}, 1));
+      reader.read(new int[] {ordinal}, 1);
       assertThat(
               IntStream.range(0, reader.end(0))
                   .mapToObj(i -> reader.value(reader.number(i)).utf8ToString())
                   .sorted()
                   .toList())
           .isEqualTo(keywords(record, field).stream().distinct().sorted().toList());
+    }
+  }
+
+  private void checkPositions(int ordinal, FieldRef field, String text) {
+    Dictionary dictionary = dictionary(SearchView.leafAt(view.place(ordinal)));
+    int doc = SearchView.docAt(view.place(ordinal));
+    Layout layout = new Layout(dictionary).at(doc);
+    String[] words = text.isEmpty() ? new String[0] : text.split(" ", -1);
+    int place =
+        IntStream.range(0, layout.fields())
+            .filter(at -> layout.field(at) == Layout.key(field.group(), field.field()))
+            .findFirst()
+            .orElse(-1);
+    assertThat(place < 0 ? 0 : layout.length(place)).isEqualTo(words.length);
+    IntsRefBuilder positions = new IntsRefBuilder();
+    for (int i = 0; i < words.length; i++) {
+      assertThat(dictionary.find(new Term(words[i])).positions(doc, positions)).isTrue();
+      assertThat(
+              Arrays.binarySearch(positions.ints(), 0, positions.length(), layout.start(place) + i))
+          .isNotNegative();
     }
   }
 
@@ -190,14 +239,16 @@ record ViewCheck(SearchView view, ModelShard.State state) {
     assertThat(expected).isEmpty();
   }
 
-  private static @Nullable Long number(LeafReaderContext leaf, String name, int doc)
-      throws IOException {
-    NumericDocValues values = DocValues.getNumeric(leaf.reader(), name);
-    Long one = values.advanceExact(doc) ? values.longValue() : null;
+  private @Nullable Long number(FieldRef field, int ordinal) {
+    Numbers values = view.numbers(field);
     long[] inBulk = new long[1];
-    DocValues.getNumeric(leaf.reader(), name).longValues(1, new int[] {doc}, inBulk, -77);
-    assertThat(inBulk[0]).isEqualTo(one == null ? -77 : one);
-    return one;
+    values.get(new int[] {ordinal}, 1, inBulk);
+    assertThat(inBulk[0]).isEqualTo(values.get(ordinal));
+    return values.isValue(ordinal, inBulk[0]) ? inBulk[0] : null;
+  }
+
+  private static String text(ItemRecord record) {
+    return padded(record, ModelShard.WORDS) + padded(record, ModelShard.TITLE);
   }
 
   private static List<String> keywords(ItemRecord record, FieldRef field) {

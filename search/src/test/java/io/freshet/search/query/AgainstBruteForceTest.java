@@ -6,12 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
-import io.freshet.search.query.wire.PageCursor;
-import io.freshet.search.query.wire.WordStatistics;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +96,7 @@ class AgainstBruteForceTest {
   }
 
   @Test
-  void cursorPagesListEveryMatchOnceInOrderWithItsScore() throws IOException {
+  void cursorPagesListEveryMatchOnceInOrderWithItsScore() {
     int withSeveralPages = 0;
     boolean sawBothKindsOfLeaf = false;
     for (int i = 0; i < searches; i++) {
@@ -129,7 +125,7 @@ class AgainstBruteForceTest {
       if (request.has("sort")) {
         assertThat(found).as("%s", request).isSortedAccordingTo(meaning.sortOrder());
       } else if (!hits.isEmpty()) {
-        checkScores(request, meaning, hits, first.get("next").asString());
+        checkScores(request, request.has("q") ? meaning.by(cluster.tableOf(first)) : meaning, hits);
       }
       withSeveralPages += hits.size() > 6 ? 1 : 0;
     }
@@ -137,16 +133,41 @@ class AgainstBruteForceTest {
     assertThat(withSeveralPages).isGreaterThan(searches / 3);
   }
 
-  private static void checkScores(
-      JsonNode request, BruteForce meaning, List<JsonNode> hits, String cursor) throws IOException {
-    Map<Integer, WordStatistics> statistics = new HashMap<>();
-    for (WordStatistics used :
-        PageCursor.parseFrom(Base64.getUrlDecoder().decode(cursor)).getStatisticsList()) {
-      used.getShardsList().forEach(shard -> statistics.put(shard, used));
+  @Test
+  void everyNodeGivesTheBestHitsThroughChurnAndRestarts() {
+    int fullPages = 0;
+    for (int i = 0; i < searches; i++) {
+      if (i % 3 == 0) {
+        change(random, 60);
+      }
+      if (i % 20 == 10) {
+        random.pick(cluster.nodes).reopenIndexes();
+      }
+      ObjectNode request = random.request().without("sort");
+      request.put("limit", 8).putArray("fields");
+      JsonNode reply = search(request);
+      for (TestCluster.Node node : cluster.nodes) {
+        assertThat(cluster.search(node, request)).as("%s", request).isEqualTo(reply);
+      }
+      BruteForce meaning = new BruteForce(request);
+      List<JsonNode> hits = reply.get("hits").valueStream().toList();
+      checkScores(request, request.has("q") ? meaning.by(cluster.tableOf(reply)) : meaning, hits);
+      double[] scores = matches(meaning).stream().mapToDouble(meaning::score).sorted().toArray();
+      assertThat(hits).as("%s", request).hasSize(Math.min(8, scores.length));
+      for (int place = 0; place < hits.size(); place++) {
+        assertThat(meaning.matches(recordOf(hits.get(place)))).isTrue();
+        assertThat(hits.get(place).get("score").asDouble())
+            .as("%s", request)
+            .isCloseTo(scores[scores.length - 1 - place], within(1e-4));
+      }
+      fullPages += hits.size() / 8;
     }
+    assertThat(fullPages).isGreaterThan(searches / 3);
+  }
+
+  private static void checkScores(JsonNode request, BruteForce meaning, List<JsonNode> hits) {
     for (JsonNode hit : hits) {
-      ItemRecord item = recordOf(hit);
-      double expected = meaning.score(item, statistics.get(cluster.map().shardOf(item.id())));
+      double expected = meaning.score(recordOf(hit));
       assertThat(hit.get("score").asDouble()).as("%s", request).isCloseTo(expected, within(1e-4));
     }
     assertThat(hits)
@@ -162,8 +183,7 @@ class AgainstBruteForceTest {
       request.put("limit", 15).putArray("fields");
       BruteForce meaning = new BruteForce(request);
       Comparator<ItemRecord> byScore =
-          Comparator.<ItemRecord>comparingDouble(
-                  item -> -(float) meaning.score(item, WordStatistics.getDefaultInstance()))
+          Comparator.<ItemRecord>comparingDouble(item -> -(float) meaning.score(item))
               .thenComparing(ItemRecord::id);
       List<ItemRecord> expected =
           matches(meaning).stream()

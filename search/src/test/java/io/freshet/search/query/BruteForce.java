@@ -5,10 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.ImmutableMap;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.search.query.wire.WordStatistics;
+import io.freshet.search.query.wire.WordCounts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +45,9 @@ final class BruteForce {
   private final JsonNode request;
   private final Map<String, Double> weights = new LinkedHashMap<>();
   private final List<Clause> wanted;
+  private final Map<String, Long> holders = new HashMap<>();
+  private final Map<Clause, Double> likeRarities = new HashMap<>();
+  private WordCounts table = WordCounts.getDefaultInstance();
 
   BruteForce(JsonNode request) {
     this.request = request;
@@ -64,7 +67,7 @@ final class BruteForce {
   }
 
   private List<Clause> clauses(String q) {
-    Set<Clause> clauses = new LinkedHashSet<>();
+    List<Clause> clauses = new ArrayList<>();
     int afterPhrase = q.lastIndexOf('"') + 1;
     if (afterPhrase > 0) {
       clauses.add(new Clause(split(q.substring(1, afterPhrase - 1)), false, 0));
@@ -85,7 +88,7 @@ final class BruteForce {
         clause ->
             weights.keySet().stream()
                 .anyMatch(field ->
-                    looseWays(clause, item, field) > 0
+                    words(item, field).stream().anyMatch(word -> isLike(clause, word))
                         || forms(clause).stream()
                             .anyMatch(form -> occurrences(form, item, field) > 0));
     boolean any = request.path("match").asString("").equals("any") && !wanted.isEmpty();
@@ -97,29 +100,81 @@ final class BruteForce {
         && passes(item, request.path("filter"));
   }
 
-  double score(ItemRecord item, WordStatistics statistics) {
-    List<Clause> forms = wanted.stream().flatMap(clause -> forms(clause).stream()).toList();
-    List<String> terms = forms.stream().flatMap(form -> form.words().stream()).distinct().toList();
-    List<String> fields = List.copyOf(weights.keySet());
-    double score = wanted.isEmpty() ? 1 : 0;
-    for (Clause clause : forms) {
-      double rarity = 0;
-      for (String word : clause.words()) {
-        long with = statistics.getItemsWithTerm(terms.indexOf(word));
-        rarity += Math.log(1 + (statistics.getItems() - with + 0.5) / (with + 0.5));
-      }
-      for (String field : fields) {
-        int count = occurrences(clause, item, field);
-        double length =
-            words(item, field).size()
-                / (double) statistics.getAverageLengths(fields.indexOf(field));
-        double bm25 = rarity * count / (count + 1.2 * (0.25 + 0.75 * length));
-        double weight = weights.get(field) / (ANALYZERS.containsKey(field) ? 2 : 1);
-        double once = rarity / (1 + 1.2 * (0.25 + 0.75 * length));
-        score += weight * (bm25 + 0.5 * once * looseWays(clause, item, field));
-      }
+  /** Scores from now on by this table. */
+  BruteForce by(WordCounts counts) {
+    table = counts;
+    for (int i = 0; i < table.getWordsCount(); i++) {
+      holders.put(table.getWords(i), table.getCounts(i));
     }
-    return score * boost(item);
+    return this;
+  }
+
+  double score(ItemRecord item) {
+    double score = wanted.isEmpty() ? 1 : 0;
+    for (Clause clause : wanted) {
+      for (Clause form : forms(clause)) {
+        score += rarity(form) * weight(form, item);
+      }
+      double bestLike =
+          weights.keySet().stream()
+              .flatMap(field -> words(item, field).stream())
+              .filter(word -> isLike(clause, word) && !word.equals(clause.words().getFirst()))
+              .mapToDouble(word -> weight(new Clause(List.of(word), false, 0), item))
+              .max()
+              .orElse(0);
+      score +=
+          bestLike == 0
+              ? 0
+              : 0.5 * bestLike * likeRarities.computeIfAbsent(clause, this::likeRarity);
+    }
+    List<String> typed = wanted.stream().flatMap(clause -> clause.words().stream()).toList();
+    double whole =
+        weights.keySet().stream()
+            .filter(field -> words(item, field).equals(typed))
+            .mapToDouble(weights::get)
+            .max()
+            .orElse(0);
+    return (score + 2 * whole * wanted.stream().mapToDouble(this::rarity).sum()) * boost(item);
+  }
+
+  private double weight(Clause form, ItemRecord item) {
+    double sum = 0;
+    for (String field : weights.keySet()) {
+      int count = occurrences(form, item, field);
+      double length = count == 0 ? 0 : words(item, field).size() / meanLength(field);
+      double weight = weights.get(field) / (ANALYZERS.containsKey(field) ? 2 : 1);
+      sum += weight * count / (count + 1.2 * (0.25 + 0.75 * length));
+    }
+    return sum;
+  }
+
+  private double meanLength(String name) {
+    String[] parts = name.split("\\.");
+    GroupSpec group = TestCluster.CONFIGURATION.group(parts[0]);
+    return table.getFieldsList().stream()
+        .filter(field -> field.getField() == (group.id() << 16 | group.field(parts[1]).id()))
+        .mapToDouble(field -> (double) field.getWords() / field.getSamples())
+        .sum();
+  }
+
+  private double rarity(Clause form) {
+    return form.words().stream()
+        .map(word -> word.replace("story.english", "\1en").replace("story.french", "\1fr"))
+        .mapToDouble(word -> rarity(holders.getOrDefault(word, 1L)))
+        .sum();
+  }
+
+  private double likeRarity(Clause clause) {
+    return rarity(
+        holders.keySet().stream()
+            .filter(word -> isLike(clause, word))
+            .mapToLong(holders::get)
+            .max()
+            .orElse(1));
+  }
+
+  private double rarity(long with) {
+    return Math.log(1 + (table.getItems() - with + 0.5) / (with + 0.5));
   }
 
   private double boost(ItemRecord item) {
@@ -247,17 +302,12 @@ final class BruteForce {
             .count();
   }
 
-  private static int looseWays(Clause clause, ItemRecord item, String field) {
+  private static boolean isLike(Clause clause, String word) {
     String typed = clause.words().getFirst();
-    List<String> words = words(item, field);
-    boolean completed = clause.prefix() && words.stream().anyMatch(word -> word.startsWith(typed));
-    boolean near =
-        clause.typos() > 0
-            && words.stream()
-                .anyMatch(word ->
-                    word.charAt(0) == typed.charAt(0)
-                        && isNear(word.substring(1), typed.substring(1), clause.typos()));
-    return (completed ? 1 : 0) + (near ? 1 : 0);
+    return (clause.prefix() && word.startsWith(typed))
+        || (clause.typos() > 0
+            && word.charAt(0) == typed.charAt(0)
+            && isNear(word.substring(1), typed.substring(1), clause.typos()));
   }
 
   /** Whether so many insertions, removals, replacements or swaps of neighbours make them equal. */

@@ -47,12 +47,12 @@ class SearchFeaturesTest {
 
   @Test
   void aWordScoresByBm25OverAllOfTheNodesShards() {
-    titles("bread", "bread and butter", "cake", "plain old scones");
+    titles("rye bread", "bread and butter", "cake", "old scones");
     double rarity = Math.log(1 + (4 - 2 + 0.5) / (2 + 0.5));
     JsonNode reply = cluster.search("{'q':'bread'}");
     assertThat(ids(reply)).containsExactly("0", "1");
     assertThat(reply.at("/hits/0/score").asDouble())
-        .isCloseTo(3 * rarity / (1 + 1.2 * (0.25 + 0.75 / 2)), within(1e-5));
+        .isCloseTo(3 * rarity / (1 + 1.2 * (0.25 + 0.75)), within(1e-5));
   }
 
   @Test

@@ -28,6 +28,7 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.query.wire.WordCounts;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.nio.file.Path;
@@ -45,8 +46,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.FilterLeafReader;
-import org.apache.lucene.index.SegmentReader;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -79,12 +78,16 @@ final class TestCluster implements AutoCloseable, ClusterView {
                 french: {type: text, analyzer: french}
           """);
 
-  /** So little that even small shards move their text from the heap to segments. */
+  /**
+   * So little that even small shards move their text from the heap to segments. Nodes get unequal
+   * multiples, so that replicas differ in their segments.
+   */
   private static final long INDEX_HEAP_BYTES = 1 << 20;
 
   final World world;
   final List<Node> nodes = new ArrayList<>();
   final NavigableMap<ItemId, ItemRecord> records = new TreeMap<>();
+  final SharedTables tables = new SharedTables();
   boolean cutUnreadable;
 
   private final SortedMap<Integer, Long> cut = new TreeMap<>();
@@ -103,12 +106,13 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
     Node(String name, Path folder) {
       process = world.node(name);
-      factory = new ShardIndexes(folder.resolve(name), INDEX_HEAP_BYTES);
+      factory = new ShardIndexes(folder.resolve(name), INDEX_HEAP_BYTES * (1 + nodes.size() % 3));
       queries =
           new QueryCoordinator(
               process.environment(),
               TestCluster.this,
               this,
+              tables.seenFrom(process.environment().loop()),
               (token, _) -> CompletableFuture.completedFuture(token));
       Environment real = process.environment();
       server =
@@ -185,6 +189,16 @@ final class TestCluster implements AutoCloseable, ClusterView {
           });
     }
 
+    /** Closes its indexes, and opens them from their files. */
+    void reopenIndexes() {
+      for (int shard : List.copyOf(indexes.keySet())) {
+        dropViews(shard, _ -> true);
+        indexes.get(shard).close();
+        indexes.put(shard, factory.open(shard, CONFIGURATION));
+        views.get(shard).put(cut.get(shard), indexes.get(shard).openView());
+      }
+    }
+
     private void apply(int shard, List<ItemRecord> changed) {
       ShardIndex index = indexes.computeIfAbsent(shard, _ -> factory.open(shard, CONFIGURATION));
       index.apply(CONFIGURATION, changed, new Progress(sequence, sequence));
@@ -218,13 +232,18 @@ final class TestCluster implements AutoCloseable, ClusterView {
   boolean hasSegmentsAndFreshText() {
     return nodes.stream()
         .flatMap(node -> node.views.values().stream())
-        .map(views -> ((SearchView) views.lastEntry().getValue()).reader().leaves())
+        .map(views -> ((SearchView) views.lastEntry().getValue()).segments())
         .anyMatch(leaves ->
-            leaves.stream()
-                    .map(leaf -> FilterLeafReader.unwrap(leaf.reader()) instanceof SegmentReader)
-                    .distinct()
-                    .count()
+            leaves.stream().map(leaf -> leaf.dictionary().identity() == null).distinct().count()
                 == 2);
+  }
+
+  /** The statistics that hold at the cut of a reply. */
+  WordCounts tableOf(JsonNode reply) {
+    return tables.at(
+        Fence.parse(reply.get("cut").asString()).sequences().values().stream()
+            .mapToLong(at -> at)
+            .sum());
   }
 
   Node gateway() {

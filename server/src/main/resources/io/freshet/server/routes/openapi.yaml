@@ -934,6 +934,7 @@ components:
         missing_shards: {type: array, items: {type: integer}}
         lagging: {const: true}
         lagging_shards: {type: array, items: {type: integer}}
+        provisional_scores: {const: true}
     Job:
       type: object
       required: [name, group, input, state, rows, progress, outcomes, updated_at]

@@ -1,21 +1,12 @@
 package io.freshet.testbed.index;
 
-import static java.util.Objects.requireNonNull;
-
-import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
-import io.freshet.search.query.execute.Deadline;
-import io.freshet.search.query.execute.NodeSearch;
-import io.freshet.search.query.execute.SegmentCache;
-import io.freshet.search.query.request.RequestParser;
-import io.freshet.search.query.wire.QueryReply;
-import io.freshet.search.query.wire.RankedItem;
+import io.freshet.testbed.queries.LocalSearches;
 import io.freshet.testbed.workload.QueryStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
@@ -27,13 +18,12 @@ final class TimedQueries {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Map<String, LongSummaryStatistics> nanosByKind = new TreeMap<>();
-  private final Configuration configuration;
   private final QueryStream stream;
-  private final SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
+  private final LocalSearches node;
   private long number;
 
   TimedQueries(Configuration configuration, long seed) {
-    this.configuration = configuration;
+    this.node = new LocalSearches(configuration);
     this.stream = new QueryStream(seed);
   }
 
@@ -41,18 +31,7 @@ final class TimedQueries {
   void runNext(SortedMap<Integer, IndexView> views) throws IOException {
     long before = THREADS.getCurrentThreadCpuTime();
     var query = stream.at(number++);
-    QueryReply.Builder reply = QueryReply.newBuilder();
-    new NodeSearch(
-            RequestParser.parse(query.toJson(), configuration).search(),
-            views,
-            cache,
-            new Deadline(System::nanoTime, Duration.ofMinutes(1)))
-        .answer(reply);
-    for (RankedItem hit :
-        query.vector() != null ? reply.getNeighboursList() : reply.getHitsList()) {
-      IndexView view = requireNonNull(views.get(hit.getShard()));
-      requireNonNull(view.get(ItemId.fromUtf8(hit.getId().toByteArray())));
-    }
+    node.run(query.toJson(), views);
     String kind = query.vector() != null ? "vector" : query.sorted() ? "sorted" : "ranked";
     nanosByKind
         .computeIfAbsent(kind, _ -> new LongSummaryStatistics())

@@ -1,19 +1,8 @@
 package io.freshet.testbed.queries;
 
-import static com.google.common.base.Verify.verify;
-import static java.util.Objects.requireNonNull;
-
 import io.freshet.cli.Subcommand;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
-import io.freshet.search.IndexView;
-import io.freshet.search.query.execute.Deadline;
-import io.freshet.search.query.execute.NodeSearch;
-import io.freshet.search.query.execute.RecordFetcher;
-import io.freshet.search.query.execute.SegmentCache;
-import io.freshet.search.query.request.RequestParser;
-import io.freshet.search.query.request.SearchRequest;
-import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.workload.Search;
@@ -26,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -34,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -125,7 +112,7 @@ public final class QueryBenchCommand implements Subcommand {
 
   private void timeIndexes(Map<String, Supplier<ObjectNode>> kinds, QueryKinds draws)
       throws IOException {
-    SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
+    LocalSearches node = new LocalSearches(ChangingIndexes.CONFIGURATION);
     try (ChangingIndexes indexes = new ChangingIndexes(subject.folder, seed, items, shards)) {
       print(
           "CPU microseconds",
@@ -133,7 +120,7 @@ public final class QueryBenchCommand implements Subcommand {
           () -> indexes.change(CHANGES_PER_VIEW),
           body -> {
             long start = THREADS.getCurrentThreadCpuTime();
-            run(cache, body, indexes.views());
+            node.run(body, indexes.views());
             return (THREADS.getCurrentThreadCpuTime() - start) / 1000;
           });
       if (kinds.containsKey("vector")) {
@@ -141,7 +128,7 @@ public final class QueryBenchCommand implements Subcommand {
             Stream.generate(draws::vectorSearch).limit(RECALL_SEARCHES).toList();
         List<List<RankedItem>> hits = new ArrayList<>();
         for (Search search : searches) {
-          hits.add(run(cache, search.toJson().put("limit", VectorRecall.DEPTH), indexes.views()));
+          hits.add(node.run(search.toJson().put("limit", VectorRecall.DEPTH), indexes.views()));
         }
         System.out.printf(
             "Vector recall@%d: %.3f%n",
@@ -186,20 +173,5 @@ public final class QueryBenchCommand implements Subcommand {
       }
     }
     return micros;
-  }
-
-  private static List<RankedItem> run(
-      SegmentCache cache, JsonNode body, SortedMap<Integer, IndexView> views) throws IOException {
-    SearchRequest request = RequestParser.parse(body, ChangingIndexes.CONFIGURATION);
-    Deadline deadline = new Deadline(System::nanoTime, Duration.ofMinutes(1));
-    QueryReply.Builder reply = QueryReply.newBuilder();
-    new NodeSearch(request.search(), views, cache, deadline).answer(reply);
-    RecordFetcher fetcher = new RecordFetcher(requireNonNull(request.fetch()), deadline);
-    List<RankedItem> hits =
-        request.search().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
-    for (RankedItem hit : hits.subList(0, Math.min(hits.size(), request.limit()))) {
-      verify(fetcher.fetch(requireNonNull(views.get(hit.getShard())), hit.getId()).isPresent());
-    }
-    return hits;
   }
 }

@@ -37,9 +37,9 @@ final class VectorRecall {
         _ -> worstFirst.add(new PriorityQueue<>(Comparator.comparingDouble(Neighbour::cosine))));
     for (IndexView view : views) {
       SearchView shard = (SearchView) view;
-      for (int doc = 0; doc < shard.reader().maxDoc(); doc++) {
-        if (shard.doc(shard.ordinal(doc)) == doc) {
-          offer(shard.record(shard.ordinal(doc)));
+      for (int ordinal = 0; ordinal < shard.ordinalLimit(); ordinal++) {
+        if (shard.place(ordinal) >= 0) {
+          offer(shard.record(ordinal));
         }
       }
     }

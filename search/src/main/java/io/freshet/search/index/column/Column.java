@@ -1,7 +1,11 @@
 package io.freshet.search.index.column;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +20,6 @@ public final class Column {
   /** A page shrinks once it has this many longs for each of its values. */
   private static final int MOST_LONGS_PER_VALUE = 12;
 
-  final ChangeRing changes = new ChangeRing();
   private final Columns owner;
   private final int id;
   private volatile long[][] pages = new long[0][];
@@ -28,6 +31,9 @@ public final class Column {
   private short[] keyCounts = {};
 
   private int pagesWithValues;
+
+  /** The items that have changed, if somebody wants to know. */
+  private @Nullable IntsRefBuilder changed;
 
   Column(Columns owner, int id) {
     this.owner = owner;
@@ -56,7 +62,9 @@ public final class Column {
       return;
     }
     owner.remember(id, ordinal, old);
-    changes.add(ordinal);
+    if (changed != null) {
+      changed.append(ordinal);
+    }
     int number = ordinal >>> PAGE_BITS;
     long[] page = pages[number];
     if (page.length == PAGE_SIZE) {
@@ -109,21 +117,22 @@ public final class Column {
     return page;
   }
 
-  /** Has {@link #changedBetween} know of the changes from now on. Any thread may call. */
-  public void keepChanges() {
-    changes.want();
+  /** Starts or stops noting what {@link #takeChanges} gives. */
+  public void noteChanges(boolean wanted) {
+    changed = !wanted ? null : changed == null ? new IntsRefBuilder() : changed;
+  }
+
+  /** Gives the items that have changed since the last call, some of them more than once. */
+  public void takeChanges(IntConsumer each) {
+    IntsRefBuilder items = requireNonNull(changed);
+    for (int i = 0; i < items.length(); i++) {
+      each.accept(items.intAt(i));
+    }
+    items.clear();
   }
 
   public Reader at(Snapshot snapshot) {
     return new Reader(pages, owner.stamps(), owner.undo, id, snapshot.position);
-  }
-
-  /**
-   * The items whose value changed from one snapshot, which may be released, to a later one; null if
-   * that is not known. Any thread may call.
-   */
-  public int @Nullable [] changedBetween(Snapshot from, Snapshot to) {
-    return changes.between(from.changes[id], to.changes[id]);
   }
 
   void growTo(int pageCount) {
@@ -168,17 +177,15 @@ public final class Column {
       return undo.rewind(id, value, stamp, position);
     }
 
-    /**
-     * Reads many items in loops whose cache misses overlap, into {@code values} from an offset on.
-     */
-    public void get(int[] ordinals, long[] values, int offset) {
-      for (int i = 0; i < ordinals.length; i++) {
-        values[offset + i] = valueIn(pages, ordinals[i]);
+    /** Reads the first so many items, in loops whose cache misses overlap. */
+    public void get(int[] ordinals, int count, long[] values) {
+      for (int i = 0; i < count; i++) {
+        values[i] = valueIn(pages, ordinals[i]);
       }
       VarHandle.loadLoadFence();
-      for (int i = 0; i < ordinals.length; i++) {
+      for (int i = 0; i < count; i++) {
         if (stamps[ordinals[i] >>> PAGE_BITS][ordinals[i] & PAGE_MASK] > position) {
-          values[offset + i] = get(ordinals[i]);
+          values[i] = get(ordinals[i]);
         }
       }
     }

@@ -58,8 +58,7 @@ public final class Columns {
   }
 
   public Snapshot snapshot() {
-    long[] changes = byName.values().stream().mapToLong(column -> column.changes.count()).toArray();
-    Snapshot snapshot = new Snapshot(nextSnapshot++, undo.last(), items, changes);
+    Snapshot snapshot = new Snapshot(nextSnapshot++, undo.last(), items);
     snapshots.add(snapshot);
     itemsInSnapshots = items;
     return snapshot;

@@ -4,15 +4,11 @@ package io.freshet.search.index.column;
 public final class Snapshot {
   final long position;
 
-  /** By column id, how many changes it has had. */
-  final long[] changes;
-
   private final long number;
   private final int items;
   private volatile boolean released;
 
-  Snapshot(long number, long position, int items, long[] changes) {
-    this.changes = changes;
+  Snapshot(long number, long position, int items) {
     this.number = number;
     this.position = position;
     this.items = items;

@@ -1,81 +1,178 @@
 package io.freshet.search.index.terms;
 
-import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
-import java.util.List;
-import org.apache.lucene.index.CodecReader;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.FilterCodecReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.NoMergePolicy;
-import org.apache.lucene.index.SerialMergeScheduler;
-import org.apache.lucene.index.SlowCodecReaderWrapper;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MemorySegmentAccessInput;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A durable Lucene index of one segment, in a folder of its own. It never changes. */
-final class DiskSegment implements Segment.Postings, Retired.Stored {
-  private final Path path;
-  private final DirectoryReader index;
+/**
+ * A durable segment in one mapped file, which never changes. Its parts, in order:
+ *
+ * <ul>
+ *   <li>for each term, its {@link StoredLists} of positions, and then its docs as {@link
+ *       ListPostings} or {@link BitPostings};
+ *   <li>the docs' {@link Layout}s;
+ *   <li>the terms in order. Each is one of {@link Keys}, with its count of docs as the value, and
+ *       then a long with the offset of its docs and its highest code;
+ *   <li>the places of every sixteenth term, for seeking;
+ *   <li>a hash table of the terms' places, in equal chunks;
+ *   <li>a summary, and that summary's offset.
+ * </ul>
+ *
+ * A term's place counts longs from the first term. Keywords have no positions and no layouts.
+ */
+final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored {
+  static final String FORMAT = "FreshetTerms";
+  static final int VERSION = 1;
+  static final int TERMS_PER_SAMPLE = 16;
+  static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  private DiskSegment(Path path) throws IOException {
+  final int maxDoc;
+  private final Path path;
+  private final IndexInput in;
+  private final MemorySegment file;
+  private final Object identity = new Object();
+  private final boolean isText;
+  private final int termCount;
+  private final long terms;
+  private final long samples;
+  private final long table;
+  private final TermTable shape;
+  private final Yardstick yardstick;
+  private final NumberLists layouts;
+
+  private DiskSegment(Path path, IndexInput in) throws IOException {
     this.path = path;
-    this.index = DirectoryReader.open(MappedFiles.in(path));
+    this.in = in;
+    CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
+    file = requireNonNull(((MemorySegmentAccessInput) in).segmentSliceOrNull(0, in.length()));
+    in.seek(file.get(LONG, in.length() - CodecUtil.footerLength() - Long.BYTES));
+    isText = in.readByte() != 0;
+    maxDoc = in.readVInt();
+    termCount = in.readVInt();
+    terms = in.readVLong();
+    samples = in.readVLong();
+    table = in.readVLong();
+    shape = TermTable.of(termCount, in.readLong());
+    yardstick = Yardstick.readFrom(in);
+    layouts = lists(terms, maxDoc, StoredLists.LAYOUTS_SKIP_BITS);
   }
 
-  /** Opens a segment of an earlier run, and checks every byte of it. */
-  static DiskSegment open(Path path) throws IOException {
-    MappedFiles.load(path);
-    DiskSegment segment = new DiskSegment(path);
-    try {
-      segment.leaf().checkIntegrity();
+  /**
+   * @param check whether to check every byte, as a segment of an earlier run needs
+   */
+  static DiskSegment open(Path path, boolean check) throws IOException {
+    IndexInput in = null;
+    try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
+      in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
+      if (check) {
+        check(path, in);
+      }
+      return new DiskSegment(path, in);
     } catch (IOException | RuntimeException e) {
-      IOUtils.closeWhileHandlingException(segment);
+      IOUtils.closeWhileHandlingException(in);
       throw e;
     }
-    return segment;
   }
 
-  /** Writes the docs that count in the sources, of which there is at least one, in their order. */
-  static DiskSegment write(Path path, List<SegmentView> sources) throws IOException {
-    CodecReader[] readers = new CodecReader[sources.size()];
-    for (int i = 0; i < readers.length; i++) {
-      SegmentView source = sources.get(i);
-      readers[i] = new Masked(SlowCodecReaderWrapper.wrap(source.postings()), source.docs());
-    }
-    IndexWriterConfig settings =
-        new IndexWriterConfig(null)
-            .setCodec(RewritingCodec.INSTANCE)
-            .setMergePolicy(NoMergePolicy.INSTANCE)
-            .setMergeScheduler(new SerialMergeScheduler());
-    try (Directory directory = new MMapDirectory(path, NoLockFactory.INSTANCE);
-        IndexWriter writer = new IndexWriter(directory, settings)) {
-      writer.addIndexes(readers);
-    }
-    IOUtils.fsync(requireNonNull(path.getParent()), true);
-    return new DiskSegment(path);
+  private static void check(Path path, IndexInput in) throws IOException {
+    MappedFiles.load(path);
+    CodecUtil.checksumEntireFile(in);
   }
 
-  LeafReader leaf() {
-    verify(index.leaves().size() == 1, "%s is not one segment", path);
-    return index.leaves().getFirst().reader();
+  /** A merge calls this first, so that it never gives damage a new checksum. */
+  void check() throws IOException {
+    check(path, in);
+  }
+
+  private NumberLists lists(long end, int count, int skipBits) {
+    return isText ? new StoredLists(file, end, count, skipBits) : NumberLists.NONE;
+  }
+
+  private long longAt(long place) {
+    return file.get(LONG, terms + Long.BYTES * place);
   }
 
   @Override
-  public LeafReader reader(int maxDoc) {
-    return leaf();
+  public @Nullable Postings find(Term term) {
+    int hash = shape.hash(term.key);
+    for (long slot = shape.slotOf(hash); ; slot = shape.after(slot)) {
+      long held = file.get(LONG, table + Long.BYTES * slot);
+      if (held == 0) {
+        return null;
+      }
+      if (TermTable.hashIn(held) == hash && isAt(TermTable.placeIn(held), term.key)) {
+        return postingsAt(TermTable.placeIn(held));
+      }
+    }
+  }
+
+  private boolean isAt(long place, long[] key) {
+    boolean same = (int) longAt(place) == Keys.length(key, 0);
+    for (int i = 1; same && i < key.length; i++) {
+      same = longAt(place + i) == key[i];
+    }
+    return same;
+  }
+
+  private Postings postingsAt(long place) {
+    long head = longAt(place);
+    int count = (int) (head >>> Integer.SIZE);
+    long tail = longAt(place + Keys.size((int) head));
+    long docs = tail >>> Postings.CODE_BITS;
+    int ceiling = (int) tail & Postings.CODE_MASK;
+    NumberLists gaps = lists(docs, count, StoredLists.POSITIONS_SKIP_BITS);
+    return BitPostings.suits(count, maxDoc)
+        ? new BitPostings(file, docs, maxDoc, count, ceiling, gaps)
+        : new ListPostings(file, docs, count, ceiling, gaps);
+  }
+
+  @Override
+  public TermCursor terms() {
+    return new Cursor();
+  }
+
+  @Override
+  public long termCount() {
+    return termCount;
+  }
+
+  @Override
+  public NumberLists layouts() {
+    return layouts;
+  }
+
+  @Override
+  public Yardstick yardstick() {
+    return yardstick;
+  }
+
+  @Override
+  public Object identity() {
+    return identity;
+  }
+
+  @Override
+  public Dictionary dictionary(int docs) {
+    return this;
   }
 
   @Override
@@ -85,37 +182,73 @@ final class DiskSegment implements Segment.Postings, Retired.Stored {
 
   @Override
   public void close() throws IOException {
-    IOUtils.close(index, index.directory());
+    in.close();
   }
 
-  private static final class Masked extends FilterCodecReader {
-    private final FixedBitSet docs;
-    private final int count;
+  private final class Cursor extends TermCursor {
+    private final long end = (samples - terms) / Long.BYTES;
+    private final BytesRefBuilder term = new BytesRefBuilder();
+    private long[] key = {};
+    private long place;
+    private long next;
 
-    Masked(CodecReader all, FixedBitSet docs) {
-      super(all);
-      this.docs = docs;
-      this.count = docs.cardinality();
+    /** Reads a term's key, and returns the next term's place. */
+    private long readKey(long at) {
+      int longs = Keys.size((int) longAt(at));
+      key = ArrayUtil.grow(key, longs);
+      for (int i = 0; i < longs; i++) {
+        key[i] = longAt(at + i);
+      }
+      return at + longs + 1;
     }
 
     @Override
-    public Bits getLiveDocs() {
-      return docs;
+    void moveBefore(long[] wanted) {
+      next = 0;
+      for (int low = 0, high = Math.ceilDiv(termCount, TERMS_PER_SAMPLE); low < high; ) {
+        int middle = (low + high) >>> 1;
+        long sampled = file.get(LONG, samples + (long) Long.BYTES * middle);
+        readKey(sampled);
+        if (Keys.compare(key, 0, wanted, 0) <= 0) {
+          next = sampled;
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      while (next < end) {
+        long after = readKey(next);
+        if (Keys.compare(key, 0, wanted, 0) >= 0) {
+          return;
+        }
+        next = after;
+      }
     }
 
     @Override
-    public int numDocs() {
-      return count;
+    public @Nullable BytesRef next() {
+      if (next == end) {
+        return null;
+      }
+      place = next;
+      next = readKey(place);
+      Keys.read(key, 0, term);
+      return term();
     }
 
     @Override
-    public @Nullable CacheHelper getCoreCacheHelper() {
-      return null;
+    public BytesRef term() {
+      return term.get();
     }
 
     @Override
-    public @Nullable CacheHelper getReaderCacheHelper() {
-      return null;
+    public int docFreq() {
+      return (int) (key[0] >>> Integer.SIZE);
+    }
+
+    @Override
+    public Postings postings() {
+      return postingsAt(place);
     }
   }
 }

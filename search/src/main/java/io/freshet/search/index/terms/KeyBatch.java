@@ -8,13 +8,16 @@ final class KeyBatch {
 
   final int[] starts = new int[SIZE];
   final int[] hashes = new int[SIZE];
-  final int[] docs = new int[SIZE];
+
+  /** A number of the caller's for each. */
+  final int[] tags = new int[SIZE];
+
   long[] keys = {};
   int count;
   private int used;
 
   /** Returns whether the batch is full now. */
-  boolean add(byte[] bytes, int from, int to, int doc) {
+  boolean add(byte[] bytes, int from, int to, int tag) {
     int end = used + Keys.size(to - from);
     if (end > keys.length) {
       keys = ArrayUtil.grow(keys, end);
@@ -22,7 +25,7 @@ final class KeyBatch {
     Keys.write(bytes, from, to, keys, used);
     starts[count] = used;
     hashes[count] = Keys.hash(keys, used);
-    docs[count] = doc;
+    tags[count] = tag;
     used = end;
     return ++count == SIZE;
   }

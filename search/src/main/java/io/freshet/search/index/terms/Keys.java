@@ -75,7 +75,11 @@ final class Keys {
   }
 
   static int hash(long[] keys, int at) {
-    long hash = SEED + length(keys, at);
+    return hash(keys, at, SEED);
+  }
+
+  static int hash(long[] keys, int at, long seed) {
+    long hash = seed + length(keys, at);
     for (int i = at + 1, end = at + size(length(keys, at)); i < end; i++) {
       // Both halves of the product, or a difference in the top bit could be cancelled by the next.
       long mixed = hash ^ keys[i];

@@ -3,12 +3,11 @@ package io.freshet.search.index.terms;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * Numbers the terms of all fields, from 0, for one overlay or several in a row. One thread adds,
- * and any thread reads the terms that were there when its view was opened.
+ * Numbers terms from 0, for one overlay or several in a row. One thread adds, and any thread reads
+ * the terms that were there when its view was opened.
  */
 final class Lexicon {
   final KeyTable ids = new KeyTable();
@@ -18,6 +17,9 @@ final class Lexicon {
 
   /** By id, the term's entry in {@link #ids}. */
   private volatile int[] addresses = {};
+
+  /** By number, a marker's id, or 0 until it has one. Its field's words had theirs first. */
+  private int[] markers = {};
 
   private int size;
 
@@ -45,9 +47,26 @@ final class Lexicon {
   }
 
   /** The term's id, or {@link KeyTable#ABSENT}. */
-  int find(BytesRef term) {
-    long[] key = Keys.of(term);
+  int find(long[] key) {
     return ids.find(key, 0, Keys.hash(key, 0));
+  }
+
+  /** The id of the marker of a short field, given those of its first and last word. */
+  int markerOf(int first, int last, int words) {
+    long[] entries = ids.entries();
+    int number =
+        WholeFields.number(
+            WholeFields.hash(entries, addresses[first]),
+            WholeFields.hash(entries, addresses[last]),
+            words);
+    if (markers.length == 0) {
+      markers = new int[WholeFields.MARKERS];
+    }
+    if (markers[number] == 0) {
+      long[] key = WholeFields.term(number).key;
+      markers[number] = idOf(key, 0, Keys.hash(key, 0));
+    }
+    return markers[number];
   }
 
   int entryOf(int id) {

@@ -2,6 +2,7 @@ package io.freshet.search.index.terms;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -63,6 +64,17 @@ final class MergeChoice {
     return docs < LEAST_SHARE_WORTH_REWRITING_ALL * largestFirst.getFirst().currentCount()
         ? rest
         : largestFirst;
+  }
+
+  /** Leaves out the largest until one segment can hold the rest. */
+  static List<Segment> fitting(List<Segment> chosen) {
+    List<Segment> rest = new ArrayList<>(chosen);
+    while (rest.stream().mapToLong(Segment::currentCount).sum() > Postings.MAX_DOCS) {
+      rest.remove(Collections.max(rest, Comparator.comparingInt(Segment::currentCount)));
+    }
+    boolean gainsNothing =
+        rest.size() == 1 && !isWasteful(rest.getFirst().maxDoc(), rest.getFirst().currentCount());
+    return gainsNothing ? List.of() : rest;
   }
 
   static boolean isSpent(Segment segment) {

@@ -1,117 +1,93 @@
 package io.freshet.search.index.terms;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.apache.lucene.index.LeafReader;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Postings on the heap, to which documents are only added. */
-final class Overlay implements Segment.Postings {
+/** Postings on the heap, to which documents are only added. It holds either text or keywords. */
+final class Overlay implements Segment.Contents {
   private static final int BYTES_PER_DOC = 8;
 
   /** A lexicon is handed on only up to this size, since it never forgets a term. */
   private static final int MAX_INHERITED_BYTES = 12 << 20;
 
-  /**
-   * A field takes room for every term of its lexicon, also those that only other fields have. So
-   * the fields after these have a lexicon each.
-   */
-  private static final int FIELDS_SHARING_A_LEXICON = 8;
-
-  /** Its batches, and its arrays at their first size. */
-  private static final int BYTES_PER_FIELD = 5000;
-
   private final Lexicon lexicon;
-  private final List<Lexicon> ownLexicons = new ArrayList<>();
-  private final Map<String, OverlayField> fields = new LinkedHashMap<>();
+  private final Yardstick yardstick;
 
-  Overlay() {
-    this(new Lexicon());
+  /** How many ints its pool starts with. */
+  private final int room;
+
+  /** Null until something is added, since a shard may have hundreds of idle keyword indexes. */
+  private @Nullable Intake intake;
+
+  private final TermOrder order;
+
+  Overlay(Yardstick yardstick) {
+    this(new Lexicon(), yardstick, 0);
   }
 
-  private Overlay(Lexicon lexicon) {
+  private Overlay(Lexicon lexicon, Yardstick yardstick, int room) {
     this.lexicon = lexicon;
+    this.yardstick = yardstick;
+    this.room = room;
+    this.order = new TermOrder(lexicon);
   }
 
   /** It starts without the lexicon if that is a large part of what filled this one. */
-  Overlay successorWhenFull() {
+  Overlay successorWhenFull(Yardstick next) {
     boolean mostlyPostings = lexicon.bytes() < bytes(0) / 4;
-    return next(mostlyPostings, /* sameRoom= */ lexicon.bytes() < MAX_INHERITED_BYTES);
+    return next(mostlyPostings, next, /* sameRoom= */ lexicon.bytes() < MAX_INHERITED_BYTES);
   }
 
   /**
    * An empty overlay that need not learn the same words again.
    *
-   * @param sameRoom whether it starts with room for about as much as this one holds
+   * @param sameRoom whether it starts with room for about as much text as this one holds
    */
-  Overlay successor(boolean sameRoom) {
-    return next(/* inherits= */ true, sameRoom);
+  Overlay successor(Yardstick next, boolean sameRoom) {
+    return next(/* inherits= */ true, next, sameRoom);
   }
 
-  private Overlay next(boolean inherits, boolean sameRoom) {
-    Overlay next =
-        inherits && lexicon.bytes() < MAX_INHERITED_BYTES ? new Overlay(lexicon) : new Overlay();
-    fields.values().forEach(OverlayField::finish);
-    ownLexicons.forEach(Lexicon::forgetRuns);
-    if (!next.lexicon.equals(lexicon)) {
+  private Overlay next(boolean inherits, Yardstick next, boolean sameRoom) {
+    boolean handsOn = inherits && lexicon.bytes() < MAX_INHERITED_BYTES;
+    if (intake != null) {
+      intake.finish();
+    }
+    if (!handsOn) {
       lexicon.forgetRuns();
     }
-    if (sameRoom) {
-      fields.values().stream()
-          .limit(FIELDS_SHARING_A_LEXICON)
-          // Spare room is not counted, and a shard may have hundreds of keyword indexes.
-          .filter(held -> held.field.hasFrequencies())
-          .forEach(held ->
-              next.fields.put(held.field.name(), new OverlayField(held.field, next.lexicon, held)));
-    }
-    return next;
+    return new Overlay(
+        handsOn ? lexicon : new Lexicon(),
+        next,
+        sameRoom && intake instanceof TextIntake ? intake.postings.used() : 0);
   }
 
-  OverlayField field(TermField field) {
-    OverlayField known = fields.get(field.name());
-    if (known == null) {
-      boolean shares = fields.size() < FIELDS_SHARING_A_LEXICON;
-      if (!shares) {
-        ownLexicons.add(new Lexicon());
-      }
-      known = new OverlayField(field, shares ? lexicon : ownLexicons.getLast(), null);
-      fields.put(field.name(), known);
+  void addText(int doc, int field, ByteBuffer utf8, Analysis analysis) {
+    if (intake == null) {
+      intake = new TextIntake(lexicon, yardstick, room);
     }
-    return known;
+    ((TextIntake) intake).add(doc, field, utf8, analysis);
+  }
+
+  void addKeyword(int doc, byte[] keyword) {
+    if (intake == null) {
+      intake = new KeywordIntake(lexicon);
+    }
+    ((KeywordIntake) intake).add(doc, keyword);
   }
 
   /** Whether it holds no more than a new one. */
   boolean isBlank() {
-    return fields.isEmpty() && lexicon.size() == 0;
-  }
-
-  /** A field keeps a norm for each doc up to its last. The first few fields' do not matter. */
-  static long mostBytesToOpen(int fields, int maxDoc) {
-    return (long) Math.max(0, fields - FIELDS_SHARING_A_LEXICON) * (BYTES_PER_FIELD + maxDoc);
+    return intake == null && lexicon.size() == 0;
   }
 
   long bytes(int maxDoc) {
-    long bytes = lexicon.bytes() + (long) maxDoc * BYTES_PER_DOC;
-    for (OverlayField field : fields.values()) {
-      bytes += field.bytes();
-    }
-    for (Lexicon own : ownLexicons) {
-      bytes += BYTES_PER_FIELD + own.bytes();
-    }
-    return bytes;
+    return lexicon.bytes() + (long) maxDoc * BYTES_PER_DOC + (intake == null ? 0 : intake.bytes());
   }
 
   @Override
-  public LeafReader reader(int maxDoc) {
-    Map<String, OverlayTerms> frozen = new HashMap<>();
-    fields.forEach((name, field) -> {
-      OverlayTerms terms = field.freeze(maxDoc);
-      if (terms != null) {
-        frozen.put(name, terms);
-      }
-    });
-    return new OverlayReader(frozen, maxDoc);
+  public Dictionary dictionary(int maxDoc) {
+    Intake held = intake == null ? new TextIntake(lexicon, yardstick, 0) : intake;
+    NumberLists layouts = held.finish();
+    return new OverlayTerms(lexicon, held.postings, order, maxDoc, layouts, yardstick);
   }
 }

@@ -44,8 +44,8 @@ public final class Overlays {
   }
 
   /** Call it before a document is started. It may wait for a drain. */
-  public void makeRoom(TermIndex index, int fields, long bytesOfWords) throws IOException {
-    long most = HEAP_PER_BYTE_OF_WORDS * bytesOfWords + index.mostBytesToOpen(fields);
+  public void makeRoom(long bytesOfWords) throws IOException {
+    long most = HEAP_PER_BYTE_OF_WORDS * bytesOfWords;
     if (most > slack) {
       // An overlay is not closed early for a document that could overfill it only slightly.
       fit(Math.max(0, most - budget / 4));

@@ -1,19 +1,41 @@
 package io.freshet.search.index.terms;
 
-/**
- * The first {@code count} postings of one term of a {@link PostingPool}.
- *
- * @param origins by slice, where the posting of index 0 would be if the slice reached back to it
- */
-record PostingList(int[] pool, int[] origins, int stride, int count) {
-  static PostingList of(int[] pool, int firstSlice, int stride, int count) {
+import org.apache.lucene.util.IntsRefBuilder;
+
+/** One term's postings in a {@link PostingPool}, and the gaps between its positions. */
+final class PostingList extends NumberLists {
+  static final PostingList EMPTY = ofEntries(new int[0]);
+
+  private final int[] pool;
+
+  /** By slice, where the posting of index 0 would be if the slice reached back to it. */
+  private final int[] origins;
+
+  private final int stride;
+  private final int entryMask;
+  private final int[] repeats;
+
+  private PostingList(int[] pool, int[] origins, int stride, int entryMask, int[] repeats) {
+    this.pool = pool;
+    this.origins = origins;
+    this.stride = stride;
+    this.entryMask = entryMask;
+    this.repeats = repeats;
+  }
+
+  static PostingList of(int[] pool, int firstSlice, int stride, int count, int[] repeats) {
     int[] origins = new int[sliceOf(count - 1) + 1];
     origins[0] = firstSlice;
     for (int slice = 1; slice < origins.length; slice++) {
       int before = ((PostingPool.FIRST << slice) - PostingPool.FIRST) * stride;
       origins[slice] = pool[origins[slice - 1] + before] - before;
     }
-    return new PostingList(pool, origins, stride, count);
+    return new PostingList(pool, origins, stride, PostingPool.ENTRY_MASK, repeats);
+  }
+
+  /** Bare entries, in one array. */
+  static PostingList ofEntries(int[] entries) {
+    return new PostingList(entries, new int[sliceOf(entries.length) + 1], 1, -1, new int[0]);
   }
 
   private static int sliceOf(int index) {
@@ -25,40 +47,26 @@ record PostingList(int[] pool, int[] origins, int stride, int count) {
     return origins[sliceOf(index)] + index * stride;
   }
 
-  PostingList first(int fewer) {
-    return fewer == count ? this : new PostingList(pool, origins, stride, fewer);
+  int entry(int index) {
+    return pool[address(index)] & entryMask;
   }
 
-  int doc(int index) {
-    return pool[address(index)] >>> PostingPool.FREQUENCY_BITS;
-  }
-
-  /** It stops at {@link PostingPool#MAX_FREQUENCY}. */
-  int frequency(int index) {
-    return pool[address(index)] & PostingPool.MAX_FREQUENCY;
-  }
-
-  /** The only position, or the complement of an index into the pool's repeats. */
-  int positions(int index) {
-    return pool[address(index) + 1];
-  }
-
-  /** The first index from {@code from} on whose doc is not below the target, or {@code count}. */
-  int firstAtOrAfter(int target, int from) {
-    int low = from;
-    int step = 1;
-    while (low + step <= count && doc(low + step - 1) < target) {
-      low += step;
-      step *= 2;
+  @Override
+  void read(int index, IntsRefBuilder into) {
+    int newest = pool[address(index) + 1];
+    int count = 1;
+    for (int link = newest; link < 0; link = repeats[~link + 1]) {
+      count++;
     }
-    for (int high = Math.min(count, low + step - 1); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (doc(middle) < target) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    into.grow(count);
+    into.setLength(count);
+    int[] gaps = into.ints();
+    int link = newest;
+    for (int at = count - 1; at > 0; at--) {
+      int position = repeats[~link];
+      link = repeats[~link + 1];
+      gaps[at] = position - (link < 0 ? repeats[~link] : link);
     }
-    return low;
+    gaps[0] = link;
   }
 }

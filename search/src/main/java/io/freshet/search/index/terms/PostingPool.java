@@ -1,6 +1,8 @@
 package io.freshet.search.index.terms;
 
 import static com.google.common.base.Verify.verify;
+import static io.freshet.search.index.terms.Postings.CODE_BITS;
+import static io.freshet.search.index.terms.Postings.CODE_MASK;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -8,19 +10,25 @@ import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The postings of one field of an overlay, by term id, in flat arrays that cost the collector
- * nothing. One thread adds. Others read the documents that were complete when their view was
- * opened, whose postings never change.
+ * The postings of an overlay, by term id, in flat arrays that cost the collector nothing. One
+ * thread adds. Others read the documents that were complete when their view was opened, whose
+ * postings never change.
  *
  * <p>A term's postings lie in a chain of slices, each twice as long as the one before and followed
- * by the address of the next, so none is ever moved. A posting is one int, the doc followed by the
- * frequency, and one more if the field has positions.
+ * by the address of the next, so none is ever moved. A posting is an int that ends with an entry of
+ * {@link Postings}. In text a second int is its only position, or the complement of an index into
+ * the repeats.
  */
 final class PostingPool {
   private static final int DOC_BITS = 17;
   static final int MAX_DOCS = 1 << DOC_BITS;
-  static final int FREQUENCY_BITS = Integer.SIZE - DOC_BITS;
-  static final int MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1;
+  static final int ENTRY_MASK = (1 << (DOC_BITS + CODE_BITS)) - 1;
+
+  // Above the entry: by how many eighths its code was rounded up, and its occurrences in the field.
+  private static final int EIGHTHS = 8;
+  private static final int EXCESS_SHIFT = DOC_BITS + CODE_BITS;
+  private static final int OCCURRENCES_SHIFT = EXCESS_SHIFT + 3;
+  private static final int MOST_OCCURRENCES = 15;
 
   /** Postings in a term's first slice. Slice k starts at index {@code (FIRST << k) - FIRST}. */
   static final int FIRST = 4;
@@ -29,6 +37,28 @@ final class PostingPool {
   private static final int COUNT_SHIFT = DOC_BITS;
   private static final int END_SHIFT = COUNT_SHIFT + DOC_BITS + 1;
   private static final int MAX_INTS = 1 << (Long.SIZE - END_SHIFT);
+
+  /**
+   * One field of one doc.
+   *
+   * @param start its first position
+   * @param weight in units of a code
+   */
+  record Text(int doc, int start, double weight, double damping) {
+    /** In eighths, what a term's nth occurrence adds. The last that is counted stands for all. */
+    int gain(int nth) {
+      double share = nth == MOST_OCCURRENCES ? 1 : Yardstick.share(nth, damping);
+      double gain = EIGHTHS * weight * (share - Yardstick.share(nth - 1, damping));
+      return (int) Math.min(EIGHTHS * Yardstick.TOP_CODE, gain) + 1;
+    }
+  }
+
+  /**
+   * How far the pool had come.
+   *
+   * @param termIds the first {@code termCount} are the terms of the docs below {@code maxDoc}
+   */
+  record Extent(int maxDoc, int[] termIds, int termCount, int[] repeats, int ceiling) {}
 
   /** Ints in a posting. */
   final int stride;
@@ -44,11 +74,11 @@ final class PostingPool {
   private int[] listing = {};
 
   private int terms;
-  private long postings;
+  private int ceiling;
 
   /**
-   * Positions of terms that a doc has more than once. Each pair is a position and what {@link
-   * PostingList#positions} gave before it was added.
+   * Positions of terms that a doc has more than once. Each pair is a position and what the posting
+   * held before it was added.
    */
   private int[] repeats = {};
 
@@ -58,14 +88,16 @@ final class PostingPool {
   @SuppressWarnings("unused")
   private long touched;
 
-  /** Starts at the size that the same field reached in the previous overlay. */
-  PostingPool(boolean positions, @Nullable PostingPool previous) {
+  /**
+   * @param room about how many ints it will use
+   */
+  PostingPool(boolean positions, int room) {
     stride = positions ? 2 : 1;
-    pool = new int[64 + (previous == null ? 0 : previous.used + previous.used / 16)];
+    pool = new int[64 + room + room / 16];
   }
 
-  /** Adds occurrences, in the order of their docs. Every id is below {@code termLimit}. */
-  void add(int[] ids, int[] docs, int[] positions, int count, int termLimit) {
+  /** Call it with the terms that are about to be added. Every id is below {@code termLimit}. */
+  void prepare(int[] ids, int count, int termLimit) {
     if (termLimit > states.length) {
       firstSlices = ArrayUtil.grow(firstSlices, termLimit);
       states = Arrays.copyOf(states, firstSlices.length);
@@ -81,44 +113,80 @@ final class PostingPool {
       sum += ints[endOf(known[ids[i]])];
     }
     touched = sum;
-    for (int i = 0; i < count; i++) {
-      long state = known[ids[i]];
-      int end = endOf(state);
-      int held = countOf(state);
-      if (lastDocOf(state) == docs[i] && held > 0) {
-        repeat(ints, end - stride, positions[i]);
-        continue;
-      }
-      if (Integer.bitCount(held + FIRST) == 1) {
-        end = addSlice(ids[i], end, held);
-        ints = pool;
-      }
-      ints[end] = (docs[i] << FREQUENCY_BITS) | 1;
-      if (stride == 2) {
-        ints[end + 1] = positions[i];
-      }
-      postings++;
-      VarHandle.storeStoreFence();
-      known[ids[i]] =
-          ((long) (end + stride) << END_SHIFT) | ((long) (held + 1) << COUNT_SHIFT) | docs[i];
+  }
+
+  /** Docs come in their order. */
+  void addKeyword(int id, int doc) {
+    long[] known = states;
+    if (!isLast(known[id], doc)) {
+      append(known, id, doc, doc << CODE_BITS, 0);
     }
   }
 
-  private void repeat(int[] ints, int posting, int position) {
-    ints[posting] += (ints[posting] & MAX_FREQUENCY) < MAX_FREQUENCY ? 1 : 0;
-    if (stride == 2) {
-      repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
-      repeats[repeatsUsed] = position;
-      repeats[repeatsUsed + 1] = ints[posting + 1];
-      ints[posting + 1] = ~repeatsUsed;
-      repeatsUsed += 2;
+  /** Adds the occurrences in [from, to). Texts come in their order. */
+  void addText(Text text, int[] ids, int[] positions, int from, int to) {
+    long[] known = states;
+    int first = posting(text.doc, text.gain(1), 1);
+    for (int i = from; i < to; i++) {
+      long state = known[ids[i]];
+      if (isLast(state, text.doc)) {
+        repeat(text, endOf(state) - stride, positions[i]);
+      } else {
+        append(known, ids[i], text.doc, first, positions[i]);
+      }
     }
+  }
+
+  private static boolean isLast(long state, int doc) {
+    return lastDocOf(state) == doc && state != 0;
+  }
+
+  private int posting(int doc, int eighths, int occurrences) {
+    int bounded = Math.min(eighths, EIGHTHS * Yardstick.TOP_CODE);
+    int code = Math.ceilDiv(bounded, EIGHTHS);
+    ceiling = Math.max(ceiling, code);
+    return occurrences << OCCURRENCES_SHIFT
+        | (EIGHTHS * code - bounded) << EXCESS_SHIFT
+        | doc << CODE_BITS
+        | code;
+  }
+
+  private void append(long[] known, int id, int doc, int posting, int position) {
+    int end = endOf(known[id]);
+    int held = countOf(known[id]);
+    if (Integer.bitCount(held + FIRST) == 1) {
+      end = addSlice(id, end, held);
+    }
+    int[] ints = pool;
+    ints[end] = posting;
+    if (stride == 2) {
+      ints[end + 1] = position;
+    }
+    VarHandle.storeStoreFence();
+    known[id] = ((long) (end + stride) << END_SHIFT) | ((long) (held + 1) << COUNT_SHIFT) | doc;
+  }
+
+  private void repeat(Text text, int address, int position) {
+    int[] ints = pool;
+    int posting = ints[address];
+    int link = ints[address + 1];
+    int before =
+        (link < 0 ? repeats[~link] : link) < text.start ? 0 : posting >>> OCCURRENCES_SHIFT;
+    if (before < MOST_OCCURRENCES) {
+      int eighths = EIGHTHS * (posting & CODE_MASK) - (posting >>> EXCESS_SHIFT & (EIGHTHS - 1));
+      ints[address] = posting(text.doc, eighths + text.gain(before + 1), before + 1);
+    }
+    repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
+    repeats[repeatsUsed] = position;
+    repeats[repeatsUsed + 1] = link;
+    ints[address + 1] = ~repeatsUsed;
+    repeatsUsed += 2;
   }
 
   private int addSlice(int id, int link, int held) {
     int slice = used;
     used += (held + FIRST) * stride + 1;
-    verify(used < MAX_INTS, "an overlay's field is too large");
+    verify(used < MAX_INTS, "an overlay is too large");
     if (used > pool.length) {
       pool = Arrays.copyOf(pool, used + slice / 2);
     }
@@ -132,17 +200,26 @@ final class PostingPool {
     return slice;
   }
 
-  /** The term's postings below a doc, for any thread; null if it has none. */
-  @Nullable PostingList find(int id, int maxDoc) {
+  Extent extent(int maxDoc) {
+    return new Extent(maxDoc, listing, terms, repeats, ceiling);
+  }
+
+  /** The term's postings as they were, for any thread; null if it had none. */
+  @Nullable Postings find(int id, Extent extent) {
     long[] known = states;
     long state = id >= 0 && id < known.length ? known[id] : 0;
     if (state == 0) {
       return null;
     }
     VarHandle.loadLoadFence();
-    PostingList all = PostingList.of(pool, firstSlices[id], stride, countOf(state));
-    int count = lastDocOf(state) < maxDoc ? all.count() : all.firstAtOrAfter(maxDoc, 0);
-    return count == 0 ? null : all.first(count);
+    PostingList list =
+        PostingList.of(pool, firstSlices[id], stride, countOf(state), extent.repeats);
+    ListPostings all = new ListPostings(list, countOf(state), extent.ceiling, list);
+    if (lastDocOf(state) < extent.maxDoc) {
+      return all;
+    }
+    int count = all.seek(extent.maxDoc);
+    return count == 0 ? null : new ListPostings(list, count, extent.ceiling, list);
   }
 
   /**
@@ -185,20 +262,8 @@ final class PostingPool {
     return (int) state & (MAX_DOCS - 1);
   }
 
-  int[] repeats() {
-    return repeats;
-  }
-
-  int[] listing() {
-    return listing;
-  }
-
-  int terms() {
-    return terms;
-  }
-
-  long postings() {
-    return postings;
+  int used() {
+    return used;
   }
 
   long bytes() {

@@ -35,7 +35,7 @@ final class RestingOverlays {
   long bytes() {
     long bytes = 0;
     for (Segment overlay : all()) {
-      bytes += ((Overlay) overlay.postings).bytes(overlay.maxDoc());
+      bytes += ((Overlay) overlay.contents).bytes(overlay.maxDoc());
     }
     return bytes;
   }

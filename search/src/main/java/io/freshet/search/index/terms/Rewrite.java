@@ -1,37 +1,39 @@
 package io.freshet.search.index.terms;
 
 import io.freshet.search.index.upkeep.Job;
-import io.freshet.search.index.upkeep.MappedFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
-/** A drain or a merge that is under way. */
-record Rewrite(List<Segment> sources, Job<Segment> result) {
+/**
+ * A drain or a merge that is under way.
+ *
+ * @param kept the sources, each with the docs that are written
+ */
+record Rewrite(List<Segment> sources, List<SegmentView> kept, Job<Segment> result) {
   /** Has the docs that are current now written to a new segment, in which none counts yet. */
-  static Rewrite start(Executor lane, List<Segment> sources, int id, Path path) {
+  static Rewrite start(
+      Executor lane, List<Segment> sources, int id, Path path, boolean isText, Yardstick by) {
     List<SegmentView> kept = sources.stream().map(Segment::currentDocs).toList();
     return new Rewrite(
         sources,
+        kept,
         Job.start(
             lane,
             () -> {
               for (Segment source : sources) {
-                if (source.postings instanceof DiskSegment stored) {
-                  MappedFiles.load(stored.path());
+                if (source.contents instanceof DiskSegment stored) {
+                  stored.check();
                 }
               }
-              return new Segment(id, DiskSegment.write(path, kept), ordinals(kept));
+              return new Segment(id, SegmentWriter.write(path, kept, isText, by), ordinals(kept));
             }));
   }
 
   private static int[] ordinals(List<SegmentView> sources) {
-    return sources.stream()
-        .flatMapToInt(source ->
-            IntStream.range(0, source.maxDoc())
-                .filter(source.docs()::get)
-                .map(doc -> source.ordinals()[doc]))
-        .toArray();
+    IntStream.Builder ordinals = IntStream.builder();
+    sources.forEach(source -> source.docs().forEach(doc -> ordinals.add(source.ordinals()[doc])));
+    return ordinals.build().toArray();
   }
 }

@@ -1,41 +1,39 @@
 package io.freshet.search.index.terms;
 
-import java.util.Arrays;
+import io.freshet.search.index.docs.DocBits;
 import java.util.OptionalLong;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The writer's account of an overlay or a Lucene segment: whose each doc is, and if it counts. */
+/** The writer's account of an overlay or a stored segment: whose each doc is, and if it counts. */
 final class Segment {
   /** Where the postings are. */
-  sealed interface Postings permits Overlay, DiskSegment {
-    LeafReader reader(int maxDoc);
+  sealed interface Contents permits Overlay, DiskSegment {
+    Dictionary dictionary(int maxDoc);
   }
 
   final int id;
-  final Postings postings;
+  final Contents contents;
   private int[] ordinals;
   private int maxDoc;
 
   /** Docs that no later one has replaced, and those of them that queries see. */
   private FixedBitSet current;
 
-  private FixedBitSet shown;
+  private final DocBits.Builder shown = new DocBits.Builder();
   private int currentCount;
   private @Nullable SegmentView view;
 
   private OptionalLong firstSeenNanos = OptionalLong.empty();
 
   /** A segment in which no doc counts yet. */
-  Segment(int id, Postings postings, int[] ordinals) {
+  Segment(int id, Contents contents, int[] ordinals) {
     this.id = id;
-    this.postings = postings;
+    this.contents = contents;
     this.ordinals = ordinals;
     maxDoc = ordinals.length;
     current = new FixedBitSet(maxDoc);
-    shown = new FixedBitSet(maxDoc);
   }
 
   int maxDoc() {
@@ -64,7 +62,6 @@ final class Segment {
   int addDoc() {
     ordinals = ArrayUtil.grow(ordinals, maxDoc + 1);
     current = FixedBitSet.ensureCapacity(current, maxDoc);
-    shown = FixedBitSet.ensureCapacity(shown, maxDoc);
     return maxDoc++;
   }
 
@@ -83,11 +80,7 @@ final class Segment {
   }
 
   void show(int doc, boolean show) {
-    if (show) {
-      shown.set(doc);
-    } else {
-      shown.clear(doc);
-    }
+    shown.set(doc, show);
     view = null;
   }
 
@@ -108,18 +101,21 @@ final class Segment {
   /** The docs that queries see now. */
   SegmentView view() {
     if (view == null) {
-      view = freeze(shown);
+      view = freeze(shown.freeze());
     }
     return view;
   }
 
   /** The docs that a drain or a merge must keep. */
   SegmentView currentDocs() {
-    return freeze(current);
+    DocBits.Builder docs = new DocBits.Builder();
+    for (int doc = 0; doc < maxDoc; doc += Long.SIZE) {
+      docs.setWord(doc, current.getBits()[doc / Long.SIZE]);
+    }
+    return freeze(docs.freeze());
   }
 
-  private SegmentView freeze(FixedBitSet docs) {
-    long[] words = Arrays.copyOf(docs.getBits(), FixedBitSet.bits2words(maxDoc));
-    return new SegmentView(id, postings.reader(maxDoc), ordinals, new FixedBitSet(words, maxDoc));
+  private SegmentView freeze(DocBits docs) {
+    return new SegmentView(id, maxDoc, contents.dictionary(maxDoc), ordinals, docs);
   }
 }

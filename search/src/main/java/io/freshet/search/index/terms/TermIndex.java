@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -33,9 +34,14 @@ public final class TermIndex implements Closeable {
   private static final int SEGMENTS_THAT_CANNOT_WAIT = 10;
 
   private static final int INSTALL_BATCH = 64;
+  private static final int DOCS_SAMPLED_FOR_LENGTHS = 4000;
 
   private final Workspace space;
   private final Path folder;
+  private final boolean isText;
+  private final Listener listener;
+  private Map<Integer, Float> weights = Map.of();
+  private Yardstick yardstick = Yardstick.NONE;
 
   /** Each item's segment id, which starts from 1, followed by its doc; 0 if it has no document. */
   private final Column locations;
@@ -57,7 +63,27 @@ public final class TermIndex implements Closeable {
   @SuppressWarnings("unused")
   private long touched;
 
+  /** Hears of a drain or a merge as it is taken in. */
+  public interface Listener {
+    /**
+     * @param sources each with the docs that the new segment has, in their order
+     */
+    void rewritten(List<SegmentView> sources, int id);
+  }
+
+  /** An index of keywords. */
   public TermIndex(Workspace space, String name) {
+    this(space, name, /* isText= */ false, (_, _) -> {});
+  }
+
+  /** An index of text. */
+  public TermIndex(Workspace space, String name, Listener listener) {
+    this(space, name, /* isText= */ true, listener);
+  }
+
+  private TermIndex(Workspace space, String name, boolean isText, Listener listener) {
+    this.isText = isText;
+    this.listener = listener;
     this.space = space;
     this.folder = space.folder().resolve(name);
     this.locations = space.columns().column(name + " location");
@@ -86,8 +112,9 @@ public final class TermIndex implements Closeable {
       nextId = saved.varint32();
       for (int left = saved.varint32(); left > 0; left--) {
         int id = saved.varint32();
-        DiskSegment stored = DiskSegment.open(path(id));
-        segments.add(new Segment(id, stored, new int[stored.leaf().maxDoc()]));
+        DiskSegment stored = DiskSegment.open(path(id), /* check= */ true);
+        segments.add(new Segment(id, stored, new int[stored.maxDoc]));
+        yardstick = stored.yardstick();
       }
     }
     Retired.sweep(folder, stored());
@@ -102,7 +129,7 @@ public final class TermIndex implements Closeable {
         locations.set(ordinal, 0);
       }
     }
-    startOverlay(new Overlay());
+    startOverlay(new Overlay(revisedYardstick()));
     return lost;
   }
 
@@ -116,18 +143,34 @@ public final class TermIndex implements Closeable {
     place(overlay, overlay.addDoc(), ordinal, show);
   }
 
-  /** Gives the newest document one of its text fields. A field's analysis never changes. */
-  public void addText(TermField field, ByteBuffer utf8, Analysis analysis) {
-    overlay().field(field).addText(segments.getLast().maxDoc() - 1, utf8, analysis);
+  /** Says what searches usually give each text field, by its {@link Layout#key}. */
+  public void weigh(Map<Integer, Float> usual) {
+    boolean changed = !weights.equals(usual);
+    weights = usual;
+    if (changed && !segments.isEmpty()) {
+      closeOverlay();
+    }
+  }
+
+  private Yardstick revisedYardstick() {
+    if (isText) {
+      yardstick = yardstick.revised(weights, FieldLengths.sample(view(), DOCS_SAMPLED_FOR_LENGTHS));
+    }
+    return yardstick;
+  }
+
+  /** Gives the newest document one of its text fields, named by its {@link Layout#key}. */
+  public void addText(int field, ByteBuffer utf8, Analysis analysis) {
+    overlay().addText(segments.getLast().maxDoc() - 1, field, utf8, analysis);
   }
 
   /** Gives the newest document one value of a keyword field. */
-  public void addKeyword(TermField field, byte[] keyword) {
-    overlay().field(field).addKeyword(segments.getLast().maxDoc() - 1, keyword);
+  public void addKeyword(byte[] keyword) {
+    overlay().addKeyword(segments.getLast().maxDoc() - 1, keyword);
   }
 
   private Overlay overlay() {
-    return (Overlay) segments.getLast().postings;
+    return (Overlay) segments.getLast().contents;
   }
 
   public void remove(int ordinal) {
@@ -192,14 +235,9 @@ public final class TermIndex implements Closeable {
     long bytes = resting.bytes();
     for (Rewrite drain : drains) {
       Segment closed = drain.sources().getFirst();
-      bytes += ((Overlay) closed.postings).bytes(closed.maxDoc());
+      bytes += ((Overlay) closed.contents).bytes(closed.maxDoc());
     }
     return bytes;
-  }
-
-  /** The most that the next document costs for having so many fields, whatever they hold. */
-  long mostBytesToOpen(int fields) {
-    return Overlay.mostBytesToOpen(fields, segments.getLast().maxDoc());
   }
 
   /** Starts to drain a resting overlay, or else waits for a drain. There must be one or other. */
@@ -216,7 +254,8 @@ public final class TermIndex implements Closeable {
   void closeOverlay() {
     Segment closed = segments.getLast();
     resting.add(closed, upkeepNanos);
-    startOverlay(closed.maxDoc() == 0 ? new Overlay() : overlay().successorWhenFull());
+    Yardstick next = revisedYardstick();
+    startOverlay(closed.maxDoc() == 0 ? new Overlay(next) : overlay().successorWhenFull(next));
   }
 
   private void drain(Segment closed) throws IOException {
@@ -248,7 +287,9 @@ public final class TermIndex implements Closeable {
     installEnded(drains);
     if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
       Segment closed = segments.getLast();
-      startOverlay(timing.isIdle() ? new Overlay() : overlay().successor(!timing.isQuiet()));
+      Yardstick next = revisedYardstick();
+      startOverlay(
+          timing.isIdle() ? new Overlay(next) : overlay().successor(next, !timing.isQuiet()));
       drain(closed);
     }
     if (drains.size() < MAX_DRAINS || resting.bytes() > restingBytes) {
@@ -302,14 +343,15 @@ public final class TermIndex implements Closeable {
         timing.isIdle() && drains.isEmpty()
             ? MergeChoice.whileIdle(free, nowNanos)
             : MergeChoice.among(free, nowNanos);
-    if (!chosen.isEmpty()) {
-      merges.add(rewrite(lane, chosen));
+    List<Segment> fitting = MergeChoice.fitting(chosen);
+    if (!fitting.isEmpty()) {
+      merges.add(rewrite(lane, fitting));
     }
   }
 
   private Rewrite rewrite(Executor lane, List<Segment> sources) {
     int id = nextId++;
-    return Rewrite.start(lane, sources, id, path(id));
+    return Rewrite.start(lane, sources, id, path(id), isText, yardstick);
   }
 
   /** Moves to the written segment each item whose document is still in one of its sources. */
@@ -326,11 +368,12 @@ public final class TermIndex implements Closeable {
         place(written, doc, ordinal, source.isShown(docOf(location)));
       }
     }
+    listener.rewritten(rewrite.kept(), written.id);
     rewrite.sources().forEach(this::retire);
     segments.add(written);
     rewrites++;
     // Largest first, so that a top-k search raises its bar early. The sort is stable.
-    segments.sort(Comparator.comparingInt(s -> s.postings instanceof Overlay ? 0 : -s.maxDoc()));
+    segments.sort(Comparator.comparingInt(s -> s.contents instanceof Overlay ? 0 : -s.maxDoc()));
   }
 
   private void prefetch(Segment segment, int from, int to) {
@@ -343,7 +386,7 @@ public final class TermIndex implements Closeable {
 
   private void retire(Segment segment) {
     segments.remove(segment);
-    if (segment.postings instanceof DiskSegment stored) {
+    if (segment.contents instanceof DiskSegment stored) {
       space.retired().add(stored);
     }
   }
@@ -357,11 +400,11 @@ public final class TermIndex implements Closeable {
   }
 
   private List<Segment> onDisk() {
-    return segments.stream().filter(segment -> segment.postings instanceof DiskSegment).toList();
+    return segments.stream().filter(segment -> segment.contents instanceof DiskSegment).toList();
   }
 
   private List<DiskSegment> stored() {
-    return onDisk().stream().map(segment -> (DiskSegment) segment.postings).toList();
+    return onDisk().stream().map(segment -> (DiskSegment) segment.contents).toList();
   }
 
   private Path path(int id) {

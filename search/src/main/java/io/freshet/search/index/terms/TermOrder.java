@@ -2,7 +2,6 @@ package io.freshet.search.index.terms;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.MSBRadixSorter;
 
@@ -76,8 +75,8 @@ final class TermOrder {
   }
 
   /** The first index in what {@link #covering} gave whose term is not below this one. */
-  int firstAtOrAfter(int[] sorted, BytesRef term) {
-    return firstAtOrAfter(sorted, 0, Keys.of(term), 0);
+  int firstAtOrAfter(int[] sorted, long[] key) {
+    return firstAtOrAfter(sorted, 0, key, 0);
   }
 
   private int firstAtOrAfter(int[] sorted, int from, long[] keys, int at) {

@@ -1,7 +1,10 @@
 /**
  * Inverted indexes by item ordinal. New documents go to an overlay on the heap, which a view reads
- * at once, with no flush. A full overlay is drained into a Lucene segment in the background, and
- * segments are merged there too. Both leave out the documents that were replaced meanwhile.
+ * at once, with no flush. A full overlay is drained into a segment on the disk in the background,
+ * and segments are merged there too. Both leave out the documents that were replaced meanwhile.
+ *
+ * <p>A word has one list of docs for all text fields. Each posting has a one-byte code that bounds
+ * its weight, and its positions, from which the exact weight follows.
  *
  * <p>An overlay works on term ids: each distinct run of text is analyzed once, and its ids are
  * remembered.

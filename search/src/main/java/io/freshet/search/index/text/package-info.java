@@ -3,6 +3,6 @@
  *
  * <p>Segments store these terms, so a change to them is a change of the index's format. A {@link
  * io.freshet.search.index.text.WordSplitter} belongs to one thread, and any thread may use a
- * stemmer or the analyzer.
+ * stemmer.
  */
 package io.freshet.search.index.text;

@@ -17,18 +17,16 @@ final class Browsing {
 
   /** For each item, its lead in {@link TopHits} or a lower one. */
   interface Leads {
-    void read(SearchView view, int[] ordinals, long[] leads) throws IOException;
+    void read(SearchView view, int[] ordinals, int count, long[] leads);
   }
 
   private final TopHits top;
   private final Leads leads;
-  private final Deadline deadline;
   private final long[] batchLeads = new long[MatchCollector.BATCH];
 
-  Browsing(TopHits top, Leads leads, Deadline deadline) {
+  Browsing(TopHits top, Leads leads) {
     this.top = top;
     this.leads = leads;
-    this.deadline = deadline;
   }
 
   void search(ShardSet shards, Matcher matcher, IOFunction<Segment, MatchCollector> collectors)
@@ -37,25 +35,28 @@ final class Browsing {
       for (Map.Entry<Integer, SearchView> shard : shards.views().entrySet()) {
         SearchView view = shard.getValue();
         matcher.searchAmong(
-            view, shards.segmentsOf(shard.getKey()), hopeful(view, round), collectors);
+            view,
+            shards.segmentsOf(shard.getKey()),
+            hopeful(view, round, shards.deadline()),
+            collectors);
       }
     }
   }
 
   /** The items of a round that the hits so far do not rule out. */
-  private int[] hopeful(SearchView view, int round) throws IOException {
+  private int[] hopeful(SearchView view, int round, Deadline deadline) {
     IntsRefBuilder hopeful = new IntsRefBuilder();
     int stride = STRIDES[round];
     int items = view.ordinalLimit();
     for (int first = 0; first < items; first += stride * MatchCollector.BATCH) {
-      if (first % (STRIDES[0] * MatchCollector.BATCH) == 0) {
+      if (first % (STRIDES[1] * MatchCollector.BATCH) == 0) {
         deadline.check();
       }
       int[] ordinals = new int[Math.min(MatchCollector.BATCH, Math.ceilDiv(items - first, stride))];
       for (int i = 0; i < ordinals.length; i++) {
         ordinals[i] = first + i * stride;
       }
-      leads.read(view, ordinals, batchLeads);
+      leads.read(view, ordinals, ordinals.length, batchLeads);
       for (int i = 0; i < ordinals.length; i++) {
         if (top.admits(batchLeads[i]) && (round == 0 || ordinals[i] % STRIDES[round - 1] != 0)) {
           hopeful.append(ordinals[i]);

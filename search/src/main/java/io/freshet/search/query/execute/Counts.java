@@ -2,6 +2,8 @@ package io.freshet.search.query.execute;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.Numbers;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
@@ -11,7 +13,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.NumericDocValues;
 
 /** Counts a query's matches and their facets. It is a pass of its own, so ranking still prunes. */
 public final class Counts {
@@ -45,10 +46,21 @@ public final class Counts {
     for (int i = 0; i < facets.length; i++) {
       facets[i] = tallies.get(i).in(segment);
     }
-    return (docs, count) -> {
-      total += count;
-      for (MatchCollector facet : facets) {
-        facet.collect(docs, count);
+    return new MatchCollector() {
+      @Override
+      public void collect(int[] docs, int count) throws IOException {
+        total += count;
+        for (MatchCollector facet : facets) {
+          facet.collect(docs, count);
+        }
+      }
+
+      @Override
+      public void takeWhole(long[] window) {
+        for (int i = 0; facets.length == 0 && i < window.length; i++) {
+          total += Long.bitCount(window[i]);
+          window[i] = 0;
+        }
       }
     };
   }
@@ -61,25 +73,26 @@ public final class Counts {
   }
 
   private static final class RangeTally implements Tally {
-    private final String field;
+    private final FieldRef field;
     private final long[] edges;
     private final long[] counts;
+    private final int[] ordinals = new int[MatchCollector.BATCH];
+    private final long[] numbers = new long[MatchCollector.BATCH];
 
     RangeTally(Facet facet) {
-      this.field = Segment.name(facet.getField());
+      this.field = Segment.ref(facet.getField());
       this.edges = Longs.toArray(facet.getEdgesList());
       this.counts = new long[edges.length + 1];
     }
 
     @Override
     public MatchCollector in(Segment segment) throws IOException {
-      NumericDocValues values = segment.numbers(field);
-      NumericDocValues presence = segment.numbers(field);
-      long[] numbers = new long[MatchCollector.BATCH];
+      Numbers values = segment.view().numbers(field);
       return (docs, count) -> {
-        values.longValues(count, docs, numbers, Long.MIN_VALUE);
+        segment.ordinals(docs, count, ordinals);
+        values.get(ordinals, count, numbers);
         for (int i = 0; i < count; i++) {
-          if (numbers[i] != Long.MIN_VALUE || presence.advanceExact(docs[i])) {
+          if (values.isValue(ordinals[i], numbers[i])) {
             int at = Arrays.binarySearch(edges, numbers[i]);
             counts[at >= 0 ? at + 1 : -at - 1]++;
           }

@@ -1,33 +1,27 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Lists;
 import io.freshet.model.ItemId;
-import io.freshet.search.index.SearchView;
-import io.freshet.search.query.execute.Condition.Use;
-import io.freshet.search.query.execute.Condition.Way;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.ItemFilter;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.KeywordBound;
 import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.NumberRange;
 import io.freshet.search.query.wire.Words;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.search.MatchNoDocsQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Weight;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * Turns a filter into conditions: one for each thing that it asks for at its top level.
+ * Turns a filter into a condition.
  *
  * <p>Nothing is known of a pending group's fields, so a condition on one neither holds nor fails.
  * An item passes a filter that <em>surely</em> holds, and a negation surely holds only where what
@@ -43,130 +37,114 @@ final class FilterConditions {
     }
   }
 
-  private final IndexSearcher searcher;
-  private final SearchView view;
+  private final Deadline deadline;
 
-  FilterConditions(ShardSet shards, Deadline deadline) {
-    searcher = new IndexSearcher(shards.reader());
-    searcher.setQueryCache(null);
-    searcher.setTimeout(() -> {
-      deadline.check();
-      return false;
-    });
-    // A view's filters are not tied to it.
-    this.view = shards.views().firstEntry().getValue();
+  /** By group, the items that wait for it. */
+  private final Map<Integer, Condition> pending = new HashMap<>();
+
+  FilterConditions(Deadline deadline) {
+    this.deadline = deadline;
   }
 
-  List<Condition> of(Filter filter) throws IOException {
-    List<Condition> conditions = new ArrayList<>();
-    switch (filter.getKindCase()) {
-      case KIND_NOT_SET -> {}
-      case ALL -> {
-        for (Filter part : filter.getAll().getFiltersList()) {
-          conditions.addAll(of(part));
-        }
-      }
-      case NOT -> conditions.add(condition(filter.getNot(), Use.EXCLUDED));
-      default -> conditions.add(condition(filter, Use.REQUIRED));
-    }
-    return conditions;
+  Condition of(Filter filter) {
+    return of(filter, Holds.SURELY);
   }
 
   /** Rules out the items whose pending text may have an unwanted word. */
-  Condition unknownText(Words words) throws IOException {
-    List<Query> pending = new ArrayList<>();
-    if (words.getUnwantedCount() > 0) {
-      words.getFieldsList().stream()
-          .map(text -> text.getField().getGroup())
-          .distinct()
-          .forEach(group -> pending.add(view.pending(group)));
-    }
-    return anyOf(pending, Use.EXCLUDED);
+  Condition knownText(Words words) {
+    Set<Condition> unknown = new LinkedHashSet<>();
+    words.getFieldsList().forEach(text -> unknown.add(pending(text.getField())));
+    return not(any(unknown));
   }
 
-  private Condition condition(Filter filter, Use use) throws IOException {
-    return anyOf(ways(filter, use == Use.EXCLUDED ? Holds.POSSIBLY : Holds.SURELY), use);
-  }
-
-  private Condition anyOf(Collection<Query> queries, Use use) throws IOException {
-    List<Way> ways = new ArrayList<>();
-    for (Query query : queries) {
-      Weight weight =
-          searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
-      ways.add(Way.plain(Part.of(weight)));
-    }
-    return new Condition(ways, use);
-  }
-
-  /** The filter holds wherever one of these matches. */
-  private Set<Query> ways(Filter filter, Holds holds) {
-    Set<Query> ways = new LinkedHashSet<>();
-    if (filter.hasAny()) {
-      filter.getAny().getFiltersList().forEach(part -> ways.addAll(ways(part, holds)));
-      return ways;
-    }
-    ways.add(query(filter, holds));
-    FieldId field = fieldOf(filter);
-    if (holds == Holds.POSSIBLY && field != null) {
-      ways.add(view.pending(field.getGroup()));
-    }
-    return ways;
-  }
-
-  private static @Nullable FieldId fieldOf(Filter filter) {
-    return switch (filter.getKindCase()) {
-      case NUMBERS -> filter.getNumbers().getField();
-      case KEYWORDS -> filter.getKeywords().getField();
-      case KEYWORD_RANGE -> filter.getKeywordRange().getField();
-      case KIND_NOT_SET, ALL, ANY, NOT, IDS -> null;
-    };
-  }
-
-  private Query union(Filter filter, Holds holds) {
-    BooleanQuery.Builder union = new BooleanQuery.Builder();
-    ways(filter, holds).forEach(way -> union.add(way, Occur.SHOULD));
-    return union.build();
-  }
-
-  private Query query(Filter filter, Holds holds) {
+  private Condition of(Filter filter, Holds holds) {
     return switch (filter.getKindCase()) {
       case KIND_NOT_SET, ALL -> {
-        BooleanQuery.Builder all = everything();
-        filter.getAll().getFiltersList().forEach(part -> all.add(union(part, holds), Occur.FILTER));
-        yield all.build();
+        List<Condition> parts = new ArrayList<>();
+        filter.getAll().getFiltersList().forEach(part -> parts.add(of(part, holds)));
+        yield segment -> DocSets.all(Lists.transform(parts, part -> part.in(segment)));
       }
-      case NOT ->
-          everything().add(union(filter.getNot(), holds.underNegation()), Occur.MUST_NOT).build();
-      case ANY -> union(filter, holds);
-      case NUMBERS -> {
-        NumberRange range = filter.getNumbers();
-        yield range.getMin() > range.getMax()
-            ? MatchNoDocsQuery.INSTANCE
-            : view.numberRange(Segment.ref(range.getField()), range.getMin(), range.getMax());
+      case NOT -> not(of(filter.getNot(), holds.underNegation()));
+      case ANY, NUMBERS, KEYWORDS, KEYWORD_RANGE, IDS -> {
+        Set<Condition> ways = new LinkedHashSet<>();
+        addWays(filter, holds, ways);
+        yield any(ways);
       }
-      case KEYWORDS ->
-          view.keywordIn(
-              Segment.ref(filter.getKeywords().getField()), filter.getKeywords().getValuesList());
-      case KEYWORD_RANGE -> {
-        KeywordRange range = filter.getKeywordRange();
-        yield view.keywordRange(
-            Segment.ref(range.getField()),
-            range.hasLower() ? bound(range.getLower()) : null,
-            range.hasUpper() ? bound(range.getUpper()) : null);
-      }
-      case IDS ->
-          view.idIn(
-              filter.getIds().getIdsList().stream()
-                  .map(id -> ItemId.fromUtf8(id.toByteArray()))
-                  .toList());
     };
   }
 
-  private static BooleanQuery.Builder everything() {
-    return new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+  /** The filter holds wherever one of its ways does. */
+  private void addWays(Filter filter, Holds holds, Set<Condition> ways) {
+    switch (filter.getKindCase()) {
+      case KIND_NOT_SET, ALL, NOT -> ways.add(of(filter, holds));
+      case ANY -> filter.getAny().getFiltersList().forEach(part -> addWays(part, holds, ways));
+      case IDS ->
+          ways.add(
+              passing(
+                  ItemFilter.idIn(
+                      Lists.transform(
+                          filter.getIds().getIdsList(), id -> ItemId.fromUtf8(id.toByteArray())))));
+      case NUMBERS -> {
+        NumberRange range = filter.getNumbers();
+        addField(
+            range.getField(),
+            field -> ItemFilter.numberRange(field, range.getMin(), range.getMax()),
+            holds,
+            ways);
+      }
+      case KEYWORDS ->
+          addField(
+              filter.getKeywords().getField(),
+              field -> ItemFilter.keywordIn(field, filter.getKeywords().getValuesList()),
+              holds,
+              ways);
+      case KEYWORD_RANGE -> {
+        KeywordRange range = filter.getKeywordRange();
+        addField(
+            range.getField(),
+            field ->
+                ItemFilter.keywordRange(
+                    field,
+                    range.hasLower() ? bound(range.getLower()) : null,
+                    range.hasUpper() ? bound(range.getUpper()) : null),
+            holds,
+            ways);
+      }
+    }
   }
 
-  private static SearchView.Bound bound(KeywordBound bound) {
-    return new SearchView.Bound(bound.getValue(), bound.getInclusive());
+  private void addField(
+      FieldId field, Function<FieldRef, ItemFilter> filter, Holds holds, Set<Condition> ways) {
+    ways.add(passing(filter.apply(Segment.ref(field))));
+    if (holds == Holds.POSSIBLY) {
+      ways.add(pending(field));
+    }
+  }
+
+  private Condition pending(FieldId field) {
+    return pending.computeIfAbsent(field.getGroup(), group -> passing(ItemFilter.pending(group)));
+  }
+
+  private Condition passing(ItemFilter filter) {
+    Map<Integer, DocSet[]> byShard = new HashMap<>();
+    return segment ->
+        byShard
+            .computeIfAbsent(segment.shard(), _ -> segment.view().passing(filter, deadline::check))[
+            segment.leaf()];
+  }
+
+  private static Condition any(Set<Condition> ways) {
+    List<Condition> all = List.copyOf(ways);
+    return all.size() == 1
+        ? all.getFirst()
+        : segment -> DocSets.any(Lists.transform(all, way -> way.in(segment)));
+  }
+
+  private static Condition not(Condition condition) {
+    return segment -> DocSets.not(condition.in(segment));
+  }
+
+  private static ItemFilter.Bound bound(KeywordBound bound) {
+    return new ItemFilter.Bound(bound.getValue(), bound.getInclusive());
   }
 }

@@ -3,7 +3,7 @@ package io.freshet.search.query.execute;
 import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.search.index.text.Token;
-import io.freshet.search.query.request.Cursors;
+import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Highlight;
@@ -33,8 +33,8 @@ final class Highlighter {
 
   Highlighter(Words words) {
     this.words = words;
-    this.clauses = Cursors.withForms(words.getWantedList());
-    clauses.forEach(clause -> loose.addAll(LooseWord.of(clause)));
+    this.clauses = Forms.of(words.getWantedList());
+    clauses.stream().filter(Forms::isLoose).map(LooseWord::new).forEach(loose::add);
   }
 
   /** One entry for each asked field that holds a match. */

@@ -38,8 +38,8 @@ final class KeywordTally implements Counts.Tally {
       this.keywords = keywords;
     }
 
-    void count(int[] ordinals) throws IOException {
-      keywords.read(ordinals);
+    void count(int[] ordinals) {
+      keywords.read(ordinals, ordinals.length);
       int values = ordinals.length == 0 ? 0 : keywords.end(ordinals.length - 1);
       if (counts.length < keywords.numberLimit()) {
         counts = Arrays.copyOf(counts, keywords.numberLimit());
@@ -66,7 +66,7 @@ final class KeywordTally implements Counts.Tally {
   @Override
   public MatchCollector in(Segment segment) throws IOException {
     if (!shards.containsKey(segment.shard())) {
-      KeywordReader keywords = segment.keywords(facet.getField());
+      KeywordReader keywords = segment.view().keywords(Segment.ref(facet.getField()));
       if (keywords == null) {
         return (_, _) -> {};
       }

@@ -1,13 +1,33 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.ListPostings;
 import java.io.IOException;
 
-/** Takes one segment's matches in batches, so that their columns can be read in tight loops. */
+/**
+ * Takes one segment's matches in batches, so that their columns can be read in tight loops. A
+ * ranking may also rule docs out before they are known to match.
+ */
 @FunctionalInterface
 interface MatchCollector {
   /** The most docs in a batch. */
-  int BATCH = 256;
+  int BATCH = 512;
 
-  /** Takes the first {@code count} docs, which rise throughout. A ranking may overwrite them. */
+  /** Takes the first {@code count} docs, which rise throughout. It may overwrite them. */
   void collect(int[] docs, int count) throws IOException;
+
+  /** Closes up the docs that it could still want, and says how many they are. */
+  default int keepHopeful(int[] docs, int count) {
+    return count;
+  }
+
+  /** It wants no doc that has a lower code in this list. */
+  default int leastCode(ListPostings list) {
+    return 0;
+  }
+
+  /** It may take a window of sure matches as bits, and then clears them. */
+  default void takeWhole(long[] window) {}
+
+  /** Clears bits of a window whose docs it does not want. */
+  default void thin(long[] window, int base) {}
 }

@@ -1,260 +1,235 @@
 package io.freshet.search.query.execute;
 
+import static io.freshet.search.index.docs.DocSet.WINDOW;
+import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
+import static io.freshet.search.query.execute.MatchCollector.BATCH;
+
 import io.freshet.search.index.SearchView;
-import io.freshet.search.query.execute.Condition.Use;
-import io.freshet.search.query.execute.Condition.Way;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.ListPostings;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.DoubleSupplier;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.ScorerSupplier;
-import org.apache.lucene.search.TwoPhaseIterator;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the visible docs that meet some conditions, a window of docs at a time, as bit sets.
- *
- * <p>Matching comes before scoring, and the rarest condition first. So only docs that have every
- * word are tested against a filter's column, and only those that pass are scored. Lucene's boolean
- * scorers interleave all three, which pays only while they can prune, and a boost blunts that.
+ * Finds the visible docs that meet some conditions. The smallest set leads. If that is a list, the
+ * others are asked about its docs a batch at a time. Otherwise the sets are intersected a window of
+ * bits at a time. Tests that cost much for each doc come last, after a ranking has had its say.
  */
+@SuppressWarnings("ReferenceEquality")
 final class Matcher {
-  private static final int WINDOW = 1 << 14;
+  /** Walking this many postings costs as much as seeking one doc. */
+  private static final int POSTINGS_PER_SEEK = 12;
 
-  /** Reading this many postings in bulk costs as much as skipping to one candidate. */
-  private static final int POSTINGS_PER_SKIP = 24;
+  /** A batch this full is worth passing on. */
+  private static final int LEAST_BATCH = BATCH / 4;
 
-  private static final int TESTS_PER_CHECK = 256;
+  private static final int STEPS_BETWEEN_CHECKS = 8;
 
   private final List<Condition> conditions;
   private final Deadline deadline;
-  private final FixedBitSet candidates = new FixedBitSet(WINDOW);
-  private final FixedBitSet met = new FixedBitSet(WINDOW);
-  private final FixedBitSet tested = new FixedBitSet(WINDOW);
-  private final int[] batch = new int[MatchCollector.BATCH];
 
-  Matcher(List<Condition> conditions, Deadline deadline) {
+  /** By the number of the segment, once it is known. */
+  private final @Nullable DocSet[] matches;
+
+  private final int[] batch = new int[BATCH];
+  private final long[] window = new long[WINDOW_LONGS];
+  private final long[] scratch = new long[WINDOW_LONGS];
+  private int steps;
+
+  Matcher(List<Condition> conditions, ShardSet shards) {
     this.conditions = conditions;
-    this.deadline = deadline;
+    this.deadline = shards.deadline();
+    this.matches = new DocSet[shards.segments().size()];
   }
 
-  /** A collector is made only for a segment with matches. */
+  /** Whether nothing rules out most items. */
+  boolean matchesMost(List<Segment> segments) {
+    long most = 0;
+    long all = 0;
+    for (Segment segment : segments) {
+      most += Math.min(matches(segment).size(), segment.contents().docs().size());
+      all += segment.contents().docs().size();
+      if (!matches(segment).isListed()) {
+        return false;
+      }
+    }
+    return most > all / 2;
+  }
+
+  DocSet matches(Segment segment) {
+    DocSet known = matches[segment.number()];
+    if (known == null) {
+      List<DocSet> sets = new ArrayList<>(conditions.size() + 1);
+      sets.add(segment.contents().docs());
+      for (int i = 0; i < conditions.size() && sets.getLast() != DocSets.NONE; i++) {
+        sets.add(conditions.get(i).in(segment));
+      }
+      known = DocSets.all(sets);
+      matches[segment.number()] = known;
+    }
+    return known;
+  }
+
+  /** A collector is made only for a segment that may have matches. */
   void search(List<Segment> segments, IOFunction<Segment, MatchCollector> collectors)
       throws IOException {
-    search(segments, collectors, () -> 0);
-  }
-
-  /**
-   * @param leastUseful matches whose words are sure to score less may be left out
-   */
-  void search(
-      List<Segment> segments,
-      IOFunction<Segment, MatchCollector> collectors,
-      DoubleSupplier leastUseful)
-      throws IOException {
     for (Segment segment : segments) {
-      search(segment, segment.inView().reader().getLiveDocs(), collectors, leastUseful);
+      if (matches(segment) != DocSets.NONE) {
+        search(segment, matches(segment), collectors.apply(segment));
+      }
     }
   }
 
-  /** Looks only among some items of one shard. */
+  /**
+   * Looks only among some items of one shard.
+   *
+   * @param segments all of the view's
+   */
   void searchAmong(
       SearchView view,
       List<Segment> segments,
       int[] ordinals,
       IOFunction<Segment, MatchCollector> collectors)
       throws IOException {
-    FixedBitSet visible = new FixedBitSet(view.reader().maxDoc());
-    for (int ordinal : ordinals) {
-      int doc = view.doc(ordinal);
-      if (doc >= 0) {
-        visible.set(doc);
+    long[] places = new long[ordinals.length];
+    Arrays.setAll(places, i -> view.place(ordinals[i]));
+    Arrays.sort(places);
+    for (int at = 0; at < places.length; ) {
+      if (places[at] < 0) {
+        at++;
+        continue;
       }
-    }
-    for (Segment segment : segments) {
-      FixedBitSet own = new FixedBitSet(segment.inView().reader().maxDoc());
-      FixedBitSet.orRange(visible, segment.inView().docBase, own, 0, own.length());
-      if (!own.scanIsEmpty()) {
-        search(segment, own, collectors, () -> 0);
+      Segment segment = segments.get(SearchView.leafAt(places[at]));
+      int count = 0;
+      while (at < places.length
+          && count < BATCH
+          && SearchView.leafAt(places[at]) == segment.leaf()) {
+        int doc = SearchView.docAt(places[at++]);
+        if (count == 0 || batch[count - 1] != doc) {
+          batch[count++] = doc;
+        }
       }
-    }
-  }
-
-  /** Whether an item matches unless something rules it out. */
-  boolean requiresNothing() {
-    return conditions.stream().allMatch(condition -> condition.use() == Use.EXCLUDED);
-  }
-
-  private void search(
-      Segment segment,
-      @Nullable Bits among,
-      IOFunction<Segment, MatchCollector> collectors,
-      DoubleSupplier leastUseful)
-      throws IOException {
-    List<Step> steps = new ArrayList<>();
-    for (Condition condition : conditions) {
-      Step step = new Step(condition, segment);
-      if (!step.sources.isEmpty()) {
-        steps.add(step);
-      } else if (condition.use() != Use.EXCLUDED) {
-        return;
-      }
-    }
-    steps.sort(
-        Comparator.<Step, Boolean>comparing(step -> step.use == Use.REQUIRED_LAST)
-            .thenComparingLong(step -> step.cost));
-    double ceiling = steps.stream().mapToDouble(step -> step.ceiling).sum();
-    MatchCollector collector = null;
-    int maxDoc = segment.inView().reader().maxDoc();
-    for (int base = 0; base < maxDoc; base += WINDOW) {
       deadline.check();
-      int end = Math.min(maxDoc, base + WINDOW);
-      candidates.clear();
-      candidates.set(0, end - base);
-      if (among != null) {
-        among.applyMask(candidates, base);
-      }
-      if (narrow(steps, new Window(base, end, maxDoc), ceiling - leastUseful.getAsDouble())) {
-        collector = collector == null ? collectors.apply(segment) : collector;
-        deliver(collector, base);
+      count = matches(segment).retain(batch, 0, count);
+      if (count > 0) {
+        collectors.apply(segment).collect(batch, count);
       }
     }
   }
-
-  private void deliver(MatchCollector collector, int base) throws IOException {
-    long[] words = candidates.getBits();
-    int count = 0;
-    for (int i = 0; i < words.length; i++) {
-      if (count + Long.bitCount(words[i]) > batch.length) {
-        collector.collect(batch, count);
-        count = 0;
-        deadline.check();
-      }
-      for (long word = words[i]; word != 0; word &= word - 1) {
-        batch[count++] = base + i * Long.SIZE + Long.numberOfTrailingZeros(word);
-      }
-    }
-    collector.collect(batch, count);
-  }
-
-  private record Window(int base, int end, int maxDoc) {}
 
   /**
-   * Leaves the window's matches in {@link #candidates}, and says whether there are any.
-   *
-   * @param headroom how far below the highest possible score a useful one may be
+   * @param docs within the segment's visible ones
    */
-  private boolean narrow(List<Step> steps, Window window, double headroom) throws IOException {
-    for (Step step : steps) {
-      int count = candidates.cardinality();
-      if (count == 0) {
-        return false;
-      }
-      met.clear();
-      // A doc found only by sources whose ceilings sum to less than this cannot be useful.
-      double useless = step.ceiling - headroom;
-      for (Source source : step.sources) {
-        if (source.ceiling > 0 && source.ceiling < useless) {
-          useless -= source.ceiling;
-        } else {
-          deadline.check();
-          source.mark(window, count);
-        }
-      }
-      if (step.use == Use.EXCLUDED) {
-        candidates.andNot(met);
-      } else {
-        candidates.and(met);
+  void search(Segment segment, DocSet docs, MatchCollector collector) throws IOException {
+    List<DocSet> listed = docs.superset().parts();
+    List<DocSet> costly = new ArrayList<>(0);
+    for (DocSet part : docs.parts()) {
+      if (!part.isListed()) {
+        costly.add(part);
       }
     }
-    return !candidates.scanIsEmpty();
-  }
-
-  /** A condition in one segment. Its sources are in the order in which skipping them pays. */
-  private final class Step {
-    final Use use;
-    final List<Source> sources = new ArrayList<>();
-    long cost;
-    double ceiling;
-
-    Step(Condition condition, Segment segment) throws IOException {
-      use = condition.use();
-      for (Way way : condition.ways()) {
-        deadline.check();
-        ScorerSupplier supplier = way.unscored().matches(segment);
-        if (supplier != null) {
-          sources.add(new Source(supplier, way.ceiling()));
-          cost += sources.getLast().cost;
-          ceiling += way.ceiling();
-        }
-      }
-      sources.sort(Comparator.comparingDouble(source -> source.ceiling / (source.cost + 1.0)));
+    Delivery delivery = new Delivery(DocSets.all(costly), collector);
+    if (listed.getFirst() instanceof ListPostings lead) {
+      followList(lead, listed, delivery);
+    } else {
+      intersectWindows(segment.maxDoc(), listed, delivery);
     }
   }
 
-  /** One part's matches in one segment. They are opened when a window first needs them. */
-  private final class Source {
-    final long cost;
-    final float ceiling;
-    private final ScorerSupplier supplier;
-    private @Nullable DocIdSetIterator docs;
-    private @Nullable TwoPhaseIterator test;
-    private int tests;
+  private record Delivery(DocSet costly, MatchCollector collector) {}
 
-    Source(ScorerSupplier supplier, float ceiling) {
-      this.supplier = supplier;
-      this.cost = supplier.cost();
-      this.ceiling = ceiling;
+  private void followList(ListPostings lead, List<DocSet> sets, Delivery delivery)
+      throws IOException {
+    int count = 0;
+    for (int first = 0, size = (int) lead.size(); first < size; ) {
+      step();
+      int end = Math.min(size, first + BATCH - count);
+      int filled = lead.appendDocs(first, end, delivery.collector.leastCode(lead), batch, count);
+      for (int i = 1; i < sets.size() && filled > count; i++) {
+        filled = sets.get(i).retain(batch, count, filled);
+      }
+      count = filled < LEAST_BATCH ? filled : deliver(filled, List.of(), delivery);
+      first = end;
     }
+    deliver(count, List.of(), delivery);
+  }
 
-    /** Adds to {@link #met} at least those candidates that match. */
-    void mark(Window window, int candidateCount) throws IOException {
-      if (docs == null) {
-        Scorer scorer = supplier.get(Long.MAX_VALUE);
-        test = scorer.twoPhaseIterator();
-        docs = test == null ? scorer.iterator() : test.approximation();
+  private void intersectWindows(int maxDoc, List<DocSet> sets, Delivery delivery)
+      throws IOException {
+    List<DocSet> walked = new ArrayList<>();
+    List<DocSet> sought = new ArrayList<>(0);
+    double candidates = maxDoc;
+    for (DocSet set : sets) {
+      boolean isWalked = walked.isEmpty() || set.walkCost() <= POSTINGS_PER_SEEK * candidates;
+      (isWalked ? walked : sought).add(set);
+      candidates *= Math.min(1, (double) set.size() / maxDoc);
+    }
+    int count = 0;
+    for (int base = 0; base < maxDoc; base += WINDOW) {
+      step();
+      Arrays.fill(window, -1);
+      boolean isLeft = true;
+      for (int i = 0; isLeft && i < walked.size(); i++) {
+        isLeft = walked.get(i).keepIn(window, base, scratch);
       }
-      if (docs.docID() >= window.end()) {
-        return;
-      }
-      long postings = cost * (window.end() - window.base()) / window.maxDoc();
-      if (test != null && cost >= window.maxDoc()) {
-        tested.clear();
-        tested.or(candidates);
-        test.applyMask(window.end(), tested, window.base());
-        met.or(tested);
-      } else if (test == null && postings < (long) candidateCount * POSTINGS_PER_SKIP) {
-        if (docs.docID() < window.base()) {
-          docs.advance(window.base());
+      if (isLeft) {
+        if (sought.isEmpty() && delivery.costly == DocSets.EVERY) {
+          delivery.collector.takeWhole(window);
         }
-        docs.intoBitSet(window.end(), met, window.base());
-      } else {
-        skipToEach(docs, window);
+        delivery.collector.thin(window, base);
+        count = unpack(base, count, sought, delivery);
       }
     }
+    deliver(count, sought, delivery);
+  }
 
-    private void skipToEach(DocIdSetIterator matches, Window window) throws IOException {
-      for (int from = window.base(); from < window.end(); ) {
-        if (test != null && ++tests % TESTS_PER_CHECK == 0) {
-          deadline.check();
-        }
-        int bit = candidates.nextSetBit(from - window.base());
-        if (bit == DocIdSetIterator.NO_MORE_DOCS) {
-          return;
-        }
-        int doc = window.base() + bit;
-        int found = matches.docID() < doc ? matches.advance(doc) : matches.docID();
-        if (found == doc && (test == null || test.matches())) {
-          met.set(bit);
-        }
-        from = Math.max(doc + 1, found);
+  /** Appends the window's docs to the batch, and returns how many of them wait there. */
+  private int unpack(int base, int waiting, List<DocSet> sought, Delivery delivery)
+      throws IOException {
+    int count = waiting;
+    for (int first = 0; first < WINDOW_LONGS; first += Long.SIZE) {
+      long filled = 0;
+      for (int i = 0; i < Long.SIZE; i++) {
+        filled |= ((window[first + i] | -window[first + i]) >>> (Long.SIZE - 1)) << i;
       }
+      for (; filled != 0; filled &= filled - 1) {
+        int i = first + Long.numberOfTrailingZeros(filled);
+        if (count > BATCH - Long.SIZE) {
+          count = deliver(count, sought, delivery);
+        }
+        for (long word = window[i]; word != 0; word &= word - 1) {
+          batch[count++] = base + i * Long.SIZE + Long.numberOfTrailingZeros(word);
+        }
+      }
+    }
+    return count < LEAST_BATCH ? count : deliver(count, sought, delivery);
+  }
+
+  /** Empties the batch, and so returns 0. */
+  private int deliver(int waiting, List<DocSet> sought, Delivery delivery) throws IOException {
+    int count = waiting;
+    for (int i = 0; i < sought.size() && count > 0; i++) {
+      count = sought.get(i).retain(batch, 0, count);
+    }
+    if (count > 0 && delivery.costly != DocSets.EVERY) {
+      deadline.check();
+      count = delivery.costly.retain(batch, 0, delivery.collector.keepHopeful(batch, count));
+    }
+    if (count > 0) {
+      step();
+      delivery.collector.collect(batch, count);
+    }
+    return 0;
+  }
+
+  private void step() {
+    if (++steps % STEPS_BETWEEN_CHECKS == 0) {
+      deadline.check();
     }
   }
 }

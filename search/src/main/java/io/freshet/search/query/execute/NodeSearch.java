@@ -3,17 +3,15 @@ package io.freshet.search.query.execute;
 import com.google.common.collect.Maps;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
-import io.freshet.search.query.execute.Condition.Way;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SortKey;
-import io.freshet.search.query.wire.WordStatistics;
-import io.freshet.search.query.wire.Words;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.IOFunction;
 
@@ -22,50 +20,127 @@ import org.apache.lucene.util.IOFunction;
  */
 public final class NodeSearch {
   private final Search search;
-  private final Words words;
-  private final Deadline deadline;
+  private final boolean hasWords;
+  private final ShardSet shards;
+  private final WordQuery words;
   private final Boosts boosts;
-  private final ShardSet all;
   private final Batch batch = new Batch();
 
+  /** The filter, and no unwanted word. */
+  private final List<Condition> restrictions;
+
   /**
+   * @param search with statistics, if its words are scored
    * @param views by shard; the caller holds them until the answer is made
    */
   public NodeSearch(
-      Search search, SortedMap<Integer, IndexView> views, SegmentCache cache, Deadline deadline)
-      throws IOException {
+      Search search, SortedMap<Integer, IndexView> views, SegmentCache cache, Deadline deadline) {
     this.search = search;
-    this.words = search.getWords();
-    this.deadline = deadline;
-    this.boosts = new Boosts(search.getBoostsList());
-    this.all = new ShardSet(Maps.transformValues(views, SearchView.class::cast), cache, deadline);
+    hasWords = search.getWords().getWantedCount() > 0;
+    shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), deadline);
+    words = new WordQuery(search.getWords(), search.getStatistics(), shards, cache);
+    boosts = new Boosts(search.getBoostsList());
+    FilterConditions filters = new FilterConditions(deadline);
+    restrictions = new ArrayList<>(List.of(filters.of(search.getFilter())));
+    if (search.getWords().getUnwantedCount() > 0) {
+      restrictions.add(segment -> DocSets.not(words.in(segment).unwanted()));
+      restrictions.add(filters.knownText(search.getWords()));
+    }
   }
 
   public void answer(QueryReply.Builder reply) throws IOException {
-    if (search.getDepth() > 0 && (!search.hasVector() || words.getWantedCount() > 0)) {
-      rank(reply);
+    if (search.getCountWords()) {
+      reply.setWordCounts(WordCounter.count(shards));
+    }
+    List<Condition> all = new ArrayList<>(restrictions);
+    if (hasWords) {
+      all.addFirst(segment -> words.in(segment).wanted());
+    }
+    Matcher matcher = new Matcher(all, shards);
+    if (search.getDepth() > 0 && (!search.hasVector() || hasWords)) {
+      TopHits top = new TopHits(search.getDepth(), search.getAfter());
+      rank(matcher, top);
+      reply.addAllHits(top.inOrder());
     }
     if (search.getDepth() > 0 && search.hasVector()) {
-      reply.addAllNeighbours(new Neighbours(search, all, matcher(all, List.of()), deadline).find());
+      reply.addAllNeighbours(
+          new Neighbours(search, shards, new Matcher(restrictions, shards), shards.deadline())
+              .find());
     }
     if (search.getCount() || search.getFacetsCount() > 0) {
       Counts counts = new Counts(search.getFacetsList());
-      count(counts);
-      counts.addTo(reply, deadline);
+      count(matcher, counts);
+      counts.addTo(reply, shards.deadline());
     }
   }
 
+  private void rank(Matcher matcher, TopHits top) throws IOException {
+    if (search.getSortCount() > 0) {
+      IOFunction<Segment, MatchCollector> sorters =
+          segment ->
+              new SortCollector(
+                  segment, top, search.getSortList(), doc -> score(segment, doc), batch);
+      SortKey first = search.getSort(0);
+      if (first.getKind() == SortKey.Kind.NUMBER && matcher.matchesMost(shards.segments())) {
+        new Browsing(top, SortCollector.leadsOfNumber(first)).search(shards, matcher, sorters);
+      } else {
+        matcher.search(shards.segments(), sorters);
+      }
+    } else if (hasWords) {
+      rankByWords(matcher, new Contenders(top, search.getDepth()));
+    } else {
+      IOFunction<Segment, MatchCollector> boosted =
+          segment -> new BoostCollector(segment, top, boosts, batch);
+      if (matcher.matchesMost(shards.segments())) {
+        new Browsing(top, BoostCollector.leads(boosts, batch)).search(shards, matcher, boosted);
+      } else {
+        matcher.search(shards.segments(), boosted);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void rankByWords(Matcher matcher, Contenders contenders) throws IOException {
+    for (boolean wholeFields : new boolean[] {true, false}) {
+      for (Segment segment : shards.segments()) {
+        DocSet docs = matcher.matches(segment);
+        SegmentWords found = words.in(segment);
+        if (wholeFields && docs != DocSets.NONE) {
+          docs = DocSets.all(List.of(found.marked(), docs));
+        }
+        if (docs != DocSets.NONE) {
+          ScoreCollector collector =
+              new ScoreCollector(segment, found, contenders, boosts, batch, wholeFields);
+          if (collector.isHopeful()) {
+            matcher.search(segment, docs, collector);
+          }
+        }
+      }
+      contenders.settle();
+    }
+  }
+
+  /** For a sort that has the score among its keys. */
+  private float score(Segment segment, int doc) {
+    float[] boost = new float[1];
+    boosts.read(segment.view(), new int[] {segment.ordinal(doc)}, 1, boost);
+    if (!hasWords) {
+      return boost[0];
+    }
+    SegmentWords found = words.in(segment);
+    return (float) (found.score(doc) + found.wholeFieldScore(doc)) * boost[0];
+  }
+
   /** Counts what the search's pages would list, were there no limit to their depth. */
-  private void count(Counts counts) throws IOException {
+  private void count(Matcher matcher, Counts counts) throws IOException {
     if (!search.hasVector()) {
-      unscoredMatcher().search(all.segments(), counts::in);
+      matcher.search(shards.segments(), counts::in);
       return;
     }
-    matcher(all, List.of())
-        .search(all.segments(), segment -> byVector(segment, true, counts.in(segment)));
-    if (words.getWantedCount() > 0) {
-      unscoredMatcher()
-          .search(all.segments(), segment -> byVector(segment, false, counts.in(segment)));
+    new Matcher(restrictions, shards)
+        .search(shards.segments(), segment -> byVector(segment, true, counts.in(segment)));
+    if (hasWords) {
+      matcher.search(shards.segments(), segment -> byVector(segment, false, counts.in(segment)));
     }
   }
 
@@ -85,90 +160,5 @@ public final class NodeSearch {
       }
       collector.collect(docs, kept);
     };
-  }
-
-  private void rank(QueryReply.Builder reply) throws IOException {
-    TopHits top = new TopHits(search.getDepth(), search.getAfter());
-    List<SortKey> sort = search.getSortList();
-    if (!sort.isEmpty() && sort.stream().noneMatch(key -> key.getKind() == SortKey.Kind.SCORE)) {
-      sort(all, unscoredMatcher(), top, List.of());
-    } else {
-      SortedMap<Integer, SearchView> unseen = new TreeMap<>(all.views());
-      for (WordStatistics earlier : search.getAfter().getStatisticsList()) {
-        SortedMap<Integer, SearchView> seen =
-            new TreeMap<>(Maps.filterKeys(unseen, earlier.getShardsList()::contains));
-        unseen.keySet().removeAll(seen.keySet());
-        if (!seen.isEmpty()) {
-          reply.addStatistics(score(some(seen), earlier, top));
-        }
-      }
-      if (!unseen.isEmpty()) {
-        ShardSet shards = some(unseen);
-        reply.addStatistics(score(shards, Bm25.measure(shards, words), top));
-      }
-    }
-    reply.addAllHits(top.inOrder());
-  }
-
-  /** Ranks some shards with these statistics, and gives them back under those shards' numbers. */
-  private WordStatistics score(ShardSet shards, WordStatistics statistics, TopHits top)
-      throws IOException {
-    List<Condition> wanted =
-        new WordConditions(words, shards).wanted(new Bm25(shards.reader(), words, statistics));
-    List<Way> scored =
-        wanted.stream()
-            .flatMap(condition -> condition.ways().stream())
-            .filter(way -> way.scored() != null)
-            .toList();
-    Matcher matcher = matcher(shards, wanted);
-    IOFunction<Segment, MatchCollector> scorers =
-        segment -> new ScoreCollector(segment, top, new WordScores(segment, scored), boosts, batch);
-    if (search.getSortCount() > 0) {
-      sort(shards, matcher, top, scored);
-    } else if (matcher.requiresNothing()) {
-      new Browsing(top, ScoreCollector.leadsWithoutWords(boosts, batch), deadline)
-          .search(shards, matcher, scorers);
-    } else {
-      matcher.search(
-          shards.segments(), scorers, () -> ScoreCollector.leastUseful(top, boosts.ceiling()));
-    }
-    return statistics.toBuilder().clearShards().addAllShards(shards.views().keySet()).build();
-  }
-
-  private void sort(ShardSet shards, Matcher matcher, TopHits top, List<Way> scored)
-      throws IOException {
-    IOFunction<Segment, MatchCollector> sorters =
-        segment ->
-            new SortCollector(
-                segment, top, search.getSortList(), new WordScores(segment, scored), boosts, batch);
-    SortKey first = search.getSort(0);
-    if (matcher.requiresNothing() && first.getKind() == SortKey.Kind.NUMBER) {
-      new Browsing(top, SortCollector.leadsOfNumber(first), deadline)
-          .search(shards, matcher, sorters);
-    } else {
-      matcher.search(shards.segments(), sorters);
-    }
-  }
-
-  /** It reads no score, but the statistics lead it to the digests that ranked searches use. */
-  private Matcher unscoredMatcher() throws IOException {
-    return matcher(
-        all,
-        new WordConditions(words, all)
-            .wanted(new Bm25(all.reader(), words, Bm25.measure(all, words))));
-  }
-
-  /** Matches what meets these conditions and the filter, and has no unwanted word. */
-  private Matcher matcher(ShardSet shards, List<Condition> wanted) throws IOException {
-    List<Condition> conditions = new ArrayList<>(wanted);
-    FilterConditions filters = new FilterConditions(shards, deadline);
-    conditions.addAll(filters.of(search.getFilter()));
-    conditions.add(filters.unknownText(words));
-    conditions.add(new WordConditions(words, shards).unwanted());
-    return new Matcher(conditions, deadline);
-  }
-
-  private ShardSet some(SortedMap<Integer, SearchView> views) throws IOException {
-    return views.size() == all.views().size() ? all : new ShardSet(views, all.cache(), deadline);
   }
 }

@@ -11,8 +11,8 @@ final class Ordinals {
 
   static MatchCollector into(BitSet ordinals, Segment segment) {
     return (docs, count) -> {
-      for (int ordinal : segment.ordinals(docs, count)) {
-        ordinals.set(ordinal);
+      for (int i = 0; i < count; i++) {
+        ordinals.set(segment.ordinal(docs[i]));
       }
     };
   }

@@ -1,90 +1,108 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.IndexFields;
-import java.io.IOException;
-import org.apache.lucene.index.NumericDocValues;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.terms.ListPostings;
+import java.util.Arrays;
 
-/** Ranks one segment's matches by boosted score. It stops scoring a doc that can no longer win. */
+/**
+ * Ranks one segment's matches by their words and boosts. A doc must pass three ever tighter bounds
+ * before it is scored: its block's, its own with the highest boost, and its own with its own boost.
+ *
+ * <p>A collector takes either the few docs that have the query as a whole field, or all others. So
+ * the others' bounds need not allow for what a whole field earns.
+ */
 final class ScoreCollector implements MatchCollector {
-  /** A tie may still win by its id, so every bound leaves this much room for rounding. */
-  private static final float SLACK = 0.9999f;
-
   private final Segment segment;
-  private final TopHits top;
-  private final WordScores words;
-  private final Boosts.Factors boosts;
-  private final NumericDocValues idHashes;
+  private final SegmentWords words;
+  private final Contenders contenders;
+  private final Boosts boosts;
   private final Batch batch;
-  private final float boostCeiling;
+  private final boolean takesWholeFields;
+  private final float head;
 
-  ScoreCollector(Segment segment, TopHits top, WordScores words, Boosts boosts, Batch batch)
-      throws IOException {
+  ScoreCollector(
+      Segment segment,
+      SegmentWords words,
+      Contenders contenders,
+      Boosts boosts,
+      Batch batch,
+      boolean takesWholeFields) {
     this.segment = segment;
-    this.top = top;
     this.words = words;
-    this.boosts = boosts.in(segment);
-    this.idHashes = segment.numbers(IndexFields.ID_HASH);
+    this.contenders = contenders;
+    this.boosts = boosts;
     this.batch = batch;
-    this.boostCeiling = boosts.ceiling();
+    this.takesWholeFields = takesWholeFields;
+    this.head = takesWholeFields ? words.highestWholeFieldScore() : 0;
   }
 
-  /** What words must score for a hit with this boost to get in. */
-  static float leastUseful(TopHits top, float factor) {
-    return top.worstScore() * SLACK / factor;
+  /** What words must score, beside a whole field, for the highest boost to carry a doc in. */
+  private float needed() {
+    return contenders.bar() / boosts.ceiling() - head;
   }
 
-  /** Without words, an item's score is its boost. */
-  static Browsing.Leads leadsWithoutWords(Boosts boosts, Batch batch) {
-    return (view, ordinals, leads) -> {
-      boosts.read(view, ordinals, batch.scores());
-      view.numbers(IndexFields.ID_HASH, ordinals, leads, 0);
-      for (int i = 0; i < ordinals.length; i++) {
-        leads[i] = TopHits.leadOf(batch.scores()[i], (int) leads[i]);
-      }
-    };
+  boolean isHopeful() {
+    return words.ceiling() >= needed();
   }
 
   @Override
-  public void collect(int[] docs, int count) throws IOException {
-    int kept = score(docs, keepHopeful(docs, count));
-    float[] scores = batch.scores();
-    long[] hashes = batch.numbers();
-    idHashes.longValues(kept, docs, hashes, 0);
-    for (int i = 0; i < kept; i++) {
-      if (top.admits(TopHits.leadOf(scores[i], (int) hashes[i]))) {
-        top.offerScored(
-            scores[i], (int) hashes[i], segment.shard(), segment.view(), segment.ordinal(docs[i]));
+  public int leastCode(ListPostings list) {
+    return words.leastCode(list, needed());
+  }
+
+  @Override
+  public void thin(long[] window, int base) {
+    float needed = needed();
+    if (needed > 0) {
+      float[] bounds = batch.bounds();
+      words.boundBlocks(base, bounds);
+      for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
+        window[i] &= ~(Float.floatToRawIntBits(bounds[i] - needed) >> (Integer.SIZE - 1));
       }
     }
   }
 
-  /** Keeps the docs that the highest boost could still carry in, each with its bound. */
-  private int keepHopeful(int[] docs, int count) {
+  @Override
+  public int keepHopeful(int[] docs, int count) {
     float[] bounds = batch.bounds();
-    words.bound(docs, count, bounds);
-    float needed = leastUseful(top, boostCeiling);
+    Arrays.fill(bounds, 0, count, 0);
+    words.addBounds(docs, count, bounds);
+    float needed = needed();
     int kept = 0;
     for (int i = 0; i < count; i++) {
+      float bound = bounds[i];
       docs[kept] = docs[i];
-      bounds[kept] = bounds[i];
-      kept += bounds[i] >= needed ? 1 : 0;
+      bounds[kept] = bound;
+      kept += ~Float.floatToRawIntBits(bound - needed) >>> (Integer.SIZE - 1);
     }
     return kept;
   }
 
-  /** Keeps the docs that score at least as high as the last hit, each with its score. */
-  private int score(int[] docs, int count) throws IOException {
-    float[] scores = batch.scores();
-    boosts.read(docs, count, scores);
-    int kept = 0;
+  @Override
+  public void collect(int[] docs, int matches) {
+    int count = keepHopeful(docs, matches);
+    float[] factors = batch.scores();
+    segment.ordinals(docs, count, batch.ordinals());
+    boosts.read(segment.view(), batch.ordinals(), count, factors);
+    float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
-      float needed = leastUseful(top, scores[i]);
-      if (batch.bounds()[i] >= needed) {
-        scores[kept] = words.of(docs[i], needed) * scores[i];
-        docs[kept] = docs[i];
-        kept += scores[kept] >= top.worstScore() ? 1 : 0;
+      float bound = (batch.bounds()[i] + head) * factors[i];
+      if (bound >= bar) {
+        contenders.add(new Contenders.Contender(this, docs[i], factors[i], bound));
       }
     }
-    return kept;
+    contenders.settleIfEnough();
+  }
+
+  void score(int doc, float boost, TopHits top) {
+    double whole = words.wholeFieldScore(doc);
+    if (whole > 0 == takesWholeFields) {
+      float score = (float) (words.score(doc) + whole) * boost;
+      if (score >= top.worstScore()) {
+        int ordinal = segment.ordinal(doc);
+        int hash = (int) segment.view().hashes().get(ordinal);
+        top.offerScored(score, hash, segment.shard(), segment.view(), ordinal);
+      }
+    }
   }
 }

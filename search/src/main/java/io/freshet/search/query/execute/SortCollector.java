@@ -1,17 +1,14 @@
 package io.freshet.search.query.execute;
 
-import static com.google.common.base.Verify.verify;
-
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.KeywordReader;
+import io.freshet.search.index.Numbers;
 import io.freshet.search.query.wire.SortKey;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.index.NumericDocValues;
+import java.util.function.IntToDoubleFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,48 +26,37 @@ final class SortCollector implements MatchCollector {
   /** One sort key's values in this segment. */
   private interface Column {
     /** Moves to a doc, and says whether it has a value. */
-    boolean advance(int doc) throws IOException;
+    boolean advance(int doc);
 
     /** The start of the value, as an unsigned long that rises with the rank. */
-    long lead() throws IOException;
+    long lead();
 
-    default byte[] key() throws IOException {
+    default byte[] key() {
       return Longs.toByteArray(lead());
     }
 
-    /** For each doc, its lead or a lower one. By those of the first key, most docs lose in bulk. */
-    void leads(int[] docs, int count, long[] into) throws IOException;
+    /** For each item, its lead or a lower one. By those of the first key, most lose in bulk. */
+    void leads(int[] ordinals, int count, long[] into);
   }
 
   private final Segment segment;
   private final TopHits top;
   private final Column[] columns;
-  private final Boosts.Factors factors;
-  private final NumericDocValues hashes;
   private final ByteArrayOutputStream key = new ByteArrayOutputStream();
-
-  private final WordScores words;
-
+  private final IntToDoubleFunction scores;
   private final Batch batch;
-  private final long[] leads = new long[BATCH];
-
   private int scoredDoc = -1;
   private float score;
 
+  /**
+   * @param scores by doc
+   */
   SortCollector(
-      Segment segment,
-      TopHits top,
-      List<SortKey> sort,
-      WordScores words,
-      Boosts boosts,
-      Batch batch)
-      throws IOException {
+      Segment segment, TopHits top, List<SortKey> sort, IntToDoubleFunction scores, Batch batch) {
     this.batch = batch;
-    this.words = words;
+    this.scores = scores;
     this.segment = segment;
     this.top = top;
-    this.factors = boosts.in(segment);
-    this.hashes = segment.numbers(IndexFields.ID_HASH);
     this.columns = new Column[sort.size()];
     for (int i = 0; i < columns.length; i++) {
       SortKey by = sort.get(i);
@@ -78,13 +64,11 @@ final class SortCollector implements MatchCollector {
       columns[i] =
           switch (by.getKind()) {
             case SCORE -> new Scores(flip);
-            case NUMBER ->
-                new Numbers(
-                    segment.numbers(Segment.name(by.getField())),
-                    segment.numbers(Segment.name(by.getField())),
-                    flip);
+            case NUMBER -> new Values(segment.view().numbers(Segment.ref(by.getField())), flip);
             case KEYWORD ->
-                new Keywords(segment.keywords(by.getField()), by.getDescending() ? -1 : 0);
+                new Keywords(
+                    segment.view().keywords(Segment.ref(by.getField())),
+                    by.getDescending() ? -1 : 0);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("a sort key of a newer release");
           };
@@ -92,14 +76,16 @@ final class SortCollector implements MatchCollector {
   }
 
   static Browsing.Leads leadsOfNumber(SortKey by) {
-    String field = Segment.name(by.getField());
-    long flip = flip(by);
-    return (view, ordinals, leads) -> {
-      view.numbers(field, ordinals, leads, LAST_LEAD ^ flip);
-      for (int i = 0; i < ordinals.length; i++) {
-        leads[i] ^= flip;
-      }
-    };
+    return (view, ordinals, count, leads) ->
+        readLeads(view.numbers(Segment.ref(by.getField())), flip(by), ordinals, count, leads);
+  }
+
+  private static void readLeads(
+      Numbers values, long flip, int[] ordinals, int count, long[] leads) {
+    values.get(ordinals, count, leads);
+    for (int i = 0; i < count; i++) {
+      leads[i] = values.isValue(ordinals[i], leads[i]) ? leads[i] ^ flip : LAST_LEAD;
+    }
   }
 
   /** Turns a signed long into an unsigned one that rises with the rank. */
@@ -108,8 +94,10 @@ final class SortCollector implements MatchCollector {
   }
 
   @Override
-  public void collect(int[] docs, int count) throws IOException {
-    columns[0].leads(docs, count, leads);
+  public void collect(int[] docs, int count) {
+    long[] leads = batch.numbers();
+    segment.ordinals(docs, count, batch.ordinals());
+    columns[0].leads(batch.ordinals(), count, leads);
     for (int i = 0; i < count; i++) {
       if (top.admits(leads[i])) {
         consider(docs[i]);
@@ -117,7 +105,7 @@ final class SortCollector implements MatchCollector {
     }
   }
 
-  private void consider(int doc) throws IOException {
+  private void consider(int doc) {
     boolean present = columns[0].advance(doc);
     long lead = present ? columns[0].lead() : LAST_LEAD;
     if (top.admits(lead)) {
@@ -125,7 +113,7 @@ final class SortCollector implements MatchCollector {
     }
   }
 
-  private void offer(int doc, long lead, boolean firstPresent) throws IOException {
+  private void offer(int doc, long lead, boolean firstPresent) {
     key.reset();
     for (int i = 0; i < columns.length; i++) {
       if (i == 0 ? firstPresent : columns[i].advance(doc)) {
@@ -135,32 +123,36 @@ final class SortCollector implements MatchCollector {
         key.write(ABSENT);
       }
     }
-    verify(hashes.advanceExact(doc));
-    key.writeBytes(Ints.toByteArray((int) hashes.longValue()));
+    key.writeBytes(Ints.toByteArray((int) segment.view().hashes().get(segment.ordinal(doc))));
     top.offer(
         new TopHits.Candidate(
             lead, key.toByteArray(), score, segment.shard(), segment.view(), segment.ordinal(doc)));
   }
 
-  /** Two readers, since each only moves forward. */
-  private record Numbers(NumericDocValues values, NumericDocValues inBulk, long flip)
-      implements Column {
-    @Override
-    public void leads(int[] docs, int count, long[] into) throws IOException {
-      inBulk.longValues(count, docs, into, LAST_LEAD ^ flip);
-      for (int i = 0; i < count; i++) {
-        into[i] ^= flip;
-      }
+  private final class Values implements Column {
+    private final Numbers values;
+    private final long flip;
+    private long value;
+
+    Values(Numbers values, long flip) {
+      this.values = values;
+      this.flip = flip;
     }
 
     @Override
-    public boolean advance(int doc) throws IOException {
-      return values.advanceExact(doc);
+    public void leads(int[] ordinals, int count, long[] into) {
+      readLeads(values, flip, ordinals, count, into);
     }
 
     @Override
-    public long lead() throws IOException {
-      return values.longValue() ^ flip;
+    public boolean advance(int doc) {
+      value = values.get(segment.ordinal(doc));
+      return values.isValue(segment.ordinal(doc), value);
+    }
+
+    @Override
+    public long lead() {
+      return value ^ flip;
     }
   }
 
@@ -172,16 +164,15 @@ final class SortCollector implements MatchCollector {
     }
 
     @Override
-    public void leads(int[] docs, int count, long[] into) {
+    public void leads(int[] ordinals, int count, long[] into) {
       Arrays.fill(into, 0, count, 0);
     }
 
     @Override
-    public boolean advance(int doc) throws IOException {
+    public boolean advance(int doc) {
       if (doc != scoredDoc) {
         scoredDoc = doc;
-        factors.read(new int[] {doc}, 1, batch.scores());
-        score = words.of(doc, 0) * batch.scores()[0];
+        score = (float) scores.applyAsDouble(doc);
       }
       return true;
     }
@@ -206,10 +197,10 @@ final class SortCollector implements MatchCollector {
     }
 
     @Override
-    public void leads(int[] docs, int count, long[] into) throws IOException {
+    public void leads(int[] ordinals, int count, long[] into) {
       Arrays.fill(into, 0, count, LAST_LEAD);
       if (values != null) {
-        values.read(segment.ordinals(docs, count));
+        values.read(ordinals, count);
         for (int i = 0, index = 0; i < count; i++) {
           for (; index < values.end(i); index++) {
             long own = values.lead(values.number(index)) ^ flip;
@@ -220,11 +211,11 @@ final class SortCollector implements MatchCollector {
     }
 
     @Override
-    public boolean advance(int doc) throws IOException {
+    public boolean advance(int doc) {
       if (values == null) {
         return false;
       }
-      values.read(new int[] {segment.ordinal(doc)});
+      values.read(new int[] {segment.ordinal(doc)}, 1);
       for (int index = 0; index < values.end(0); index++) {
         byte[] encoded = encode(values.value(values.number(index)));
         if (index == 0 || Arrays.compareUnsigned(encoded, first) < 0) {

@@ -1,8 +1,9 @@
 /**
  * Runs a checked query over the views that one node holds.
  *
- * <p>Lucene matches and scores. This package adds what it lacks: one ranking and one pruning
- * threshold for all of a node's shards, an order that is the same on every replica, bounded boosts,
- * and a deadline. Each object serves one query on one worker thread.
+ * <p>Words and filters become sets of docs, which the matcher intersects. All of a node's shards
+ * share one ranking and one pruning threshold. Pruning is exact: the codes in the postings only
+ * bound scores, and a hit's score is worked out from its positions and the statistics that came
+ * with the search. Each object serves one query on one worker thread.
  */
 package io.freshet.search.query.execute;

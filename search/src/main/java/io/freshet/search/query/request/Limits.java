@@ -21,7 +21,7 @@ final class Limits {
   static final int CURSOR_CHARS = 256 << 10;
   static final int TIMEOUT_MILLIS = 60_000;
 
-  /** Terms times fields. With the filter's conditions it stays under Lucene's 1,024 clauses. */
+  /** Terms times fields. */
   static final int TERM_LOOKUPS = 640;
 
   private Limits() {}

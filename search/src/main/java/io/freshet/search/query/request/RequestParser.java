@@ -90,7 +90,7 @@ public final class RequestParser {
     body.optional("boost").map(ranking::boosts).ifPresent(search::addAllBoosts);
     body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);
     body.optional("vector").map(this::vector).ifPresent(search::setVector);
-    body.optional("after").ifPresent(at -> search.setAfter(Cursors.read(at, search.build())));
+    body.optional("after").ifPresent(at -> Cursors.read(at, search));
     refuseWhatVectorsCannotDo(search);
 
     int limit = body.optional("limit").map(at -> at.integer(0, Limits.HITS)).orElse(DEFAULT_LIMIT);

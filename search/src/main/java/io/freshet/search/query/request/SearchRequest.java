@@ -35,6 +35,11 @@ public record SearchRequest(
    */
   public record FacetRequest(NamedField field, int size, List<Object> edges) {}
 
+  public SearchRequest with(Search other) {
+    return new SearchRequest(
+        configuration, other, fetch, offset, limit, facets, waitFor, timeout, partial);
+  }
+
   /** Whether a ranking by words and one by a vector are fused. */
   public boolean isHybrid() {
     return search.hasVector() && search.getWords().getWantedCount() > 0;

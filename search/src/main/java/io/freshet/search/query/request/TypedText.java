@@ -13,6 +13,8 @@ final class TypedText {
   private final String text;
   private final List<String> languages = new ArrayList<>();
 
+  private final List<String> plainWords = new ArrayList<>();
+
   /** Without the single characters of unspaced scripts, wherever a pair implies them. */
   private final List<Token> words = new ArrayList<>();
 
@@ -27,6 +29,9 @@ final class TypedText {
       }
     }
     for (Token token : Token.allOf(text)) {
+      if (token.kind() == TermKind.WORD) {
+        plainWords.add(token.term());
+      }
       if (token.kind() == TermKind.BARE || token.kind() == TermKind.JOINED) {
         variants.add(token);
       } else if (words.isEmpty() || !words.getLast().covers(token)) {
@@ -36,6 +41,11 @@ final class TypedText {
         words.add(token);
       }
     }
+  }
+
+  /** One for each position. */
+  List<String> plainWords() {
+    return plainWords;
   }
 
   int size() {

@@ -1,11 +1,15 @@
 package io.freshet.search.query.request;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Language;
 import io.freshet.model.config.Names;
+import io.freshet.search.index.IndexFields;
+import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
@@ -13,10 +17,8 @@ import io.freshet.search.query.wire.WordsOrBuilder;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Reads the words of a search. A pair of double quotes makes a phrase; no other character is an
@@ -39,7 +41,7 @@ final class WordsParser {
     words.setAny(body.optional("match").map(WordsParser::matchesAny).orElse(false));
     boolean prefix = body.flag("prefix");
     boolean typos = body.flag("typos");
-    body.optional("q").ifPresent(q -> words.addAllWanted(wanted(q, words, prefix, typos)));
+    body.optional("q").ifPresent(q -> addWanted(q, words, prefix, typos));
     body.optional("without").ifPresent(without -> words.addAllUnwanted(unwanted(without, words)));
     int lookups =
         words.getFieldsCount()
@@ -109,14 +111,11 @@ final class WordsParser {
     return NamedField.indexed(configuration, name, EnumSet.of(FieldType.TEXT), at);
   }
 
-  /**
-   * A word and its stem each earn half the weight, so that a language makes no field count more.
-   */
   static TextField textField(NamedField field, float weight) {
     Language language = field.spec().language();
     return TextField.newBuilder()
         .setField(field.id())
-        .setWeight(language == null ? weight : weight / 2)
+        .setWeight(IndexFields.wordWeight(field.spec(), weight))
         .setLanguage(language == null ? "" : language.name())
         .setPhrases(field.spec().phrases())
         .build();
@@ -165,9 +164,11 @@ final class WordsParser {
     return stretches;
   }
 
-  private static Set<Clause> wanted(Input q, WordsOrBuilder words, boolean prefix, boolean typos) {
-    Set<Clause> clauses = new LinkedHashSet<>();
+  private static void addWanted(Input q, Words.Builder words, boolean prefix, boolean typos) {
+    Multiset<Clause> clauses = LinkedHashMultiset.create();
+    List<String> typed = new ArrayList<>();
     for (Stretch stretch : stretches(q, words)) {
+      typed.addAll(stretch.text().plainWords());
       if (stretch.quoted()) {
         clauses.add(stretch.text().phrase());
       } else {
@@ -177,10 +178,15 @@ final class WordsParser {
         }
       }
     }
-    if (clauses.stream().filter(clause -> clause.getTypos() > 0).count() > Limits.LOOSE_WORDS) {
+    if (clauses.elementSet().stream().filter(clause -> clause.getTypos() > 0).count()
+        > Limits.LOOSE_WORDS) {
       throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");
     }
-    return clauses;
+    clauses.forEachEntry(
+        (clause, times) -> words.addWanted(clause.toBuilder().setRepeats(times - 1)));
+    for (int i = 0; i < typed.size() && typed.size() <= WholeFields.MOST_WORDS; i++) {
+      words.getWholeBuilder().addTerms(typed.get(i)).addPositions(i);
+    }
   }
 
   /** A word with a digit is a number or a code, in which a different character is no typo. */

@@ -58,7 +58,7 @@ public final class ReplicaChooser {
   }
 
   /** A number that differs from gateway to gateway, and never changes. */
-  int seat() {
+  public int seat() {
     return environment.self().address().hashCode();
   }
 

@@ -4,7 +4,7 @@ import io.freshet.runtime.UnavailableException;
 
 /** No replica of some shard answered at this cut. A newer cut or map may help. */
 public final class ShardsUnansweredException extends UnavailableException {
-  ShardsUnansweredException(String message) {
+  public ShardsUnansweredException(String message) {
     super(message);
   }
 }

@@ -20,24 +20,18 @@ class ColumnsTest {
   private final Column column = columns.column("a");
 
   @Test
-  void changesBetweenSnapshotsAreAllListedOrUnknown() {
+  void changesAreListedOnceTheyAreWanted() {
     columns.addItem();
     columns.addItem();
-    column.keepChanges();
-    Snapshot first = columns.snapshot();
-    int listed = 0;
-    for (int changes = 1; changes <= 10_000; changes++) {
-      column.set(changes % 2, changes);
-      if (changes % 64 <= 1) {
-        int[] changed = column.changedBetween(first, columns.snapshot());
-        if (changed != null) {
-          assertThat(changed)
-              .isEqualTo(IntStream.rangeClosed(1, changes).map(n -> n % 2).toArray());
-          listed = changes;
-        }
-      }
+    column.set(0, -1);
+    column.noteChanges(true);
+    for (int changes : new int[] {10_000, 0, 3}) {
+      IntStream.rangeClosed(1, changes).forEach(n -> column.set(n % 2, n));
+      IntStream.Builder changed = IntStream.builder();
+      column.takeChanges(changed);
+      assertThat(changed.build().toArray())
+          .isEqualTo(IntStream.rangeClosed(1, changes).map(n -> n % 2).toArray());
     }
-    assertThat(listed).isBetween(1000, 9000);
   }
 
   @Test
@@ -130,7 +124,7 @@ class ColumnsTest {
             reader.submit(() -> {
               long[] values = new long[items];
               for (int pass = 0; pass < 5; pass++) {
-                column.at(snapshot).get(ordinals, values, 0);
+                column.at(snapshot).get(ordinals, values.length, values);
                 assertThat(values).containsOnly(expected);
                 assertThat(column.at(snapshot).get(pass)).isEqualTo(expected);
               }

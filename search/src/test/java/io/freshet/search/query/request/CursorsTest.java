@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
+import io.freshet.search.query.statistics.WordTable;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.WordCounts;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -44,14 +46,20 @@ class CursorsTest {
   }
 
   @Test
-  void aCursorOfTheFirstReleaseIsAccepted() throws IOException {
-    ObjectNode request = json("{'q':'rye'}");
+  void aCursorOfAnEarlierReleaseIsAcceptedUnlessItsScoresHaveChanged() throws IOException {
+    assertThat(parse(withEarlierCursor("{'sort':['catalog.rank']}"), PLAIN).hasAfter()).isTrue();
+    ObjectNode scored = withEarlierCursor("{'q':'rye'}");
+    assertThatThrownBy(() -> parse(scored, PLAIN)).hasMessageContaining("from this release");
+  }
+
+  private static ObjectNode withEarlierCursor(String text) throws IOException {
+    ObjectNode request = json(text);
     PageCursor earlier =
         PageCursor.parseFrom(Base64.getUrlDecoder().decode(cursor(request))).toBuilder()
-            .clearOrderHash()
+            .setFormat(1)
+            .clearStatistics()
             .build();
-    request.put("after", Base64.getUrlEncoder().encodeToString(earlier.toByteArray()));
-    assertThat(parse(request, PLAIN).getAfter()).isEqualTo(earlier);
+    return request.put("after", Base64.getUrlEncoder().encodeToString(earlier.toByteArray()));
   }
 
   private static void follow(String text, String laterFields) {
@@ -62,7 +70,8 @@ class CursorsTest {
 
   private static String cursor(ObjectNode request) {
     RankedItem last = RankedItem.newBuilder().setId(ByteString.copyFromUtf8("last")).build();
-    return Cursors.write(parse(request, PLAIN), last, List.of());
+    return Cursors.write(
+        new WordTable(WordCounts.getDefaultInstance()).applyTo(parse(request, PLAIN)), last);
   }
 
   private static Search parse(ObjectNode request, String fields) {

@@ -1,0 +1,62 @@
+package io.freshet.search.index.docs;
+
+import com.google.common.collect.Lists;
+import java.util.Comparator;
+import java.util.List;
+
+/** A union. */
+final class AnyOf extends DocSet {
+  private final List<DocSet> sets;
+
+  AnyOf(List<DocSet> sets) {
+    this.sets = sets;
+    sets.sort(Comparator.comparingLong(set -> set.isListed() ? -set.size() : 1));
+  }
+
+  @Override
+  public long size() {
+    long size = 0;
+    for (DocSet set : sets) {
+      size += set.size();
+    }
+    return Math.min(size, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public boolean contains(int doc) {
+    for (int i = 0; i < sets.size(); i++) {
+      if (sets.get(i).contains(doc)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean addTo(long[] window, int base) {
+    boolean added = false;
+    for (int i = 0; i < sets.size(); i++) {
+      added |= sets.get(i).addTo(window, base);
+    }
+    return added;
+  }
+
+  @Override
+  public boolean isListed() {
+    return sets.getLast().isListed();
+  }
+
+  @Override
+  public DocSet superset() {
+    return isListed() ? this : DocSets.any(Lists.transform(sets, DocSet::superset));
+  }
+
+  @Override
+  public long walkCost() {
+    long cost = 0;
+    for (DocSet set : sets) {
+      cost += set.walkCost();
+    }
+    return cost / sets.size();
+  }
+}

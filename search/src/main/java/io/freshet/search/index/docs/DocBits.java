@@ -1,0 +1,155 @@
+package io.freshet.search.index.docs;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bit for each doc, which never changes, for any thread. It lies in pages of one window each, and
+ * shares with its earlier states all the pages that have not changed.
+ */
+@SuppressWarnings("ReferenceEquality")
+public final class DocBits extends DocSet {
+  private static final long[] EMPTY = new long[WINDOW_LONGS];
+
+  private final long[][] pages;
+  private final int size;
+
+  private DocBits(long[][] pages, int size) {
+    this.pages = pages;
+    this.size = size;
+  }
+
+  /** It is exact. */
+  @Override
+  public long size() {
+    return size;
+  }
+
+  private static long[] page(long[][] pages, int doc) {
+    return doc >>> WINDOW_BITS < pages.length ? pages[doc >>> WINDOW_BITS] : EMPTY;
+  }
+
+  private static long word(long[][] pages, int doc) {
+    return page(pages, doc)[(doc >>> 6) & (WINDOW_LONGS - 1)];
+  }
+
+  /** The 64 bits among which this doc's is. */
+  public long word(int doc) {
+    return word(pages, doc);
+  }
+
+  @Override
+  public boolean contains(int doc) {
+    return (word(pages, doc) >>> doc & 1) != 0;
+  }
+
+  @Override
+  public int retain(int[] docs, int from, int to) {
+    int kept = from;
+    for (int i = from; i < to; i++) {
+      int doc = docs[i];
+      docs[kept] = doc;
+      kept += (int) (word(pages, doc) >>> doc) & 1;
+    }
+    return kept;
+  }
+
+  @Override
+  public boolean addTo(long[] window, int base) {
+    long[] page = page(pages, base);
+    if (page != EMPTY) {
+      or(window, page);
+    }
+    return page != EMPTY;
+  }
+
+  @Override
+  public boolean keepIn(long[] window, int base, long[] scratch) {
+    long[] page = page(pages, base);
+    and(window, page);
+    return page != EMPTY;
+  }
+
+  /** In rising order. */
+  public void forEach(IntConsumer each) {
+    for (int base = 0; base < pages.length << WINDOW_BITS; base += Long.SIZE) {
+      for (long word = word(base); word != 0; word &= word - 1) {
+        each.accept(base + Long.numberOfTrailingZeros(word));
+      }
+    }
+  }
+
+  public Builder toBuilder() {
+    Builder builder = new Builder();
+    builder.pages = pages.clone();
+    builder.isOwn = new boolean[pages.length];
+    builder.size = size;
+    builder.frozen = this;
+    return builder;
+  }
+
+  /** Bits that one thread changes. */
+  public static final class Builder {
+    private long[][] pages = {};
+
+    /** By page, whether no frozen state has it. */
+    private boolean[] isOwn = {};
+
+    private int size;
+    private @Nullable DocBits frozen;
+
+    public int size() {
+      return size;
+    }
+
+    public boolean get(int doc) {
+      return (word(pages, doc) >>> doc & 1) != 0;
+    }
+
+    public void set(int doc, boolean value) {
+      long word = word(pages, doc);
+      setWord(doc, (word & ~(1L << doc)) | (value ? 1L : 0L) << doc);
+    }
+
+    /** Sets the docs from {@code first} on whose bits these are, the lowest first. */
+    public void add(int first, long bits) {
+      setWord(first, word(pages, first) | bits << first);
+      if (first % Long.SIZE != 0) {
+        setWord(first + Long.SIZE, word(pages, first + Long.SIZE) | bits >>> -first);
+      }
+    }
+
+    /** Replaces the 64 bits among which this doc's is. */
+    public void setWord(int doc, long bits) {
+      long old = word(pages, doc);
+      if (old != bits) {
+        ownPage(doc >>> WINDOW_BITS)[(doc >>> 6) & (WINDOW_LONGS - 1)] = bits;
+        size += Long.bitCount(bits) - Long.bitCount(old);
+      }
+    }
+
+    private long[] ownPage(int number) {
+      if (number >= pages.length) {
+        int known = pages.length;
+        pages = Arrays.copyOf(pages, number + 1);
+        isOwn = Arrays.copyOf(isOwn, number + 1);
+        Arrays.fill(pages, known, pages.length, EMPTY);
+      }
+      if (!isOwn[number]) {
+        pages[number] = pages[number].clone();
+        isOwn[number] = true;
+        frozen = null;
+      }
+      return pages[number];
+    }
+
+    public DocBits freeze() {
+      if (frozen == null) {
+        frozen = new DocBits(pages.clone(), size);
+        Arrays.fill(isOwn, false);
+      }
+      return frozen;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.freshet.search.index.docs;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Combines sets. An empty or a whole part is folded away. What it makes is for one thread. */
+@SuppressWarnings("ReferenceEquality")
+public final class DocSets {
+  public static final DocSet NONE = new DocBits.Builder().freeze();
+  public static final DocSet EVERY = new NoneOf(NONE);
+
+  private DocSets() {}
+
+  public static DocSet passing(IntPredicate test) {
+    return new Passing(test);
+  }
+
+  public static DocSet all(List<? extends DocSet> sets) {
+    List<DocSet> parts = new ArrayList<>();
+    for (DocSet set : sets) {
+      if (set == NONE) {
+        return NONE;
+      }
+      if (set != EVERY) {
+        parts.addAll(set.parts());
+      }
+    }
+    return parts.isEmpty() ? EVERY : parts.size() == 1 ? parts.getFirst() : new AllOf(parts);
+  }
+
+  public static DocSet any(List<? extends DocSet> sets) {
+    List<DocSet> some = new ArrayList<>();
+    for (DocSet set : sets) {
+      if (set == EVERY) {
+        return EVERY;
+      }
+      if (set != NONE) {
+        some.add(set);
+      }
+    }
+    return some.isEmpty() ? NONE : some.size() == 1 ? some.getFirst() : new AnyOf(some);
+  }
+
+  public static DocSet not(DocSet set) {
+    return set == NONE ? EVERY : set == EVERY ? NONE : new NoneOf(set);
+  }
+}

@@ -1,0 +1,152 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.DiskSegment.INT;
+import static io.freshet.search.index.terms.DiskSegment.LONG;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.apache.lucene.store.IndexOutput;
+
+/**
+ * A common term's postings in a file. For each 64 docs it has their bits, how many docs come before
+ * them and their highest code, as three arrays. Then come the docs' codes.
+ */
+final class BitPostings extends Postings {
+  private static final int MOST_DOCS_PER_POSTING = 32;
+
+  private final MemorySegment file;
+  private final int blocks;
+  private final long bits;
+  private final long ranks;
+  private final long highest;
+  private final long codes;
+
+  BitPostings(
+      MemorySegment file, long offset, int maxDoc, int count, int ceiling, NumberLists gaps) {
+    super(count, ceiling, gaps);
+    this.file = file;
+    blocks = Math.ceilDiv(maxDoc, Long.SIZE);
+    bits = offset;
+    ranks = bits + (long) Long.BYTES * blocks;
+    highest = ranks + (long) Integer.BYTES * blocks;
+    codes = highest + blocks;
+  }
+
+  static boolean suits(int count, int maxDoc) {
+    return count >= Long.SIZE && count > maxDoc / MOST_DOCS_PER_POSTING;
+  }
+
+  static void write(int[] entries, int count, int maxDoc, IndexOutput out) throws IOException {
+    long[] words = new long[Math.ceilDiv(maxDoc, Long.SIZE)];
+    byte[] highest = new byte[words.length];
+    byte[] codes = new byte[count];
+    for (int i = 0; i < count; i++) {
+      int doc = entries[i] >>> CODE_BITS;
+      words[doc >>> 6] |= 1L << doc;
+      highest[doc >>> 6] = (byte) Math.max(highest[doc >>> 6] & CODE_MASK, entries[i] & CODE_MASK);
+      codes[i] = (byte) entries[i];
+    }
+    for (long word : words) {
+      out.writeLong(word);
+    }
+    int before = 0;
+    for (long word : words) {
+      out.writeInt(before);
+      before += Long.bitCount(word);
+    }
+    out.writeBytes(highest, highest.length);
+    out.writeBytes(codes, count);
+  }
+
+  private long word(int doc) {
+    return file.get(LONG, bits + (long) Long.BYTES * (doc >>> 6));
+  }
+
+  private int rank(int doc, long word) {
+    return file.get(INT, ranks + (long) Integer.BYTES * (doc >>> 6))
+        + Long.bitCount(word & ((1L << doc) - 1));
+  }
+
+  private int code(int index) {
+    return file.get(JAVA_BYTE, codes + index) & CODE_MASK;
+  }
+
+  @Override
+  int indexOf(int doc) {
+    long word = word(doc);
+    return (word >>> doc & 1) == 0 ? -1 : rank(doc, word);
+  }
+
+  @Override
+  public boolean contains(int doc) {
+    return (word(doc) >>> doc & 1) != 0;
+  }
+
+  @Override
+  public int retain(int[] docs, int from, int to) {
+    int kept = from;
+    for (int i = from; i < to; i++) {
+      int doc = docs[i];
+      docs[kept] = doc;
+      kept += (int) (word(doc) >>> doc) & 1;
+    }
+    return kept;
+  }
+
+  @Override
+  int read(int first, int previousDoc, int[] entries) {
+    int wanted = Math.min(entries.length, count - first);
+    int base = (previousDoc + 1) & -Long.SIZE;
+    long word = word(base) & (-1L << (previousDoc + 1));
+    for (int i = 0; i < wanted; i++) {
+      while (word == 0) {
+        base += Long.SIZE;
+        word = word(base);
+      }
+      entries[i] = (base + Long.numberOfTrailingZeros(word)) << CODE_BITS | code(first + i);
+      word &= word - 1;
+    }
+    return wanted;
+  }
+
+  private int blocksFrom(int base) {
+    return Math.min(WINDOW_LONGS, blocks - (base >>> 6));
+  }
+
+  @Override
+  public boolean addTo(long[] window, int base) {
+    for (int i = 0, length = blocksFrom(base); i < length; i++) {
+      window[i] |= word(base + Long.SIZE * i);
+    }
+    return true;
+  }
+
+  @Override
+  public boolean keepIn(long[] window, int base, long[] scratch) {
+    int length = blocksFrom(base);
+    MemorySegment.copy(file, LONG, bits + base / Byte.SIZE, scratch, 0, length);
+    Arrays.fill(scratch, length, WINDOW_LONGS, 0);
+    and(window, scratch);
+    return true;
+  }
+
+  @Override
+  public void addBounds(int[] docs, int length, float scale, float[] bounds) {
+    for (int i = 0; i < length; i++) {
+      int doc = docs[i];
+      long word = word(doc);
+      // A doc that it lacks reads its neighbour's code, which saves a branch.
+      bounds[i] += scale * (code(rank(doc, word)) & -((int) (word >>> doc) & 1));
+    }
+  }
+
+  @Override
+  public void addBlockBounds(int base, float scale, float[] bounds) {
+    long first = highest + (base >>> 6);
+    for (int i = 0, length = blocksFrom(base); i < length; i++) {
+      bounds[i] += scale * (file.get(JAVA_BYTE, first + i) & CODE_MASK);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.freshet.search.index.terms;
+
+/** Posts keywords, which have neither positions nor weights. */
+final class KeywordIntake extends Intake {
+  KeywordIntake(Lexicon lexicon) {
+    super(lexicon, new PostingPool(/* positions= */ false, 0));
+  }
+
+  void add(int doc, byte[] keyword) {
+    if (waiting.add(keyword, 0, keyword.length, doc)) {
+      finish();
+    }
+  }
+
+  @Override
+  NumberLists finish() {
+    lexicon.ids.findMost(waiting, answers);
+    for (int i = 0; i < waiting.count; i++) {
+      if (answers[i] == KeyTable.ABSENT) {
+        answers[i] = lexicon.idOf(waiting.keys, waiting.starts[i], waiting.hashes[i]);
+      }
+    }
+    postings.prepare(answers, waiting.count, lexicon.size());
+    for (int i = 0; i < waiting.count; i++) {
+      postings.addKeyword(answers[i], waiting.tags[i]);
+    }
+    waiting.clear();
+    return NumberLists.NONE;
+  }
+}

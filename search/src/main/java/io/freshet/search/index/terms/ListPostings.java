@@ -1,0 +1,123 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.DiskSegment.INT;
+
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/** Postings as a list of entries, in a file or on the heap. */
+public final class ListPostings extends Postings {
+  private final @Nullable MemorySegment file;
+  private final long offset;
+  private final PostingList heap;
+
+  /** Where the last search ended. It is only a hint, so threads may race for it. */
+  private int hint;
+
+  ListPostings(MemorySegment file, long offset, int count, int ceiling, NumberLists gaps) {
+    super(count, ceiling, gaps);
+    this.file = file;
+    this.offset = offset;
+    this.heap = PostingList.EMPTY;
+  }
+
+  ListPostings(PostingList heap, int count, int ceiling, NumberLists gaps) {
+    super(count, ceiling, gaps);
+    this.file = null;
+    this.offset = 0;
+    this.heap = heap;
+  }
+
+  private int entry(int index) {
+    return file != null ? file.get(INT, offset + (long) Integer.BYTES * index) : heap.entry(index);
+  }
+
+  /** The first index from {@code from} on whose doc is not below this one, or the count. */
+  private int seek(int doc, int from) {
+    long target = (long) doc << CODE_BITS;
+    int low = from;
+    int step = 1;
+    while (low + step <= count && entry(low + step - 1) < target) {
+      low += step;
+      step *= 2;
+    }
+    for (int length = Math.min(count, low + step - 1) - low; length > 0; length >>>= 1) {
+      low += entry(low + (length >>> 1)) < target ? length - (length >>> 1) : 0;
+    }
+    return low;
+  }
+
+  int seek(int doc) {
+    int from = hint;
+    int index = seek(doc, from > 0 && entry(from - 1) >>> CODE_BITS >= doc ? 0 : from);
+    hint = index;
+    return index;
+  }
+
+  @Override
+  int indexOf(int doc) {
+    int index = seek(doc);
+    return index < count && entry(index) >>> CODE_BITS == doc ? index : -1;
+  }
+
+  @Override
+  int read(int first, int previousDoc, int[] entries) {
+    int read = Math.min(entries.length, count - first);
+    for (int i = 0; i < read; i++) {
+      entries[i] = entry(first + i);
+    }
+    return read;
+  }
+
+  /**
+   * Appends the docs of the entries in [first, end) that have at least a code, and returns where
+   * they end.
+   */
+  public int appendDocs(int first, int end, int leastCode, int[] docs, int at) {
+    int next = at;
+    for (int index = first; index < end; index++) {
+      int entry = entry(index);
+      docs[next] = entry >>> CODE_BITS;
+      next += (leastCode - 1 - (entry & CODE_MASK)) >>> (Integer.SIZE - 1);
+    }
+    return next;
+  }
+
+  @Override
+  public boolean addTo(long[] window, int base) {
+    int first = seek(base);
+    int end = seek(base + WINDOW, first);
+    for (int index = first; index < end; index++) {
+      int doc = entry(index) >>> CODE_BITS;
+      window[(doc - base) >>> 6] |= 1L << doc;
+    }
+    return end > first;
+  }
+
+  @Override
+  public void addBounds(int[] docs, int length, float scale, float[] bounds) {
+    for (int i = 0; i < length; i++) {
+      int index = indexOf(docs[i]);
+      bounds[i] += index < 0 ? 0 : scale * (entry(index) & CODE_MASK);
+    }
+  }
+
+  @Override
+  public void addBlockBounds(int base, float scale, float[] bounds) {
+    int first = seek(base);
+    int end = seek(base + WINDOW, first);
+    for (int index = first, block = -1, highest = 0; index < end; index++) {
+      int entry = entry(index);
+      int own = ((entry >>> CODE_BITS) - base) >>> 6;
+      int before = own == block ? highest : 0;
+      highest = Math.max(before, entry & CODE_MASK);
+      bounds[own] += scale * (highest - before);
+      block = own;
+    }
+  }
+
+  @Override
+  public long walkCost() {
+    return count;
+  }
+}

@@ -1,0 +1,82 @@
+package io.freshet.search.index.terms;
+
+import java.util.function.IntConsumer;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/** One term's docs in a segment or an overlay, with its positions in each. */
+public abstract class Postings extends WeightedDocs {
+  /** An <em>entry</em> is a doc followed by its code. It is never negative. */
+  static final int CODE_BITS = 8;
+
+  static final int CODE_MASK = (1 << CODE_BITS) - 1;
+  static final int MAX_DOCS = 1 << (Integer.SIZE - 1 - CODE_BITS);
+
+  final int count;
+  final NumberLists gaps;
+  private final int ceiling;
+
+  Postings(int count, int ceiling, NumberLists gaps) {
+    this.count = count;
+    this.ceiling = ceiling;
+    this.gaps = gaps;
+  }
+
+  /** It is exact. */
+  @Override
+  public final long size() {
+    return count;
+  }
+
+  @Override
+  public final int ceiling() {
+    return ceiling;
+  }
+
+  /** How many of its docs are lower than this one, or -1 if it lacks the doc. */
+  abstract int indexOf(int doc);
+
+  /**
+   * Reads entries from an index on, and returns how many.
+   *
+   * @param previousDoc that of the entry before, or -1
+   */
+  abstract int read(int first, int previousDoc, int[] entries);
+
+  @Override
+  public boolean contains(int doc) {
+    return indexOf(doc) >= 0;
+  }
+
+  /** Reads the term's positions in a doc, in rising order, and says whether there are any. */
+  public final boolean positions(int doc, IntsRefBuilder into) {
+    int index = indexOf(doc);
+    if (index >= 0) {
+      positionsAt(index, into);
+    }
+    return index >= 0;
+  }
+
+  final void positionsAt(int index, IntsRefBuilder into) {
+    gaps.read(index, into);
+    int[] positions = into.ints();
+    for (int i = 1; i < into.length(); i++) {
+      positions[i] += positions[i - 1];
+    }
+  }
+
+  public final void forEachDoc(IntConsumer each) {
+    forEachEntry(entry -> each.accept(entry >>> CODE_BITS));
+  }
+
+  final void forEachEntry(IntConsumer each) {
+    int[] entries = new int[Math.min(count, 256)];
+    for (int first = 0, previous = -1; first < count; ) {
+      int read = read(first, previous, entries);
+      for (int i = 0; i < read; i++) {
+        each.accept(entries[i]);
+      }
+      first += read;
+      previous = entries[read - 1] >>> CODE_BITS;
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.Postings.CODE_BITS;
+import static io.freshet.search.index.terms.Postings.CODE_MASK;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the docs that count in some segments, in their order, as one {@link DiskSegment}. */
+final class SegmentWriter {
+  private static final int BATCH = 1024;
+
+  private final List<Source> sources = new ArrayList<>();
+  private final boolean isText;
+  private final Yardstick yardstick;
+  private final IndexOutput out;
+  private final ListsWriter positions;
+  private final int[] batch = new int[BATCH];
+  private final int[] newDocsOfBatch = new int[BATCH];
+  private final LongsRef samples = new LongsRef();
+  private int maxDoc;
+  private int termCount;
+
+  // The entries of the term that is being written.
+  private int[] entries = {};
+  private int count;
+
+  private final class Source {
+    final SegmentView segment;
+    final TermCursor terms;
+
+    /** By doc, its doc in the result, or -1. */
+    final int[] newDocs;
+
+    /** Null if its codes can be copied. */
+    final @Nullable Layout reweighed;
+
+    @Nullable BytesRef term;
+
+    Source(SegmentView segment) {
+      this.segment = segment;
+      newDocs = new int[segment.maxDoc()];
+      Arrays.fill(newDocs, -1);
+      segment.docs().forEach(doc -> newDocs[doc] = maxDoc++);
+      Dictionary dictionary = segment.dictionary();
+      reweighed = dictionary.yardstick().equals(yardstick) ? null : new Layout(dictionary);
+      terms = dictionary.terms();
+      term = terms.next();
+    }
+  }
+
+  private SegmentWriter(
+      List<SegmentView> kept, boolean isText, Yardstick yardstick, IndexOutput out) {
+    this.isText = isText;
+    this.yardstick = yardstick;
+    this.out = out;
+    positions = new ListsWriter(out, StoredLists.POSITIONS_SKIP_BITS);
+    kept.forEach(segment -> sources.add(new Source(segment)));
+  }
+
+  static DiskSegment write(Path path, List<SegmentView> kept, boolean isText, Yardstick yardstick)
+      throws IOException {
+    String name = path.getFileName().toString();
+    try (Directory folder =
+        new MMapDirectory(requireNonNull(path.getParent()), NoLockFactory.INSTANCE)) {
+      try (IndexOutput out = folder.createOutput(name, IOContext.DEFAULT)) {
+        new SegmentWriter(kept, isText, yardstick, out).write(folder, name + ".terms");
+      }
+      folder.sync(List.of(name));
+      folder.syncMetaData();
+    }
+    return DiskSegment.open(path, /* check= */ false);
+  }
+
+  /** The terms wait in a file of their own, since there may be more than the heap holds. */
+  private void write(Directory folder, String scratch) throws IOException {
+    CodecUtil.writeHeader(out, DiskSegment.FORMAT, DiskSegment.VERSION);
+    try (IndexOutput terms = folder.createOutput(scratch, IOContext.DEFAULT)) {
+      for (BytesRef term = lowestTerm(); term != null; term = lowestTerm()) {
+        writeTerm(BytesRef.deepCopyOf(term), terms);
+      }
+    }
+    if (isText) {
+      writeLayouts();
+    }
+    long termsAt = out.getFilePointer();
+    TermTable table = TermTable.of(termCount, ThreadLocalRandom.current().nextLong());
+    long samplesAt;
+    long tableAt;
+    try (IndexInput terms = folder.openInput(scratch, IOContext.READONCE)) {
+      out.copyBytes(terms, terms.length());
+      samplesAt = out.getFilePointer();
+      for (int i = 0; i < samples.length; i++) {
+        out.writeLong(samples.longs[i]);
+      }
+      tableAt = out.getFilePointer();
+      table.write(terms, out);
+    }
+    folder.deleteFile(scratch);
+    long summaryAt = out.getFilePointer();
+    out.writeByte((byte) (isText ? 1 : 0));
+    out.writeVInt(maxDoc);
+    out.writeVInt(termCount);
+    out.writeVLong(termsAt);
+    out.writeVLong(samplesAt);
+    out.writeVLong(tableAt);
+    out.writeLong(table.seed());
+    yardstick.writeTo(out);
+    out.writeLong(summaryAt);
+    CodecUtil.writeFooter(out);
+  }
+
+  private @Nullable BytesRef lowestTerm() {
+    BytesRef lowest = null;
+    for (Source source : sources) {
+      if (source.term != null && (lowest == null || source.term.compareTo(lowest) < 0)) {
+        lowest = source.term;
+      }
+    }
+    return lowest;
+  }
+
+  private void writeTerm(BytesRef term, IndexOutput terms) throws IOException {
+    count = 0;
+    positions.start();
+    for (Source source : sources) {
+      if (source.term != null && source.term.bytesEquals(term)) {
+        take(source, source.terms.postings());
+        source.term = source.terms.next();
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    positions.finish();
+    long docsAt = out.getFilePointer();
+    int ceiling = 0;
+    for (int i = 0; i < count; i++) {
+      ceiling = Math.max(ceiling, entries[i] & CODE_MASK);
+    }
+    if (BitPostings.suits(count, maxDoc)) {
+      BitPostings.write(entries, count, maxDoc, out);
+    } else {
+      for (int i = 0; i < count; i++) {
+        out.writeInt(entries[i]);
+      }
+    }
+    if (termCount++ % DiskSegment.TERMS_PER_SAMPLE == 0) {
+      samples.longs = ArrayUtil.grow(samples.longs, samples.length + 1);
+      samples.longs[samples.length++] = terms.getFilePointer() / Long.BYTES;
+    }
+    long[] key = Keys.of(term);
+    key[0] |= (long) count << Integer.SIZE;
+    for (long part : key) {
+      terms.writeLong(part);
+    }
+    terms.writeLong(docsAt << CODE_BITS | ceiling);
+  }
+
+  private void take(Source source, Postings postings) throws IOException {
+    entries = ArrayUtil.grow(entries, count + postings.count);
+    for (int first = 0, previous = -1; first < postings.count; ) {
+      int read = postings.read(first, previous, batch);
+      previous = batch[read - 1] >>> CODE_BITS;
+      for (int i = 0; i < read; i++) {
+        newDocsOfBatch[i] = source.newDocs[batch[i] >>> CODE_BITS];
+      }
+      if (source.reweighed != null) {
+        reweigh(source.reweighed, postings, first, read);
+      }
+      int kept = count;
+      for (int i = 0; i < read; i++) {
+        entries[kept] = newDocsOfBatch[i] << CODE_BITS | (batch[i] & CODE_MASK);
+        kept += ~newDocsOfBatch[i] >>> (Integer.SIZE - 1);
+      }
+      count = kept;
+      if (isText) {
+        postings.gaps.copy(first, newDocsOfBatch, read, positions);
+      }
+      first += read;
+    }
+  }
+
+  private void reweigh(Layout layout, Postings postings, int first, int read) {
+    IntsRefBuilder held = positions.numbers;
+    for (int i = 0; i < read; i++) {
+      if (newDocsOfBatch[i] >= 0) {
+        postings.positionsAt(first + i, held);
+        int code = yardstick.code(layout.at(batch[i] >>> CODE_BITS), held.ints(), held.length());
+        batch[i] = (batch[i] & ~CODE_MASK) | code;
+      }
+    }
+  }
+
+  private void writeLayouts() throws IOException {
+    ListsWriter layouts = new ListsWriter(out, StoredLists.LAYOUTS_SKIP_BITS);
+    layouts.start();
+    for (Source source : sources) {
+      source.segment.dictionary().layouts().copy(0, source.newDocs, source.newDocs.length, layouts);
+    }
+    layouts.finish();
+  }
+}

@@ -1,0 +1,73 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.DiskSegment.LONG;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Lists in a file, for any thread. A byte holds six bits of a number, a bit that says that more
+ * follow, and a bit that ends the list. So lists are skipped by counting bits. After the bytes
+ * comes a table with the offset of every so many lists.
+ */
+final class StoredLists extends NumberLists {
+  static final int POSITIONS_SKIP_BITS = 5;
+  static final int LAYOUTS_SKIP_BITS = 3;
+  static final int DIGIT_BITS = 6;
+  static final int MORE = 1 << DIGIT_BITS;
+  static final int END = 0x80;
+  private static final long ENDS = 0x8080808080808080L;
+
+  private final MemorySegment file;
+  private final long table;
+  private final int skipBits;
+  private final int lists;
+
+  /**
+   * @param end the offset after the table
+   */
+  StoredLists(MemorySegment file, long end, int lists, int skipBits) {
+    this.file = file;
+    this.table = end - (long) Long.BYTES * Math.ceilDiv(lists, 1 << skipBits);
+    this.skipBits = skipBits;
+    this.lists = lists;
+  }
+
+  private long offsetOf(int index) {
+    if (index == lists) {
+      return table;
+    }
+    long at = file.get(LONG, table + (long) Long.BYTES * (index >>> skipBits));
+    for (int left = index & ((1 << skipBits) - 1); left > 0; at += Long.BYTES) {
+      long ends = file.get(LONG, at) & ENDS;
+      if (Long.bitCount(ends) >= left) {
+        return at + Long.numberOfTrailingZeros(Long.expand(1L << (left - 1), ends)) / Byte.SIZE + 1;
+      }
+      left -= Long.bitCount(ends);
+    }
+    return at;
+  }
+
+  @Override
+  void read(int index, IntsRefBuilder into) {
+    into.clear();
+    long at = offsetOf(index);
+    for (int next = 0, number = 0, shift = 0; (next & END) == 0; ) {
+      next = file.get(ValueLayout.JAVA_BYTE, at++);
+      number |= (next & (MORE - 1)) << shift;
+      shift += DIGIT_BITS;
+      if ((next & MORE) == 0) {
+        into.append(number);
+        number = 0;
+        shift = 0;
+      }
+    }
+  }
+
+  @Override
+  void copy(int first, int[] newDocs, int count, ListsWriter out) throws IOException {
+    out.addStored(file, offsetOf(first), offsetOf(first + count), newDocs);
+  }
+}

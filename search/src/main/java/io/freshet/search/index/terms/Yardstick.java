@@ -1,0 +1,122 @@
+package io.freshet.search.index.terms;
+
+import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+
+/**
+ * The field weights and mean lengths by which postings get their <em>codes</em>. A code is a byte
+ * that bounds a term's weight in a doc, over all its fields. Searches score by weights and lengths
+ * of their own, and only prune by codes, so a yardstick never changes a score.
+ *
+ * @param fields by {@link Layout#key}
+ * @param unit the weight that a code of 1 stands for
+ */
+public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
+  /** This code bounds nothing. It occurs only where many fields hold the same term. */
+  public static final int TOP_CODE = 255;
+
+  /** For a field of which nothing is known. */
+  public static final Field USUAL = new Field(1, 20);
+
+  static final Yardstick NONE = new Yardstick(ImmutableMap.of(), 1);
+
+  private static final double K1 = 1.2;
+  private static final double B = 0.75;
+  private static final int CODES = 250;
+  private static final int FIELDS_THAT_CODES_COVER = 4;
+
+  /** A search may give a field far more weight than it has by default. */
+  private static final float LEAST_SHARE_OF_TOP_WEIGHT = 1 / 64f;
+
+  // Lengths err on the long side, since a longer mean in a search loosens every bound.
+  private static final float LENGTH_MARGIN = 1.04f;
+  private static final float LEAST_FITTING_MEAN = 0.88f;
+  private static final float MOST_FITTING_MEAN = 1.02f;
+  private static final int LEAST_SAMPLES = 100;
+
+  public record Field(float weight, float meanLength) {}
+
+  /** BM25's share of a field's weight that so many occurrences earn. */
+  public static double share(int occurrences, double damping) {
+    return occurrences / (occurrences + damping);
+  }
+
+  public static double damping(int length, float meanLength) {
+    return K1 * (1 - B + B * length / meanLength);
+  }
+
+  Field of(int field) {
+    return fields.getOrDefault(field, USUAL);
+  }
+
+  /** What a code of 1 is at most worth in a field that a search weighs in this way. */
+  public float worth(int field, Field searched) {
+    Field own = of(field);
+    return unit * searched.weight / own.weight * Math.max(1, searched.meanLength / own.meanLength);
+  }
+
+  /** It is equal to this one while that still fits, so that merges can copy codes. */
+  Yardstick revised(Map<Integer, Float> weights, FieldLengths seen) {
+    if (weights.isEmpty()) {
+      return this;
+    }
+    float top = Math.max(Float.MIN_NORMAL * CODES, Collections.max(weights.values()));
+    ImmutableMap.Builder<Integer, Field> revised = ImmutableMap.builder();
+    float sum = 0;
+    for (Map.Entry<Integer, Float> field : weights.entrySet()) {
+      float length = of(field.getKey()).meanLength;
+      float mean = seen.mean(field.getKey());
+      if (seen.samples(field.getKey()) >= LEAST_SAMPLES
+          && (mean < LEAST_FITTING_MEAN * length || mean > MOST_FITTING_MEAN * length)) {
+        length = mean * LENGTH_MARGIN;
+      }
+      float weight = Math.max(field.getValue(), top * LEAST_SHARE_OF_TOP_WEIGHT);
+      revised.put(field.getKey(), new Field(weight, length));
+      sum += weight;
+    }
+    return new Yardstick(
+        revised.buildOrThrow(), Math.min(sum, FIELDS_THAT_CODES_COVER * top) / CODES);
+  }
+
+  /** The code of a term at these positions of a doc. */
+  int code(Layout doc, int[] positions, int count) {
+    double weight = 0;
+    for (int place = 0, at = 0; at < count; place++) {
+      int first = at;
+      while (at < count && positions[at] < doc.end(place)) {
+        at++;
+      }
+      if (at > first) {
+        Field field = of(doc.field(place));
+        weight += field.weight * share(at - first, damping(doc.length(place), field.meanLength));
+      }
+    }
+    return (int) Math.min(TOP_CODE, Math.ceil(weight / unit));
+  }
+
+  void writeTo(DataOutput out) throws IOException {
+    out.writeVInt(fields.size());
+    for (Map.Entry<Integer, Field> field : fields.entrySet()) {
+      out.writeVInt(field.getKey());
+      out.writeInt(Float.floatToIntBits(field.getValue().weight));
+      out.writeInt(Float.floatToIntBits(field.getValue().meanLength));
+    }
+    out.writeInt(Float.floatToIntBits(unit));
+  }
+
+  static Yardstick readFrom(DataInput in) throws IOException {
+    ImmutableMap.Builder<Integer, Field> fields = ImmutableMap.builder();
+    for (int left = in.readVInt(); left > 0; left--) {
+      fields.put(in.readVInt(), new Field(readFloat(in), readFloat(in)));
+    }
+    return new Yardstick(fields.buildOrThrow(), readFloat(in));
+  }
+
+  private static float readFloat(DataInput in) throws IOException {
+    return Float.intBitsToFloat(in.readInt());
+  }
+}

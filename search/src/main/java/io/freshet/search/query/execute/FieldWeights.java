@@ -1,0 +1,111 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.index.terms.Layout;
+import io.freshet.search.index.terms.Yardstick;
+import io.freshet.search.query.wire.TextField;
+import io.freshet.search.query.wire.WordStatistics;
+import io.freshet.search.query.wire.Words;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What occurrences earn in the searched fields, by BM25, before the word's rarity. Weights are
+ * whole numbers of {@link #UNIT}, so that their sum does not depend on the order of a doc's fields.
+ */
+final class FieldWeights {
+  static final double UNIT = 1.0 / (1L << 40);
+
+  /** Far above the unit, so that rounding never lifts a weight over its bound. */
+  private static final float LEAST_WEIGHT = 1e-6f;
+
+  /** Rising. The other arrays are in the same order. */
+  private final int[] keys;
+
+  private final Yardstick.Field[] fields;
+  private final TextField[] settings;
+  private float sum;
+  private float highestWhole;
+
+  /**
+   * @param statistics empty for a search that scores nothing
+   */
+  FieldWeights(Words words, WordStatistics statistics) {
+    List<TextField> searched = words.getFieldsList();
+    long[] order = new long[searched.size()];
+    Arrays.setAll(order, i -> (long) key(searched.get(i)) << Integer.SIZE | i);
+    Arrays.sort(order);
+    keys = new int[order.length];
+    fields = new Yardstick.Field[order.length];
+    settings = new TextField[order.length];
+    for (int i = 0; i < order.length; i++) {
+      int asked = (int) order[i];
+      settings[i] = searched.get(asked);
+      keys[i] = key(settings[i]);
+      fields[i] =
+          new Yardstick.Field(
+              Math.max(LEAST_WEIGHT, settings[i].getWeight()),
+              statistics.getMeanLengthsCount() == 0 ? 1 : statistics.getMeanLengths(asked));
+      sum += fields[i].weight();
+      highestWhole = Math.max(highestWhole, wholeWeightAt(i));
+    }
+  }
+
+  static int key(TextField field) {
+    return Layout.key(field.getField().getGroup(), field.getField().getField());
+  }
+
+  boolean isSearched(int field) {
+    return Arrays.binarySearch(keys, field) >= 0;
+  }
+
+  /**
+   * The weight of a word or a phrase in a doc. It is 0 only if no searched field has it.
+   *
+   * @param starts the rising positions at which it starts
+   * @param span from a phrase's first position to its last; 0 for a word
+   */
+  long weigh(Layout doc, int[] starts, int count, int span) {
+    long weight = 0;
+    for (int place = 0, at = 0; at < count; place++) {
+      int occurrences = 0;
+      for (int end = doc.end(place); at < count && starts[at] < end; at++) {
+        occurrences += starts[at] + span < end ? 1 : 0;
+      }
+      int index = occurrences == 0 ? -1 : Arrays.binarySearch(keys, doc.field(place));
+      if (index >= 0 && (span == 0 || settings[index].getPhrases())) {
+        double damping = Yardstick.damping(doc.length(place), fields[index].meanLength());
+        weight +=
+            (long) (fields[index].weight() * Yardstick.share(occurrences, damping) / UNIT) + 1;
+      }
+    }
+    return weight;
+  }
+
+  /** The field's whole weight, of which a word and its stem each earn half; 0 if not searched. */
+  float wholeWeight(int field) {
+    int index = Arrays.binarySearch(keys, field);
+    return index < 0 ? 0 : wholeWeightAt(index);
+  }
+
+  private float wholeWeightAt(int index) {
+    return fields[index].weight() * (settings[index].getLanguage().isEmpty() ? 1 : 2);
+  }
+
+  float highestWholeWeight() {
+    return highestWhole;
+  }
+
+  /** What a code of 1 is at most worth in a segment. */
+  float worth(Yardstick yardstick) {
+    float worth = 0;
+    for (int i = 0; i < keys.length; i++) {
+      worth = Math.max(worth, yardstick.worth(keys[i], fields[i]));
+    }
+    return worth;
+  }
+
+  /** The same for codes that go up to a ceiling, which may be one that bounds nothing. */
+  float worth(float usual, int ceiling) {
+    return ceiling < Yardstick.TOP_CODE ? usual : Math.max(usual, sum / Yardstick.TOP_CODE);
+  }
+}

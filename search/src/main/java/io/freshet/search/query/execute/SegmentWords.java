@@ -1,0 +1,169 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.Layout;
+import io.freshet.search.index.terms.ListPostings;
+import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.Term;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search's words in one segment: which docs match, what they score, and bounds of those scores. A
+ * score is made of the doc's own text and the search's statistics, and of nothing else.
+ */
+@SuppressWarnings("ReferenceEquality")
+final class SegmentWords {
+  /** A longer list is not walked to bound its blocks, since seeking its candidates costs less. */
+  private static final int LEAST_DOCS_PER_WALKED_POSTING = 16;
+
+  private final WordQuery query;
+  private final Occurrences.Reader reader;
+  private final boolean searchesEveryField;
+  private final List<Occurrences> earning = new ArrayList<>();
+  private final DocSet wanted;
+  private float ceiling;
+  private @Nullable DocSet marked;
+
+  SegmentWords(WordQuery query, Segment segment) {
+    this.query = query;
+    reader = new Occurrences.Reader(query, segment);
+    boolean all = true;
+    for (int i = 0; i < segment.view().textFields().length(); i++) {
+      all &= query.fields.isSearched(segment.view().textFields().get(i));
+    }
+    searchesEveryField = all;
+    List<DocSet> clauses = new ArrayList<>();
+    for (List<WordQuery.Form> forms : query.wanted) {
+      clauses.add(anyOf(forms, earning));
+      if (!query.any && clauses.getLast() == DocSets.NONE) {
+        break;
+      }
+    }
+    wanted = query.any && !clauses.isEmpty() ? DocSets.any(clauses) : DocSets.all(clauses);
+    earning.forEach(form -> ceiling += form.scale * form.bounds.ceiling());
+  }
+
+  private DocSet anyOf(List<WordQuery.Form> forms, List<Occurrences> found) {
+    List<DocSet> sets = new ArrayList<>(forms.size());
+    for (WordQuery.Form form : forms) {
+      Occurrences occurrences = Occurrences.of(form, reader);
+      if (occurrences != null) {
+        found.add(occurrences);
+        sets.add(occurrences.docs(searchesEveryField));
+      }
+    }
+    return DocSets.any(sets);
+  }
+
+  DocSet wanted() {
+    return wanted;
+  }
+
+  DocSet unwanted() {
+    return anyOf(query.unwanted, new ArrayList<>());
+  }
+
+  /** Without what a whole field adds. */
+  double score(int doc) {
+    double score = 0;
+    for (Occurrences form : earning) {
+      score += form.factor * FieldWeights.UNIT * form.weight(doc);
+    }
+    return score;
+  }
+
+  /** No {@link #score} is higher. */
+  float ceiling() {
+    return ceiling;
+  }
+
+  /** Adds to each doc's bound at least its {@link #score}. */
+  void addBounds(int[] docs, int count, float[] bounds) {
+    for (Occurrences form : earning) {
+      form.bounds.addBounds(docs, count, form.scale, bounds);
+    }
+  }
+
+  /** Gives each 64 docs of a window a bound of their scores. */
+  void boundBlocks(int base, float[] bounds) {
+    int longest = reader.segment.maxDoc() / LEAST_DOCS_PER_WALKED_POSTING;
+    float unwalked = 0;
+    for (Occurrences form : earning) {
+      unwalked += form.bounds.walkCost() > longest ? form.scale * form.bounds.ceiling() : 0;
+    }
+    Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, unwalked);
+    for (Occurrences form : earning) {
+      if (form.bounds.walkCost() <= longest) {
+        form.bounds.addBlockBounds(base, form.scale, bounds);
+      }
+    }
+  }
+
+  /** A doc with a lower code in this list has a lower {@link #score}. */
+  int leastCode(ListPostings list, float score) {
+    for (Occurrences form : earning) {
+      if (form.bounds == list) {
+        float others = ceiling - form.scale * list.ceiling();
+        return Math.clamp((long) ((score - others) / form.scale), 0, list.ceiling() + 1);
+      }
+    }
+    return 0;
+  }
+
+  /** The docs in which a field may be the whole query. */
+  DocSet marked() {
+    if (marked == null) {
+      Postings found = query.marker == null ? null : find(query.marker);
+      marked = found == null ? DocSets.NONE : found;
+    }
+    return marked;
+  }
+
+  /** What the doc earns for its weightiest searched field that is the whole query, or 0. */
+  double wholeFieldScore(int doc) {
+    WordQuery.Form whole = query.whole;
+    if (whole == null
+        || !(marked() instanceof Postings marker)
+        || !reader.read(marker, doc, reader.starts)) {
+      return 0;
+    }
+    float weight = 0;
+    Layout layout = reader.layout.at(doc);
+    for (int place = 0; place < layout.fields(); place++) {
+      int start = layout.start(place);
+      if (layout.length(place) == whole.terms().length
+          && Arrays.binarySearch(reader.starts.ints(), 0, reader.starts.length(), start) >= 0
+          && followEachOther(whole.terms(), doc, start)) {
+        weight = Math.max(weight, query.fields.wholeWeight(layout.field(place)));
+      }
+    }
+    return whole.factor() * weight;
+  }
+
+  float highestWholeFieldScore() {
+    return query.whole == null
+        ? 0
+        : (float) (query.whole.factor() * query.fields.highestWholeWeight());
+  }
+
+  private boolean followEachOther(Term[] terms, int doc, int start) {
+    for (int i = 0; i < terms.length; i++) {
+      Postings term = find(terms[i]);
+      if (term == null
+          || !reader.read(term, doc, reader.positions)
+          || Arrays.binarySearch(reader.positions.ints(), 0, reader.positions.length(), start + i)
+              < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Postings find(Term term) {
+    return reader.segment.contents().dictionary().find(term);
+  }
+}

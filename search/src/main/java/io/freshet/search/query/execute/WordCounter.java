@@ -1,0 +1,104 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.index.terms.FieldLengths;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.TermCursor;
+import io.freshet.search.index.terms.WholeFields;
+import io.freshet.search.query.statistics.Census;
+import io.freshet.search.query.wire.WordCounts;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+
+/**
+ * Counts the items that hold each common word, and the lengths of their fields, for a table of
+ * statistics. The counts need only be near: the table that is made of them is stored and shared.
+ */
+final class WordCounter {
+  private static final int ENOUGH_DOCS = 100_000;
+  private static final double ENOUGH_SHARE = 2 / 3.0;
+  private static final int DOCS_SAMPLED_FOR_LENGTHS = 20_000;
+
+  /** In a segment this small, replaced and hidden docs are told from the others. */
+  private static final int MOST_DOCS_COUNTED_EXACTLY = 4096;
+
+  /** A rarer word would find no place in the table. */
+  private static final int MOST_DOCS_PER_POSTING = 16_000;
+
+  /** Past this many, a segment's words that only one doc has are passed over. */
+  private static final int MANY_WORDS = 100_000;
+
+  private static final int MOST_WORDS = 300_000;
+  private static final int WORDS_BETWEEN_CHECKS = 1024;
+
+  private final Deadline deadline;
+  private final BytesRefHash words = new BytesRefHash();
+  private float[] counts = {};
+
+  private WordCounter(Deadline deadline) {
+    this.deadline = deadline;
+  }
+
+  static WordCounts count(ShardSet shards) {
+    List<SegmentView> all =
+        shards.segments().stream()
+            .map(Segment::contents)
+            .sorted(Comparator.comparingLong(segment -> -segment.docs().size()))
+            .toList();
+    long docs = all.stream().mapToLong(segment -> segment.docs().size()).sum();
+    WordCounter counter = new WordCounter(shards.deadline());
+    long counted = 0;
+    for (int i = 0; i < all.size() && counted < Math.max(ENOUGH_DOCS, ENOUGH_SHARE * docs); i++) {
+      counter.count(all.get(i));
+      counted += all.get(i).docs().size();
+    }
+    Census census = new Census(docs, FieldLengths.sample(all, DOCS_SAMPLED_FOR_LENGTHS));
+    for (int id = 0; id < counter.words.size(); id++) {
+      census.add(
+          counter.words.get(id, new BytesRef()).utf8ToString(),
+          Math.round((double) counter.counts[id] * docs / counted));
+    }
+    return census.commonest();
+  }
+
+  private void count(SegmentView segment) {
+    int least =
+        Math.max(
+            segment.maxDoc() / MOST_DOCS_PER_POSTING,
+            segment.dictionary().termCount() > MANY_WORDS ? 2 : 1);
+    TermCursor cursor = segment.dictionary().terms();
+    int walked = 0;
+    for (BytesRef term = cursor.next(); term != null; term = cursor.next()) {
+      if (walked++ % WORDS_BETWEEN_CHECKS == 0) {
+        deadline.check();
+      }
+      if (cursor.docFreq() >= least && !WholeFields.isMarker(term)) {
+        int id = idOf(term);
+        if (id >= 0) {
+          counts = ArrayUtil.grow(counts, id + 1);
+          counts[id] += holders(segment, cursor);
+        }
+      }
+    }
+  }
+
+  /** Negative for a new word for which there is no room. */
+  private int idOf(BytesRef term) {
+    if (words.size() == MOST_WORDS) {
+      return words.find(term);
+    }
+    int id = words.add(term);
+    return id < 0 ? -id - 1 : id;
+  }
+
+  private static float holders(SegmentView segment, TermCursor cursor) {
+    if (segment.maxDoc() > MOST_DOCS_COUNTED_EXACTLY) {
+      return (float) cursor.docFreq() * segment.docs().size() / segment.maxDoc();
+    }
+    int[] visible = {0};
+    cursor.postings().forEachDoc(doc -> visible[0] += segment.docs().contains(doc) ? 1 : 0);
+    return visible[0];
+  }
+}

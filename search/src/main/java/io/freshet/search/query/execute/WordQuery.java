@@ -1,0 +1,110 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.index.terms.Term;
+import io.freshet.search.index.terms.WholeFields;
+import io.freshet.search.query.request.Forms;
+import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.WordStatistics;
+import io.freshet.search.query.wire.Words;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A search's words, prepared once for all segments. */
+final class WordQuery {
+  /**
+   * A completion or a near spelling earns this share of what the word would earn in its place.
+   * Every such term can match, not only the most frequent few.
+   */
+  private static final double LOOSE_SHARE = 0.5;
+
+  /**
+   * A field that is the query earns its weight so many times more for each word. By BM25 a field
+   * earns less than its weight, so none that merely holds the words comes near.
+   */
+  private static final double WHOLE_FIELD_SHARE = 2;
+
+  /**
+   * One way to meet a clause: a word, a phrase, or the words that are like one.
+   *
+   * @param offsets each term's position, counted from the first
+   * @param factor what multiplies its weight in a score
+   */
+  record Form(Term[] terms, int[] offsets, @Nullable LooseWord loose, double factor) {}
+
+  final FieldWeights fields;
+  final boolean any;
+
+  /** For each clause, its forms. */
+  final List<List<Form>> wanted = new ArrayList<>();
+
+  final List<Form> unwanted = new ArrayList<>();
+
+  /** All the words that were typed, and their marker; null if no field can be just those. */
+  final @Nullable Form whole;
+
+  final @Nullable Term marker;
+  final SegmentCache cache;
+  final Deadline deadline;
+  private final @Nullable SegmentWords[] bySegment;
+
+  /**
+   * @param statistics empty for a search that scores nothing
+   */
+  WordQuery(Words words, WordStatistics statistics, ShardSet shards, SegmentCache cache) {
+    this.cache = cache;
+    deadline = shards.deadline();
+    bySegment = new SegmentWords[shards.segments().size()];
+    fields = new FieldWeights(words, statistics);
+    any = words.getAny();
+    Iterator<Float> rarities = statistics.getRaritiesList().iterator();
+    double allWords = 0;
+    for (Clause clause : words.getWantedList()) {
+      List<Form> forms = new ArrayList<>();
+      int times = 1 + clause.getRepeats();
+      for (Clause form : Forms.of(List.of(clause))) {
+        forms.add(exact(form, times * (double) next(rarities)));
+        if (Forms.isLoose(form)) {
+          double factor = times * LOOSE_SHARE * next(rarities);
+          forms.add(new Form(new Term[0], new int[0], new LooseWord(form), factor));
+        }
+      }
+      wanted.add(forms);
+      allWords += forms.getFirst().factor;
+    }
+    for (Clause form : Forms.of(words.getUnwantedList())) {
+      unwanted.add(exact(form, 0));
+    }
+    whole = words.hasWhole() ? exact(words.getWhole(), WHOLE_FIELD_SHARE * allWords) : null;
+    marker =
+        whole == null
+            ? null
+            : WholeFields.marker(
+                whole.terms[0], whole.terms[whole.terms.length - 1], whole.terms.length);
+  }
+
+  private static float next(Iterator<Float> rarities) {
+    return rarities.hasNext() ? rarities.next() : 0;
+  }
+
+  private static Form exact(Clause clause, double factor) {
+    Term[] terms = new Term[clause.getTermsCount()];
+    int[] offsets = new int[terms.length];
+    for (int i = 0; i < terms.length; i++) {
+      terms[i] = new Term(clause.getTerms(i));
+      offsets[i] = clause.getPositions(i);
+    }
+    return new Form(terms, offsets, null, factor);
+  }
+
+  SegmentWords in(Segment segment) {
+    SegmentWords known = bySegment[segment.number()];
+    if (known == null) {
+      deadline.check();
+      known = new SegmentWords(this, segment);
+      bySegment[segment.number()] = known;
+    }
+    return known;
+  }
+}

@@ -1,0 +1,120 @@
+package io.freshet.search.query.statistics;
+
+import com.google.common.primitives.Longs;
+import io.freshet.search.index.terms.FieldLengths;
+import io.freshet.search.index.terms.Layout;
+import io.freshet.search.query.request.Forms;
+import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.TextField;
+import io.freshet.search.query.wire.WordCounts;
+import io.freshet.search.query.wire.WordStatistics;
+import io.freshet.search.query.wire.Words;
+import java.util.Arrays;
+import java.util.function.Predicate;
+
+/** One table of statistics, ready for looking words up. Any thread may call. */
+public final class WordTable {
+  /** It takes all words for equally rare. */
+  static final WordTable EMPTY = new WordTable(WordCounts.getDefaultInstance());
+
+  private final String[] words;
+  private final long[] counts;
+  private final long items;
+
+  /** What a word that is not listed is taken to have. */
+  private final long unlisted;
+
+  private final FieldLengths lengths = new FieldLengths();
+
+  public WordTable(WordCounts table) {
+    words = table.getWordsList().toArray(String[]::new);
+    counts = Longs.toArray(table.getCountsList());
+    items = Math.max(1, table.getItems());
+    unlisted = Math.max(1, table.getUnlisted() / 2);
+    Census.addLengths(table, lengths);
+  }
+
+  /** Whether the search scores words, and has brought no statistics in a cursor. */
+  public static boolean isNeededBy(Search search) {
+    return Forms.areScored(search) && !search.hasStatistics();
+  }
+
+  /** The search with the statistics of its words and fields. */
+  public Search applyTo(Search search) {
+    return applyTo(search, /* provisional= */ false);
+  }
+
+  Search applyTo(Search search, boolean provisional) {
+    Words asked = search.getWords();
+    WordStatistics.Builder statistics = WordStatistics.newBuilder().setProvisional(provisional);
+    for (TextField text : asked.getFieldsList()) {
+      statistics.addMeanLengths(
+          lengths.mean(Layout.key(text.getField().getGroup(), text.getField().getField())));
+    }
+    for (Clause form : Forms.of(asked.getWantedList())) {
+      double sum = 0;
+      for (String word : form.getTermsList()) {
+        sum += rarity(count(word));
+      }
+      statistics.addRarities((float) sum);
+      if (Forms.isLoose(form)) {
+        statistics.addRarities((float) rarity(commonestLike(form)));
+      }
+    }
+    return search.toBuilder().setStatistics(statistics).build();
+  }
+
+  /** BM25's. It is strict, so that every processor gives the same bits. */
+  private double rarity(long count) {
+    double holders = Math.min(count, items);
+    return StrictMath.log1p((items - holders + 0.5) / (holders + 0.5));
+  }
+
+  private long count(String word) {
+    int index = Arrays.binarySearch(words, word);
+    return index < 0 ? unlisted : Math.max(unlisted, counts[index]);
+  }
+
+  /** A mistyped or unfinished word most likely stands for the commonest that is like it. */
+  private long commonestLike(Clause form) {
+    String word = form.getTerms(0);
+    long most = form.getPrefix() ? commonestFrom(word, _ -> true) : unlisted;
+    if (form.getTypos() > 0) {
+      String fixed = word.substring(0, word.offsetByCodePoints(0, Forms.FIXED_LETTERS));
+      most = Math.max(most, commonestFrom(fixed, other -> isNear(word, other, form.getTypos())));
+    }
+    return most;
+  }
+
+  private long commonestFrom(String prefix, Predicate<String> accepts) {
+    long most = unlisted;
+    int first = Arrays.binarySearch(words, prefix);
+    for (int i = first < 0 ? ~first : first; i < words.length && words[i].startsWith(prefix); i++) {
+      most = counts[i] > most && accepts.test(words[i]) ? counts[i] : most;
+    }
+    return most;
+  }
+
+  private static boolean isNear(String one, String other, int edits) {
+    return Math.abs(one.length() - other.length()) <= edits && isNear(one, 0, other, 0, edits);
+  }
+
+  /** It runs on the loop, where compiling an automaton would take too long. */
+  private static boolean isNear(String one, int from, String other, int otherFrom, int edits) {
+    int i = from;
+    int j = otherFrom;
+    while (i < one.length() && j < other.length() && one.charAt(i) == other.charAt(j)) {
+      i++;
+      j++;
+    }
+    if (i == one.length() || j == other.length() || edits == 0) {
+      return one.length() - i + other.length() - j <= edits;
+    }
+    boolean isSwap = one.regionMatches(i + 1, other, j, 1) && one.regionMatches(i, other, j + 1, 1);
+    return isNear(one, i + 1, other, j + 1, edits - 1)
+        || isNear(one, i + 1, other, j, edits - 1)
+        || isNear(one, i, other, j + 1, edits - 1)
+        || (isSwap && isNear(one, i + 2, other, j + 2, edits - 1));
+  }
+}

@@ -1,0 +1,285 @@
+package io.freshet.search.query.statistics;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.control.Metadata;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.OpenCalls;
+import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.route.ShardsUnansweredException;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.StoredTable;
+import io.freshet.search.query.wire.WordCounts;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's way to the table that holds at a cut. On the loop only. */
+public final class WordTables {
+  private static final int FORMAT = 1;
+
+  /** Table n replaces table n - 2, so the present one stays while the next waits for its turn. */
+  private static final int SLOTS = 2;
+
+  private static final String PREFIX = "word-tables/";
+
+  // A table lasts for a quarter as many changes as there have been, until that is very many.
+  private static final int AGE_PER_LIFE = 4;
+  private static final long LONG_LIFE = 1_000_000;
+  private static final int ITEMS_PER_CHANGE_OF_A_LONG_LIFE = 2;
+
+  // Ids are hashed, so a few shards stand for all, unless they are nearly empty.
+  private static final int SHARDS_COUNTED = 4;
+  private static final int SHARDS_COUNTED_WHILE_YOUNG = 32;
+  private static final long YOUNG = 1_000_000;
+
+  private static final Duration TIME_TO_COUNT = Duration.ofSeconds(10);
+
+  /** Longer than the control group takes to replace its leader. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
+
+  /**
+   * @param provisional whether it stands in for the cut's own table, which could not be had
+   */
+  private record Choice(WordTable table, boolean provisional) {}
+
+  private record Held(StoredTable terms, WordTable table) {}
+
+  private final Loop loop;
+  private final Executor worker;
+  private final Metadata metadata;
+  private final ReplicaChooser replicas;
+
+  /** At what share of a table's life it gets the next. Gateways differ, so that one makes it. */
+  private final double earliness;
+
+  /** By number. */
+  private final NavigableMap<Long, Held> held = new TreeMap<>();
+
+  private @Nullable CompletableFuture<Void> renewal;
+  private boolean isFailing;
+  private long failedNanos;
+
+  /** When the renewals began of which none has succeeded yet. */
+  private long tryingSinceNanos;
+
+  public WordTables(Environment environment, Metadata metadata, ReplicaChooser replicas) {
+    this.loop = environment.loop();
+    this.worker = environment.workers().serial("word-tables");
+    this.metadata = metadata;
+    this.replicas = replicas;
+    this.earliness = 0.5 + 0.4 * Math.floorMod(replicas.seat(), 1000) / 1000;
+  }
+
+  private static long ageOf(Attempt attempt) {
+    long age = 0;
+    for (long sequence : attempt.cut().sequences().values()) {
+      age += sequence;
+    }
+    return age;
+  }
+
+  /**
+   * The search with the statistics that it needs. It is there at once, unless the cut has outrun
+   * every table that this gateway has.
+   */
+  public CompletableFuture<Search> complete(Search search, Attempt attempt) {
+    return WordTable.isNeededBy(search)
+        ? at(attempt).thenApply(choice -> choice.table.applyTo(search, choice.provisional))
+        : completedFuture(search);
+  }
+
+  private CompletableFuture<Choice> at(Attempt attempt) {
+    long age = ageOf(attempt);
+    boolean isDue = isNextDue(age, attempt.index());
+    for (Held one : held.descendingMap().values()) {
+      if (one.terms.getAfter() < age
+          && age <= one.terms.getUntil()
+          && one.terms.getIndex() >= attempt.index()) {
+        if (isDue) {
+          renewSoon(attempt);
+        }
+        return completedFuture(new Choice(one.table, /* provisional= */ false));
+      }
+    }
+    return isDue
+        ? await(attempt)
+        : failedFuture(new ShardsUnansweredException("the cut is older than its word statistics"));
+  }
+
+  private boolean isNextDue(long age, long index) {
+    if (held.isEmpty()) {
+      return true;
+    }
+    StoredTable newest = held.lastEntry().getValue().terms;
+    return newest.getIndex() < index
+        || age - newest.getBorn() > earliness * (newest.getUntil() - newest.getBorn());
+  }
+
+  /** Searches go on without the control group, so in the end the last table will do. */
+  private CompletableFuture<Choice> await(Attempt attempt) {
+    long now = loop.nanoTime();
+    boolean isTrying = renewal != null || (isFailing && now - failedNanos < PATIENCE.toNanos());
+    long patience =
+        Math.min(
+            PATIENCE.toNanos() - (isTrying ? now - tryingSinceNanos : 0),
+            (attempt.deadlineNanos() - now) / 4 * 3);
+    Choice lastResort =
+        new Choice(
+            held.isEmpty() ? WordTable.EMPTY : held.lastEntry().getValue().table,
+            /* provisional= */ true);
+    if (patience <= 0) {
+      renewSoon(attempt);
+      return completedFuture(lastResort);
+    }
+    CompletableFuture<Choice> choice = new CompletableFuture<>();
+    Loop.Timer timer = loop.schedule(Duration.ofNanos(patience), () -> choice.complete(lastResort));
+    renew(attempt)
+        .whenComplete((_, failure) -> {
+          timer.cancel();
+          if (failure != null) {
+            choice.completeExceptionally(
+                new ShardsUnansweredException(
+                    "no word statistics: " + Futures.cause(failure).getMessage()));
+          } else if (!choice.isDone()) {
+            Futures.forward(at(attempt), choice);
+          }
+        });
+    return choice;
+  }
+
+  private void renewSoon(Attempt attempt) {
+    if (renewal == null
+        && (!isFailing || loop.nanoTime() - failedNanos > PAUSE_AFTER_FAILURE.toNanos())) {
+      Futures.guard(loop, renew(attempt));
+    }
+  }
+
+  /** Reads the stored tables, and makes the next if it is still due. */
+  private CompletableFuture<Void> renew(Attempt attempt) {
+    if (renewal == null) {
+      if (!isFailing || loop.nanoTime() - failedNanos >= PATIENCE.toNanos()) {
+        tryingSinceNanos = loop.nanoTime();
+      }
+      renewal =
+          metadata
+              .list(PREFIX, "", SLOTS)
+              .thenCompose(stored -> adoptOrMake(stored, attempt))
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    renewal = null;
+                    isFailing = failure != null;
+                    failedNanos = loop.nanoTime();
+                  },
+                  loop);
+    }
+    return renewal;
+  }
+
+  private CompletableFuture<Void> adoptOrMake(List<Metadata.Entry> stored, Attempt attempt) {
+    return Futures.supply(loop, worker, () -> stored.stream().map(WordTables::read).toList())
+        .thenCompose(tables -> {
+          tables.stream().filter(one -> one.terms.getFormat() == FORMAT).forEach(this::hold);
+          return isNextDue(ageOf(attempt), attempt.index())
+              ? make(stored, attempt)
+              : CompletableFuture.allOf();
+        });
+  }
+
+  private static Held read(Metadata.Entry entry) {
+    try {
+      return heldOf(StoredTable.parseFrom(entry.value()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the control group holds a bad " + entry.key(), e);
+    }
+  }
+
+  private static Held heldOf(StoredTable stored) {
+    return new Held(stored.toBuilder().clearCounts().build(), new WordTable(stored.getCounts()));
+  }
+
+  private void hold(Held table) {
+    held.put(table.terms.getNumber(), table);
+    held.headMap(held.lastKey() - SLOTS, /* inclusive= */ true).clear();
+  }
+
+  private CompletableFuture<Void> make(List<Metadata.Entry> stored, Attempt attempt) {
+    StoredTable last = held.isEmpty() ? null : held.lastEntry().getValue().terms;
+    boolean follows = last != null && last.getIndex() >= attempt.index();
+    long after = last != null && follows ? last.getUntil() : -1;
+    StoredTable.Builder next =
+        StoredTable.newBuilder()
+            .setFormat(FORMAT)
+            .setNumber(last == null ? 0 : last.getNumber() + 1)
+            .setIndex(last != null && follows ? last.getIndex() : attempt.index())
+            .setAfter(after)
+            .setBorn(Math.max(after, ageOf(attempt)));
+    String key = PREFIX + next.getNumber() % SLOTS;
+    long revision =
+        stored.stream()
+            .filter(at -> at.key().equals(key))
+            .mapToLong(Metadata.Entry::revision)
+            .sum();
+    return count(attempt, next)
+        .thenCompose(table ->
+            metadata
+                .compareAndSet(key, revision, table.toByteString())
+                .thenAcceptAsync(
+                    isStored -> {
+                      if (isStored) {
+                        hold(heldOf(table));
+                      }
+                    },
+                    loop));
+  }
+
+  /** It outlasts the search that set it off, since others wait for it too. */
+  private CompletableFuture<StoredTable> count(Attempt by, StoredTable.Builder table) {
+    int shards = by.map().shards().size();
+    int wanted = Math.min(shards, ageOf(by) < YOUNG ? SHARDS_COUNTED_WHILE_YOUNG : SHARDS_COUNTED);
+    BitSet asked = new BitSet();
+    for (int i = 0, first = loop.random().nextInt(shards); i < wanted; i++) {
+      asked.set((first + i) % shards);
+    }
+    Attempt own =
+        new Attempt(
+            by.map(), by.cut(), loop.nanoTime() + TIME_TO_COUNT.toNanos(), 0, new OpenCalls());
+    QueryRequest call =
+        QueryRequest.newBuilder().setSearch(Search.newBuilder().setCountWords(true)).build();
+    return new Scatter(replicas, own, _ -> call.toBuilder(), /* partial= */ false)
+        .ask(asked)
+        .thenCompose(gathered -> {
+          int counted = wanted - gathered.missing().cardinality();
+          List<QueryReply> replies = (counted == 0 ? gathered.whole() : gathered).replies();
+          return Futures.supply(
+              loop,
+              worker,
+              () -> {
+                WordCounts counts =
+                    Census.sum(replies.stream().map(QueryReply::getWordCounts).toList());
+                long life = life(table.getBorn(), counts.getItems() * shards / counted);
+                return table.setCounts(counts).setUntil(table.getBorn() + life).build();
+              });
+        });
+  }
+
+  private static long life(long age, long items) {
+    return Math.min(
+        age / AGE_PER_LIFE, Math.max(LONG_LIFE, items / ITEMS_PER_CHANGE_OF_A_LONG_LIFE));
+  }
+}

@@ -1,0 +1,117 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.ids;
+import static io.freshet.search.query.TestCluster.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.ItemRecord;
+import io.freshet.search.query.wire.StoredTable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Scores on seven nodes, none of which has all shards. */
+class ScoringTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(1, folder, 7, 7, 3);
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void equalItemsScoreAlikeAndRareWordsCountMoreWhateverTheirShards() {
+    add("common", 30, "river walk");
+    add("rare", 3, "glacier walk");
+    JsonNode reply = cluster.search("{'q':'river glacier','match':'any','limit':40}");
+    assertThat(ids(reply).subList(0, 3)).allMatch(id -> id.startsWith("rare"));
+    assertThat(reply.findValuesAsString("score").stream().distinct()).hasSize(2);
+    assertThat(cluster.tableOf(reply).getItems()).isEqualTo(33);
+  }
+
+  @Test
+  void aFieldThatIsTheQueryRanksAboveOneThatHoldsIt() {
+    String often = "tide table ".repeat(6);
+    cluster.commit(
+        List.of(
+            cluster.titled("is", "Tide-Table"),
+            cluster.titled("reversed", "table tide"),
+            cluster.record(
+                "holds",
+                Map.of("catalog.title", often, "catalog.body", often, "tags.caption", often))));
+    assertThat(ids(cluster.search("{'q':'tide table'}")))
+        .containsExactly("is", "holds", "reversed");
+    assertThat(ids(cluster.search("{'q':'tide table','sort':['score']}"))).startsWith("is");
+  }
+
+  @Test
+  void aRepeatedWordCounts() {
+    cluster.commit(List.of(cluster.titled("a", "heat of it"), cluster.titled("b", "flow of it")));
+    assertThat(ids(cluster.search("{'q':'heat flow heat','match':'any'}")))
+        .containsExactly("a", "b");
+    assertThat(ids(cluster.search("{'q':'flow heat flow','match':'any'}")))
+        .containsExactly("b", "a");
+  }
+
+  @Test
+  void gatewaysThatRaceForATableAllUseTheStoredOneAndThenAskNoMore() {
+    for (int round = 0; round < 25; round++) {
+      add("r" + round, 10, "ferry " + "late ".repeat(round % 4));
+      List<CompletableFuture<SearchResult>> racing = new ArrayList<>();
+      cluster.nodes.forEach(node -> racing.add(node.queries.search(json("{'q':'ferry late'}"))));
+      assertThat(racing.stream().map(cluster.world::await).map(ScoringTest::scores).distinct())
+          .hasSize(1);
+    }
+    List<StoredTable> tables = cluster.tables.history;
+    assertThat(tables).hasSizeBetween(5, 20);
+    for (int i = 1; i < tables.size(); i++) {
+      assertThat(tables.get(i).getAfter()).isEqualTo(tables.get(i - 1).getUntil());
+    }
+    cluster.nodes.forEach(node -> cluster.search(node, json("{'q':'ferry'}")));
+    int calls = cluster.tables.calls;
+    cluster.nodes.forEach(node -> cluster.search(node, json("{'q':'never asked before'}")));
+    assertThat(cluster.tables.calls).isEqualTo(calls);
+  }
+
+  @Test
+  void withoutTheControlGroupSearchesGoOnAndSayWhenTheirTableIsMissing() {
+    add("old", 40, "harbour");
+    JsonNode before = cluster.search("{'q':'harbour'}");
+    cluster.tables.isDown = true;
+    assertThat(cluster.search("{'q':'harbour'}")).isEqualTo(before);
+    add("new", 200, "harbour lights");
+    for (int i = 0; i < 2; i++) {
+      JsonNode meanwhile = cluster.search("{'q':'harbour','count':true}");
+      assertThat(meanwhile.get("total").asInt()).isEqualTo(240);
+      assertThat(meanwhile.get("provisional_scores").asBoolean()).isTrue();
+    }
+    cluster.tables.isDown = false;
+    for (int i = 0; i < 500 && cluster.tables.history.size() < 2; i++) {
+      cluster.search("{'q':'harbour'}");
+    }
+    assertThat(cluster.search("{'q':'harbour'}").has("provisional_scores")).isFalse();
+  }
+
+  private static List<String> scores(SearchResult result) {
+    return result.hits().stream().map(hit -> hit.record().id() + "=" + hit.score()).toList();
+  }
+
+  private void add(String name, int count, String title) {
+    List<ItemRecord> items =
+        IntStream.range(0, count).mapToObj(i -> cluster.titled(name + "-" + i, title)).toList();
+    cluster.commit(items);
+  }
+}

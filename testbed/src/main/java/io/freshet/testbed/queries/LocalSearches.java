@@ -1,0 +1,63 @@
+package io.freshet.testbed.queries;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.search.IndexView;
+import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.NodeSearch;
+import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.SegmentCache;
+import io.freshet.search.query.request.RequestParser;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.statistics.WordTable;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** All that a node does for a search, on the calling thread and without messages. */
+public final class LocalSearches {
+  private final Configuration configuration;
+  private final SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
+  private @Nullable WordTable table;
+
+  public LocalSearches(Configuration configuration) {
+    this.configuration = configuration;
+  }
+
+  /** Parses and ranks, and reads the hits' records. The first search counts the words too. */
+  public List<RankedItem> run(JsonNode body, SortedMap<Integer, IndexView> views)
+      throws IOException {
+    SearchRequest request = RequestParser.parse(body, configuration);
+    Deadline deadline = new Deadline(System::nanoTime, Duration.ofMinutes(1));
+    if (table == null) {
+      Search count = Search.newBuilder().setCountWords(true).build();
+      table = new WordTable(answer(count, views, deadline).getWordCounts());
+    }
+    Search search = request.search();
+    QueryReply.Builder reply =
+        answer(WordTable.isNeededBy(search) ? table.applyTo(search) : search, views, deadline);
+    List<RankedItem> hits = search.hasVector() ? reply.getNeighboursList() : reply.getHitsList();
+    if (request.fetch() != null) {
+      RecordFetcher fetcher = new RecordFetcher(request.fetch(), deadline);
+      for (RankedItem hit : hits.subList(0, Math.min(hits.size(), request.limit()))) {
+        verify(fetcher.fetch(requireNonNull(views.get(hit.getShard())), hit.getId()).isPresent());
+      }
+    }
+    return hits;
+  }
+
+  private QueryReply.Builder answer(
+      Search search, SortedMap<Integer, IndexView> views, Deadline deadline) throws IOException {
+    QueryReply.Builder reply = QueryReply.newBuilder();
+    new NodeSearch(search, views, cache, deadline).answer(reply);
+    return reply;
+  }
+}
