@@ -72,3 +72,9 @@ brought the item back. Such a delete now keeps its place.
 The simulator found a fourth (3 nodes, seed 12). An `add` was answered `deleted`, the id was used again, and a delayed copy of the
 same request then counted for the new item. Only applied seqs were remembered, which was enough while a tombstone was the end. A
 seq that meets a tombstone is now remembered too, and is `superseded` for a new item. Answering `deleted` again failed 3 of 60 seeds, since a living item has no tombstone to name.
+
+Two more of that kind were found by reading. An `expect: null` that conflicted could match the next item, which has no version. A
+conflict is now remembered if its expectation can still come true (null, or a version not reached yet), with the expected version
+in its fingerprint, so a retry under the same seq with the version just learned is a new write. Remembering every conflict
+would let that retry's own conflict overwrite the memory of the first. And a tombstone kept every value of a removed group, in case it
+was a takedown, so a rollback showed them on the new item. Only the previous configuration can bring a group back, so it says which to keep.

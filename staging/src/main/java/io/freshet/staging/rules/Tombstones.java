@@ -9,6 +9,7 @@ import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
 import io.freshet.staging.rules.WriteRules.Decision;
@@ -27,15 +28,24 @@ record Tombstones(Step step) {
         && step.configuration().indexes().stream()
             .map(index -> index.group(group.id()))
             .anyMatch(indexed -> indexed != null && indexed.canHide())
-        && group.id() != step.configuration().owner()
-        && group.derive() == null
-        && group.link() == null;
+        && isStated(group);
   }
 
-  /** A rollback may bring back a removed group, and with it a takedown. */
+  /** A rollback may bring back a removed group, and with it a takedown, but no other value. */
   private boolean isKept(Cell cell) {
     GroupSpec group = step.configuration().group(cell.group());
-    return group == null || outlives(group);
+    if (group != null) {
+      return outlives(group);
+    }
+    Configuration previous = step.configuration().transition().previous();
+    GroupSpec removed = previous == null ? null : previous.group(cell.group());
+    return removed != null && removed.canHide() && isStated(removed);
+  }
+
+  private boolean isStated(GroupSpec group) {
+    return group.id() != step.configuration().owner()
+        && group.derive() == null
+        && group.link() == null;
   }
 
   Decision delete(Cell owner, Version version) {

@@ -85,6 +85,19 @@ public final class WriteRules {
         : decideForTombstone(change, deletedAt);
   }
 
+  /** Whether an {@code expect} that conflicts now could match later: a new item has no version. */
+  public boolean mayComeTrue(Change.Expect expect) {
+    return expect.expected() == null
+        || expect.expected().isAfter(step.row().cell(expect.group()).highestShown());
+  }
+
+  /** The answer to a copy of an {@code expect} whose sender may have been told that it failed. */
+  public Decision conflictAgain(Change.Expect expect) {
+    return step.conflict(
+        step.row().cell(expect.group()),
+        "this write has already conflicted under this seq; to try it again, use a new seq");
+  }
+
   private Decision decideForTombstone(Change change, Version deletedAt) {
     Tombstones tombstones = new Tombstones(step);
     boolean toOwner = change.group() == step.configuration().owner();

@@ -35,6 +35,12 @@ final class Fingerprints {
     };
   }
 
+  /** Tells the tries of one {@code expect} apart by the version that each expects. */
+  static int ofTry(int fingerprint, Change.Expect expect) {
+    String expected = String.valueOf(expect.expected());
+    return shortened(fingerprint + HASH.hashString(expected, UTF_8).asInt());
+  }
+
   static boolean differ(int one, int other) {
     return one != other && one != UNKNOWN && other != UNKNOWN;
   }
@@ -48,6 +54,10 @@ final class Fingerprints {
         hash += HASH.hashBytes(Fields.of(field.name(), value).bytes()).asInt();
       }
     }
+    return shortened(hash);
+  }
+
+  private static int shortened(int hash) {
     return Math.max(1, HASH.hashInt(hash).asInt() >>> (Integer.SIZE - BITS));
   }
 }

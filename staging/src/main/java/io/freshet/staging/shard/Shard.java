@@ -307,8 +307,17 @@ public final class Shard implements StateMachine<List<ByteString>> {
         bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
             ? row.with(Cell.absent(change.group()))
             : row;
-    Decision decision =
-        new WriteRules(current, seen, held, bulk, sequence() + 1, edition).decide(change);
+    WriteRules rules = new WriteRules(current, seen, held, bulk, sequence() + 1, edition);
+    Decision decision = rules.decide(change);
+    if (once != null && edition == Edition.CURRENT && change instanceof Change.Expect expect) {
+      int attempt = Fingerprints.ofTry(fingerprint, expect);
+      if (decision.outcome() == Outcome.APPLIED && writers.hasConflicted(once, attempt)) {
+        return rules.conflictAgain(expect);
+      }
+      if (decision.outcome() == Outcome.CONFLICT && rules.mayComeTrue(expect)) {
+        writers.markConflicted(once, attempt);
+      }
+    }
     Row changed = decision.row();
     if (changed != null) {
       indexLinks(held, changed);

@@ -29,6 +29,9 @@ final class WriterWindows {
   /** Set in a fingerprint, above its bits. */
   private static final int MET_A_TOMBSTONE = 1 << Fingerprints.BITS;
 
+  /** Likewise. The seq was not applied, so another write may still use it. */
+  private static final int MET_A_CONFLICT = 2 << Fingerprints.BITS;
+
   static final byte KEY = 'w';
   private static final int SEQS_PER_PIECE = 8192;
   private static final int EXPORT_PAGE_BYTES = 1 << 20;
@@ -61,6 +64,9 @@ final class WriterWindows {
       return Standing.NEW;
     }
     int print = window.prints[at];
+    if (isConflict(print)) {
+      return Standing.NEW;
+    }
     if (Fingerprints.differ(print & ~MET_A_TOMBSTONE, fingerprint)) {
       return Standing.TAKEN;
     }
@@ -73,6 +79,21 @@ final class WriterWindows {
 
   void markDeleted(Change.WriterSeq once, int fingerprint) {
     markApplied(once, fingerprint | MET_A_TOMBSTONE);
+  }
+
+  /** Whether this very {@code expect} was answered {@code conflict}. */
+  boolean hasConflicted(Change.WriterSeq once, int fingerprint) {
+    Window window = window(once.writer());
+    int at = window.find(once.seq());
+    return at >= 0 && window.prints[at] == (fingerprint | MET_A_CONFLICT);
+  }
+
+  void markConflicted(Change.WriterSeq once, int fingerprint) {
+    markApplied(once, fingerprint | MET_A_CONFLICT);
+  }
+
+  private static boolean isConflict(int print) {
+    return (print & MET_A_CONFLICT) != 0;
   }
 
   /** Adds a backup's piece of a window. Where floors differ, the higher one holds. */
@@ -160,8 +181,13 @@ final class WriterWindows {
     }
 
     void add(long seq, int print) {
-      insert(-find(seq) - 1, seq, print);
-      forgetOldest();
+      int at = find(seq);
+      if (at >= 0) {
+        prints[at] = print;
+      } else {
+        insert(-at - 1, seq, print);
+        forgetOldest();
+      }
     }
 
     void merge(WriterWindow piece) {
@@ -173,15 +199,19 @@ final class WriterWindows {
       for (int i = 0; i < piece.getSeqsCount(); i++) {
         int print =
             i < piece.getFingerprintsCount() ? piece.getFingerprints(i) : Fingerprints.UNKNOWN;
-        // Two old shards may have applied one seq to different writes.
-        all.merge(
-            piece.getSeqs(i),
-            print,
-            (one, other) -> one.equals(other) ? one : Fingerprints.UNKNOWN);
+        all.merge(piece.getSeqs(i), print, Window::either);
       }
       size = 0;
       all.tailMap(floor).forEach((seq, print) -> insert(size, seq, print));
       forgetOldest();
+    }
+
+    /** Two old shards may have seen one seq with different writes. */
+    private static int either(int one, int other) {
+      if (isConflict(one) || isConflict(other)) {
+        return isConflict(one) ? other : one;
+      }
+      return one == other ? one : Fingerprints.UNKNOWN;
     }
 
     private void forgetOldest() {

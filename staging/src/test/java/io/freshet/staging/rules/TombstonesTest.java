@@ -16,6 +16,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Transition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -69,6 +70,22 @@ class TombstonesTest {
     item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(2)));
     assertThat(item.cell(ENGAGEMENT).fields()).isEqualTo(Fields.of(1L));
     assertThat(item.cell(ENGAGEMENT).version()).isEqualTo(Version.of(2));
+  }
+
+  @Test
+  void aRollbackBringsBackTheOldItemsTakedownAndNoOtherValue() {
+    item.live(create(1, "kettle"));
+    item.live(put(MODERATION, 1, "taken_down"));
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(500L), once(1)));
+    String catalogOnly = "{owner: catalog, groups: {catalog: {fields: {title: text}}}}";
+    item.configuration =
+        Transition.retire(Transition.switchOver(item.configuration.next(catalogOnly).next()));
+    item.live(delete(2));
+    item.live(create(3, "toaster"));
+
+    assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.of("taken_down"));
+    assertThat(item.cell(ENGAGEMENT).fields()).isNull();
+    assertThat(item.cell(ENGAGEMENT).highestShown()).isEqualTo(Version.of(1));
   }
 
   @Test

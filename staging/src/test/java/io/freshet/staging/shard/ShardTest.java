@@ -170,6 +170,23 @@ class ShardTest {
   }
 
   @Test
+  void aLateCopyOfAnExpectThatConflictedNeverAppliesButARetryDoes() {
+    Change expectsNothing = new Change.Expect(A, ENGAGEMENT, null, Fields.of(7L), once(2));
+    apply(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)), false);
+    assertThat(apply(expectsNothing, false)).isEqualTo(Outcome.CONFLICT);
+    apply(new Change.Delete(A, CATALOG, Version.of(1)), false);
+    apply(new Change.Create(A, CATALOG, Version.of(2), Fields.of("new")), false);
+    reopen();
+    assertThat(apply(expectsNothing, false)).isEqualTo(Outcome.CONFLICT);
+    assertThat(shard.wholeRow(A).cell(ENGAGEMENT).version()).isNull();
+
+    apply(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(3)), false);
+    Change retry = new Change.Expect(A, ENGAGEMENT, Version.of(2), Fields.of(8L), once(2));
+    assertThat(apply(retry, false)).isEqualTo(Outcome.APPLIED);
+    assertThat(apply(retry, false)).isEqualTo(Outcome.DUPLICATE);
+  }
+
+  @Test
   void aWindowStoredWithoutFingerprintsStillKnowsItsSeqs() {
     // A floor of 128, and the seqs 130 and 131.
     shard.sideKeys.put(new byte[] {WriterWindows.KEY, 'w'}, new byte[] {(byte) 0x80, 1, 2, 1});
