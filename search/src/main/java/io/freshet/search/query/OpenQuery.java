@@ -42,7 +42,7 @@ final class OpenQuery<T> {
 
   /** What to report if the deadline comes now. */
   private Supplier<UnavailableException> obstacle =
-      () -> late("the awaited write has not reached all its items");
+      () -> late("the searches before it were too slow");
 
   OpenQuery(
       Loop loop,
@@ -63,10 +63,20 @@ final class OpenQuery<T> {
     return result;
   }
 
-  /** Call it on the loop, which then runs everything else. */
-  void start(CompletableFuture<Fence> awaited, Runnable whenDone) {
+  Duration remaining() {
+    return Duration.ofNanos(deadlineNanos - loop.nanoTime());
+  }
+
+  /**
+   * Call it on the loop, which then runs everything else.
+   *
+   * @param turn completes on the loop when it may begin
+   * @param awaited gives what the cut must reach
+   */
+  void start(
+      CompletableFuture<?> turn, Supplier<CompletableFuture<Fence>> awaited, Runnable whenDone) {
     Loop.Timer deadline =
-        loop.schedule(timeout, () -> result.completeExceptionally(obstacle.get()));
+        loop.schedule(remaining(), () -> result.completeExceptionally(obstacle.get()));
     // The caller may cancel the result from its own thread.
     result.whenCompleteAsync(
         (_, _) -> {
@@ -75,12 +85,19 @@ final class OpenQuery<T> {
           whenDone.run();
         },
         loop);
-    awaited
-        .thenAcceptAsync(this::awaitCut, loop)
+    turn.thenCompose(_ -> begin(awaited))
         .exceptionally(failure -> {
           result.completeExceptionally(cause(failure));
           return null;
         });
+  }
+
+  private CompletableFuture<Void> begin(Supplier<CompletableFuture<Fence>> awaited) {
+    if (result.isDone()) {
+      return CompletableFuture.allOf();
+    }
+    obstacle = () -> late("the awaited write has not reached all its items");
+    return awaited.get().thenAcceptAsync(this::awaitCut, loop);
   }
 
   private void awaitCut(Fence fence) {

@@ -15,12 +15,15 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import io.freshet.search.query.admission.SearchAdmission;
+import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
@@ -29,15 +32,19 @@ import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -59,7 +66,13 @@ public final class QueryCoordinator {
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
   private final WordTables statistics;
+  private final SearchAdmission admission;
   private final AtomicInteger open = new AtomicInteger();
+
+  /**
+   * @param request as it was read for the index that answered
+   */
+  private record Answer(SearchRequest request, Page page) {}
 
   /** Turns a write's token into the sequences that the cut must reach for queries to show it. */
   public interface Tokens {
@@ -77,6 +90,7 @@ public final class QueryCoordinator {
     this.replicas = new ReplicaChooser(environment);
     this.leases = new ViewLeases(replicas);
     this.statistics = new WordTables(environment, metadata, replicas);
+    this.admission = new SearchAdmission(environment);
     QueryRelay.serve(environment, cluster, replicas);
   }
 
@@ -114,24 +128,57 @@ public final class QueryCoordinator {
     if (configuration == null) {
       return failedFuture(new UnavailableException("the cluster has no configuration yet"));
     }
-    SearchRequest request;
     try {
-      request = RequestParser.parse(body, configuration);
-    } catch (InvalidInputException e) {
+      // A refusal should cost next to nothing, so it comes before the parsing.
+      Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
+      SearchRequest request = RequestParser.parse(body, configuration);
+      Ticket ticket =
+          early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
+              ? admission.admit(body)
+              : early;
+      OpenQuery<Answer> query =
+          new OpenQuery<>(
+              loop,
+              cluster,
+              cuts,
+              request.timeout(),
+              attempt -> answer(forIndexOf(attempt, request, body), attempt, shards, memory));
+      CompletableFuture<Answer> answer =
+          start(query, request.waitFor(), () -> awaitTurn(ticket, query.result()));
+      return Futures.cancelling(
+          answer, answer.thenApply(found -> SearchResult.of(found.request(), found.page())));
+    } catch (InvalidInputException | OverloadedException e) {
       return failedFuture(e);
     }
-    return atCut(
-        request.waitFor(),
-        request.timeout(),
-        attempt -> {
-          SearchRequest current = forIndexOf(attempt, request, body);
-          BitSet asked = shards.apply(current.search(), attempt.map());
-          return statistics
-              .complete(current.search(), attempt)
-              .thenCompose(search ->
-                  new SearchRun(current.with(search), replicas, leases, attempt, asked, memory)
-                      .run());
-        });
+  }
+
+  private CompletableFuture<Boolean> awaitTurn(
+      @Nullable Ticket ticket, CompletableFuture<Answer> result) {
+    if (ticket == null) {
+      return completedFuture(true);
+    }
+    result.whenCompleteAsync(
+        (answer, _) -> {
+          if (answer != null) {
+            ticket.answered(TimeUnit.MICROSECONDS.toNanos(answer.page().getWaitedMicros()));
+          }
+          ticket.end();
+        },
+        loop);
+    return ticket.awaitTurn();
+  }
+
+  private CompletableFuture<Answer> answer(
+      SearchRequest request,
+      Attempt attempt,
+      BiFunction<Search, ClusterMap, BitSet> shards,
+      Reservation memory) {
+    BitSet asked = shards.apply(request.search(), attempt.map());
+    return statistics
+        .complete(request.search(), attempt)
+        .thenCompose(search ->
+            new SearchRun(request.with(search), replicas, leases, attempt, asked, memory).run())
+        .thenApply(page -> new Answer(request, page));
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */
@@ -187,6 +234,15 @@ public final class QueryCoordinator {
 
   private <T> CompletableFuture<T> atCut(
       Fence waitFor, Duration timeout, Function<Attempt, CompletableFuture<T>> work) {
+    return start(
+        new OpenQuery<>(loop, cluster, cuts, timeout, work), waitFor, () -> completedFuture(true));
+  }
+
+  /**
+   * @param turn is asked on the loop
+   */
+  private <T> CompletableFuture<T> start(
+      OpenQuery<T> query, Fence waitFor, Supplier<CompletableFuture<Boolean>> turn) {
     if (cluster.map() == null) {
       return failedFuture(new UnavailableException("this node has not joined a cluster yet"));
     }
@@ -196,8 +252,9 @@ public final class QueryCoordinator {
       return failedFuture(
           new OverloadedException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
     }
-    OpenQuery<T> query = new OpenQuery<>(loop, cluster, cuts, timeout, work);
-    loop.execute(() -> query.start(tokens.settle(waitFor, timeout), open::decrementAndGet));
+    loop.execute(() ->
+        query.start(
+            turn.get(), () -> tokens.settle(waitFor, query.remaining()), open::decrementAndGet));
     return query.result();
   }
 }

@@ -110,8 +110,15 @@ public final class QueryServer {
     CompletableFuture<QueryReply> answer = new CompletableFuture<>();
     open.incrementAndGet();
     answer.whenComplete((_, _) -> deadline.abandon());
+    long arrivedNanos = environment.loop().nanoTime();
     Runnable work =
         () -> {
+          // A costly search that starts again has waited for other costly ones, which is no
+          // overload.
+          if (reply.getWaitedMicros() == 0) {
+            long waited = environment.loop().nanoTime() - arrivedNanos;
+            reply.setWaitedMicros(Math.clamp(waited / 1000, 1, Integer.MAX_VALUE));
+          }
           try {
             answer.complete(run(request, held, deadline, reply.clone()));
           } catch (CallQueue.PutOff later) {

@@ -1,13 +1,21 @@
 package io.freshet.search.query;
 
+import com.google.common.base.Strings;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.NamedField;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Highlight;
+import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Piece;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -45,6 +53,29 @@ public record SearchResult(
   /** The matching items that hold one value, or a number in [from, to). A null end is open. */
   public record Bucket(
       @Nullable Object value, @Nullable Object from, @Nullable Object to, long count) {}
+
+  static SearchResult of(SearchRequest request, Page page) {
+    SortedMap<Integer, Long> cut = new TreeMap<>();
+    page.getCutList().forEach(sequence -> cut.put(cut.size(), sequence));
+    List<Hit> hits = new ArrayList<>(page.getRecordsCount());
+    for (FetchedItem record : page.getRecordsList()) {
+      hits.add(
+          new Hit(
+              RecordFetcher.decode(record),
+              page.getScores(hits.size()),
+              record.getHighlightsList()));
+    }
+    return new SearchResult(
+        request.configuration(),
+        new Fence(cut),
+        hits,
+        Strings.emptyToNull(page.getNext()),
+        request.search().getCount() ? page.getTotal() : null,
+        FacetMerger.merge(request.facets(), page.getCountsList()),
+        page.getMissingShardsList(),
+        page.getLaggingShardsList(),
+        page.getProvisionalScores());
+  }
 
   /** Writes one element of the reply's array of hits. */
   public void writeHit(JsonGenerator out, Hit hit) {

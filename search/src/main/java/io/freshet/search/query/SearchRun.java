@@ -2,14 +2,12 @@ package io.freshet.search.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import io.freshet.model.ItemId;
-import io.freshet.model.ItemRecord;
+import com.google.protobuf.ByteString;
 import io.freshet.model.Row;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
-import io.freshet.search.query.SearchResult.Hit;
-import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
@@ -18,13 +16,13 @@ import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * merge are fetched. A node that answers for every shard does both in one call.
  */
 final class SearchRun {
+  private static final ByteString NO_ROW = ByteString.copyFrom(Row.EMPTY.bytes());
+
   private final SearchRequest request;
   private final ReplicaChooser replicas;
   private final Attempt attempt;
@@ -56,7 +56,7 @@ final class SearchRun {
   }
 
   /** Of many nodes each is asked for a few hits, and only if that was too few, for all. */
-  CompletableFuture<SearchResult> run() {
+  CompletableFuture<Page> run() {
     int depth = request.search().getDepth();
     boolean asksAll = shards.cardinality() == attempt.map().shards().size();
     int few = asksAll ? Rankings.depthForShare(depth, replicas.largestShare(attempt.map())) : depth;
@@ -95,7 +95,7 @@ final class SearchRun {
     return Hashing.murmur3_32_fixed().hashLong(attempt.deadlineNanos()).asInt();
   }
 
-  private CompletableFuture<SearchResult> fetchPage(Gathered answers) {
+  private CompletableFuture<Page> fetchPage(Gathered answers) {
     // A missing view is usually a matter of milliseconds, so a partial answer is not the first try.
     boolean mayLackShards = request.partial() && attempt.earlierFailures() > 0;
     Gathered ranked = mayLackShards ? answers : answers.whole();
@@ -109,33 +109,32 @@ final class SearchRun {
             .thenApply(_ -> result(ranked, page));
   }
 
-  private SearchResult result(Gathered ranked, List<RankedItem> page) {
-    List<QueryReply> replies = ranked.replies();
-    Long total =
-        request.search().getCount() ? replies.stream().mapToLong(QueryReply::getTotal).sum() : null;
-    return new SearchResult(
-        request.configuration(),
-        attempt.cut(),
-        page.stream().map(this::hit).filter(Objects::nonNull).toList(),
-        next(page),
-        total,
-        FacetMerger.merge(request.facets(), replies),
-        ranked.missing().stream().boxed().toList(),
-        replicas.laggingShards(attempt.map()),
-        request.search().getStatistics().getProvisional());
-  }
-
-  /** Null only where the testbed has taken away the exact cut, so that two views differ. */
-  private @Nullable Hit hit(RankedItem ranked) {
-    if (request.fetch() == null) {
-      ItemId id = ItemId.fromUtf8(ranked.getId().toByteArray());
-      ItemRecord bare = new ItemRecord(id, ItemRecord.Visibility.VISIBLE, Row.EMPTY);
-      return new Hit(bare, ranked.getScore(), List.of());
+  private Page result(Gathered ranked, List<RankedItem> hits) {
+    Page.Builder page =
+        Page.newBuilder()
+            .addAllCut(attempt.cut().sequences().values())
+            .setNext(Strings.nullToEmpty(next(hits)))
+            .addAllLaggingShards(replicas.laggingShards(attempt.map()))
+            .setProvisionalScores(request.search().getStatistics().getProvisional());
+    ranked.missing().stream().forEach(page::addMissingShards);
+    for (QueryReply reply : ranked.replies()) {
+      page.setTotal(page.getTotal() + reply.getTotal())
+          .setWaitedMicros(Math.max(page.getWaitedMicros(), reply.getWaitedMicros()));
+      if (reply.getFacetsCount() > 0) {
+        page.addCountsBuilder().addAllFacets(reply.getFacetsList());
+      }
     }
-    FetchedItem item = fetched.get(ranked.getId());
-    return item == null
-        ? null
-        : new Hit(RecordFetcher.decode(item), ranked.getScore(), item.getHighlightsList());
+    for (RankedItem hit : hits) {
+      FetchedItem record =
+          request.fetch() == null
+              ? FetchedItem.newBuilder().setId(hit.getId()).setRow(NO_ROW).build()
+              : fetched.get(hit.getId());
+      // Absent only where the testbed has taken away the exact cut, so that two views differ.
+      if (record != null) {
+        page.addRecords(record).addScores(hit.getScore());
+      }
+    }
+    return page.build();
   }
 
   private @Nullable String next(List<RankedItem> page) {

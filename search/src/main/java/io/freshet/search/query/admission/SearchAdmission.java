@@ -1,0 +1,182 @@
+package io.freshet.search.query.admission;
+
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.OverloadedException;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The line in front of a gateway's searches. A burst or a pause may make it long, and nobody is
+ * refused for that. Only a line that stays is an overload, and it is then kept short.
+ */
+public final class SearchAdmission {
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long OVERLOAD_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * While the nodes have no queue, a search that takes longer is costly or awaits a write. It must
+   * not keep others out.
+   */
+  private static final Duration LONGEST_TURN = Duration.ofMillis(500);
+
+  private static final double RECENCY = 0.05;
+
+  /** One search, from its arrival until it has ended. */
+  public final class Ticket {
+    private final boolean rare;
+    private final long arrivedNanos = loop.nanoTime();
+    private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
+    private Loop.@Nullable Timer longestTurn;
+    private long startedNanos;
+    private double limitAtStart;
+
+    private Ticket(boolean rare) {
+      this.rare = rare;
+    }
+
+    /** Completes when the search may start, or fails with an {@link OverloadedException}. */
+    public CompletableFuture<Boolean> awaitTurn() {
+      synchronized (SearchAdmission.this) {
+        (rare ? rareLine : line).add(this);
+      }
+      startNext();
+      return turn;
+    }
+
+    /**
+     * @param waitedNanos the longest that one of its calls waited for a query thread
+     */
+    public void answered(long waitedNanos) {
+      synchronized (SearchAdmission.this) {
+        limit.answered(waitedNanos, limitAtStart, !line.isEmpty());
+      }
+    }
+
+    /** Call it whether or not the search was answered, or even started. */
+    public void end() {
+      turn.cancel(false);
+      if (longestTurn == null) {
+        return;
+      }
+      longestTurn.cancel();
+      longestTurn = null;
+      long took = loop.nanoTime() - startedNanos;
+      long rest;
+      synchronized (SearchAdmission.this) {
+        turnNanos += RECENCY * (took - turnNanos);
+        rest = (long) (took * (1 / limit.value() - 1));
+      }
+      if (rest > 0) {
+        loop.schedule(Duration.ofNanos(rest), SearchAdmission.this::turnEnded);
+      } else {
+        turnEnded();
+      }
+    }
+
+    private void start() {
+      startedNanos = loop.nanoTime();
+      limitAtStart = limit.value();
+      longestTurn = loop.schedule(LONGEST_TURN, this::endUnlessQueueing);
+      turn.complete(true);
+    }
+
+    private void endUnlessQueueing() {
+      if (limit.isQueueing() && !rare) {
+        longestTurn = loop.schedule(LONGEST_TURN, this::endUnlessQueueing);
+      } else {
+        end();
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Counter refusals;
+  private final SearchLimit limit = new SearchLimit();
+  private final Kinds kinds;
+  private final Deque<Ticket> line = new ArrayDeque<>();
+  private final Deque<Ticket> rareLine = new ArrayDeque<>();
+  private int open;
+  private double turnNanos;
+  private long overloadedUntilNanos;
+
+  public SearchAdmission(Environment environment) {
+    loop = environment.loop();
+    kinds = new Kinds(loop.nanoTime());
+    overloadedUntilNanos = loop.nanoTime();
+    refusals = environment.meters().counter("freshet.query.throttled");
+    environment.meters().gauge("freshet.query.limit", limit, SearchLimit::value);
+  }
+
+  /**
+   * Any thread may call.
+   *
+   * @throws OverloadedException if the search would wait too long
+   */
+  public Ticket admit(JsonNode search) {
+    int kind = Kinds.of(search);
+    synchronized (this) {
+      long now = loop.nanoTime();
+      boolean rare = kinds.arrives(kind, now);
+      if (!rare && isFull(now)) {
+        overloadedUntilNanos = now + OVERLOAD_LASTS_NANOS;
+        throw refusal();
+      }
+      kinds.admitted(rare);
+      return new Ticket(rare);
+    }
+  }
+
+  private boolean isFull(long now) {
+    if (line.isEmpty()) {
+      return false;
+    }
+    return now - overloadedUntilNanos < 0
+        ? line.size() * turnNanos / limit.value() > WAIT_IN_OVERLOAD_NANOS
+        : now - line.element().arrivedNanos > LONGEST_WAIT_NANOS / 2;
+  }
+
+  private void turnEnded() {
+    synchronized (this) {
+      open--;
+    }
+    startNext();
+  }
+
+  private void startNext() {
+    for (Ticket next = next(); next != null; next = next()) {
+      if (loop.nanoTime() - next.arrivedNanos > LONGEST_WAIT_NANOS || next.turn.isDone()) {
+        synchronized (this) {
+          open--;
+        }
+        if (!next.turn.isDone()) {
+          next.turn.completeExceptionally(refusal());
+        }
+      } else {
+        next.start();
+      }
+    }
+  }
+
+  /** Rare kinds have a turn of their own beyond the limit. */
+  private synchronized @Nullable Ticket next() {
+    Ticket next = open < limit.value() + 1 ? rareLine.poll() : null;
+    if (next == null && open < limit.value()) {
+      next = line.poll();
+    }
+    open += next == null ? 0 : 1;
+    return next;
+  }
+
+  private OverloadedException refusal() {
+    refusals.increment();
+    return new OverloadedException(
+        "the cluster has more searches than it can answer in time; try again shortly");
+  }
+}

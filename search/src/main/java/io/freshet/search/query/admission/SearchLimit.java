@@ -1,0 +1,56 @@
+package io.freshet.search.query.admission;
+
+import java.time.Duration;
+
+/**
+ * How many searches one gateway may have open. Each reply says how long its calls waited for a
+ * query thread. The limit grows while they hardly wait, and shrinks while they all do, so the
+ * gateways share the nodes without knowing of each other.
+ */
+final class SearchLimit {
+  /** Long enough to keep the nodes busy, and short beside a viewer's patience. */
+  private static final long TARGET_NANOS = Duration.ofMillis(30).toNanos();
+
+  /** Fewer long waits in a row are a pause of one node, and no queue. */
+  private static final int LONG_WAITS_OF_A_QUEUE = 3;
+
+  private static final double FIRST = 32;
+  private static final double LEAST = 0.125;
+  private static final double MOST = 1024;
+
+  private double limit = FIRST;
+  private int longWaits;
+
+  /** Below 1, the share of the time in which one search may be open. */
+  double value() {
+    return limit;
+  }
+
+  /** Whether the nodes seem to have a queue. */
+  boolean isQueueing() {
+    return longWaits >= LONG_WAITS_OF_A_QUEUE;
+  }
+
+  /**
+   * @param limitThen the limit when the search began. Cuts start from it, so that all the searches
+   *     that met one queue cut only once.
+   * @param wanted whether other searches are waiting for the limit
+   */
+  void answered(long waitedNanos, double limitThen, boolean wanted) {
+    double round = Math.max(1, limit);
+    if (waitedNanos > TARGET_NANOS) {
+      longWaits++;
+      if (isQueueing()) {
+        limit = Math.min(limit, limitThen * Math.sqrt((double) TARGET_NANOS / waitedNanos));
+      }
+    } else {
+      longWaits = 0;
+      if (waitedNanos < TARGET_NANOS / 4 && (wanted || limit < FIRST)) {
+        limit += wanted ? Math.min(1, limit) / 2 : 0.25 / round;
+      } else if (wanted) {
+        limit += Math.min(1, limit) / 4 / round;
+      }
+    }
+    limit = Math.clamp(limit, LEAST, MOST);
+  }
+}

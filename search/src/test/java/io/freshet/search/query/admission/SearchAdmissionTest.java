@@ -1,0 +1,115 @@
+package io.freshet.search.query.admission;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.json.Json;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.OverloadedException;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Gateways in front of one queue that answers 1,000 searches a second. Times are simulated. */
+class SearchAdmissionTest {
+  private static final long WORK_NANOS = 1_000_000;
+  private static final long TRIP_NANOS = 20_000_000;
+  private static final JsonNode COMMON = Json.readTree("{\"q\":\"a\"}".getBytes(UTF_8));
+  private static final JsonNode RARE = Json.readTree("{\"q\":\"a\",\"limit\":1}".getBytes(UTF_8));
+
+  private final World world = new World(1);
+  private final Environment environment = world.node("a").environment();
+  private final Loop loop = environment.loop();
+  private final List<SearchAdmission> gateways = new ArrayList<>();
+  private final List<Long> millis = new ArrayList<>();
+  private long busyUntilNanos = loop.nanoTime();
+  private int refused;
+  private int rareRefused;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 96})
+  void tenTimesTheCapacityIsAnsweredNearItAndPromptly(int count) {
+    start(count);
+    offer(10_000, 8);
+    millis.clear();
+    rareRefused = 0;
+    offer(10_000, 5);
+    assertThat(millis).hasSizeGreaterThan(4_700);
+    Collections.sort(millis);
+    assertThat(millis.get(millis.size() * 99 / 100)).isLessThan(1000);
+    assertThat(rareRefused).isZero();
+
+    offer(500, 3);
+    refused = 0;
+    offer(800, 5);
+    assertThat(refused).as("once the overload is over").isZero();
+  }
+
+  @Test
+  void aPauseOfTheNodesRefusesNobody() {
+    start(3);
+    offer(600, 2);
+    busyUntilNanos = loop.nanoTime() + Duration.ofMillis(600).toNanos();
+    offer(600, 5);
+    assertThat(refused).isZero();
+  }
+
+  private void start(int count) {
+    for (int i = 0; i < count; i++) {
+      gateways.add(new SearchAdmission(environment));
+    }
+  }
+
+  private void offer(int perSecond, int seconds) {
+    loop.execute(() -> {
+      for (int i = 0; i < perSecond * seconds; i++) {
+        JsonNode search = i % 500 == 0 ? RARE : COMMON;
+        loop.schedule(Duration.ofSeconds(i).dividedBy(perSecond), () -> arrive(search));
+      }
+    });
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private void arrive(JsonNode search) {
+    long arrived = loop.nanoTime();
+    try {
+      SearchAdmission.Ticket ticket =
+          gateways.get(loop.random().nextInt(gateways.size())).admit(search);
+      ticket
+          .awaitTurn()
+          .whenComplete((_, failure) -> {
+            if (failure == null) {
+              run(ticket, arrived);
+            } else {
+              count(search);
+            }
+          });
+    } catch (OverloadedException _) {
+      count(search);
+    }
+  }
+
+  private void count(JsonNode refusedSearch) {
+    refused++;
+    rareRefused += refusedSearch.equals(RARE) ? 1 : 0;
+  }
+
+  private void run(SearchAdmission.Ticket ticket, long arrived) {
+    long waited = Math.max(0, busyUntilNanos - loop.nanoTime());
+    busyUntilNanos = loop.nanoTime() + waited + WORK_NANOS;
+    loop.schedule(
+        Duration.ofNanos(waited + WORK_NANOS + TRIP_NANOS),
+        () -> {
+          ticket.answered(waited);
+          ticket.end();
+          millis.add((loop.nanoTime() - arrived) / 1_000_000);
+        });
+  }
+}
