@@ -91,7 +91,7 @@ final class Intake implements Context.Writer {
     return stage(configuration, origin, requireNonNull(byWaiting.get(false)))
         .thenCombine(
             lookUp(waiting, byGroup)
-                .thenCompose(found -> stageFound(configuration, origin, waiting, found)),
+                .thenCompose(found -> stageFound(configuration, origin, waiting, found, byGroup)),
             (prompt, late) -> {
               Iterator<WriteResult> nextPrompt = prompt.iterator();
               Iterator<WriteResult> nextLate = late.iterator();
@@ -122,16 +122,32 @@ final class Intake implements Context.Writer {
 
   /** Stages the looked-up values, and answers for the announcements that they stand for. */
   private CompletableFuture<List<WriteResult>> stageFound(
-      Configuration configuration, Origin origin, List<Change> sent, List<Change> found) {
+      Configuration configuration,
+      Origin origin,
+      List<Change> sent,
+      List<Change> found,
+      Map<Integer, Lookup> byGroup) {
     return stage(configuration, origin, found)
         .thenCompose(staged -> {
           List<WriteResult> results = new ArrayList<>(staged);
           List<Integer> refused = new ArrayList<>();
+          List<CompletableFuture<?>> contradictions = new ArrayList<>();
           for (int i = 0; i < sent.size(); i++) {
             WriteResult result = staged.get(i);
-            if (sent.get(i) instanceof Change.Announce) {
+            Lookup lookup = byGroup.get(sent.get(i).group());
+            if (sent.get(i) instanceof Change.Announce announcement && lookup != null) {
               switch (result.outcome()) {
-                case DUPLICATE, CONFLICT -> results.set(i, superseded(result));
+                case DUPLICATE -> results.set(i, superseded(result));
+                case CONFLICT -> {
+                  results.set(i, superseded(result));
+                  contradictions.add(lookup.contradicted(found.get(i)));
+                }
+                case SUPERSEDED -> {
+                  if (found.get(i) instanceof Change.Announce
+                      && announcement.version().equals(result.version())) {
+                    lookup.askAgain(announcement);
+                  }
+                }
                 case INVALID -> refused.add(i);
                 default -> {}
               }
@@ -139,12 +155,14 @@ final class Intake implements Context.Writer {
           }
           // A value that staging cannot take must not cost the announcement.
           return stage(configuration, origin, refused.stream().map(sent::get).toList())
-              .thenApply(again -> {
-                for (int i = 0; i < again.size(); i++) {
-                  results.set(refused.get(i), again.get(i));
-                }
-                return results;
-              });
+              .thenCombine(
+                  CompletableFuture.allOf(contradictions.toArray(CompletableFuture[]::new)),
+                  (again, _) -> {
+                    for (int i = 0; i < again.size(); i++) {
+                      results.set(refused.get(i), again.get(i));
+                    }
+                    return results;
+                  });
         });
   }
 

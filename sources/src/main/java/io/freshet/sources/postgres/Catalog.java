@@ -61,6 +61,7 @@ final class Catalog {
   private final Set<Source.Problem> problems = new LinkedHashSet<>();
   private final List<Table> tables = new ArrayList<>();
   private final List<Object> identities = new ArrayList<>();
+  private final List<Storage> storage = new ArrayList<>();
   private final String role;
   private boolean logHasGaps;
 
@@ -112,6 +113,10 @@ final class Catalog {
   /** Changes whenever rows that staging holds may differ from what a snapshot would now give. */
   String fingerprint() {
     return Hashing.farmHashFingerprint64().hashString(identities.toString(), UTF_8).toString();
+  }
+
+  List<Storage> storage() {
+    return storage;
   }
 
   Publication publication() {
@@ -204,6 +209,7 @@ final class Catalog {
     List<Column> columns = readColumns(mapping, table);
     Table mapped = new Table(mapping, table.oid(), name, columns);
     tables.add(mapped);
+    storage.add(Storage.read(connection, mapped));
     identities.add(
         List.of(
             table.oid(),

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param note in a paused phase, what happened
  * @param earlier the epochs whose last commits its slot may still hold, oldest first
  * @param truncations the last of each group's table
+ * @param storage that of each group's table, when it was last looked at
  */
 record Epoch(
     long number,
@@ -30,7 +31,8 @@ record Epoch(
     String note,
     Trail trail,
     List<Span> earlier,
-    List<Truncation> truncations) {
+    List<Truncation> truncations,
+    List<Storage> storage) {
 
   enum Phase {
     /** It has no slot, or is not to be used any more. Until 0.2.0, a TRUNCATE had its own name. */
@@ -66,11 +68,12 @@ record Epoch(
 
   record Truncation(int group, long commit, long ordinal) {}
 
-  // The last three are missing from what 0.2.0 stored.
+  // The last four are missing from what 0.2.0 stored.
   Epoch {
     trail = requireNonNullElse(trail, Trail.NONE);
     earlier = requireNonNullElse(earlier, List.of());
     truncations = requireNonNullElse(truncations, List.of());
+    storage = requireNonNullElse(storage, List.of());
   }
 
   static Epoch unborn(long number, String origin, @Nullable Epoch before) {
@@ -79,7 +82,8 @@ record Epoch(
       spans.add(new Span(before.number, before.start));
     }
     Cursor none = new Cursor(List.of(), null);
-    return new Epoch(number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of());
+    return new Epoch(
+        number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of(), List.of());
   }
 
   /**
@@ -92,7 +96,17 @@ record Epoch(
     }
     List<Span> unread = List.copyOf(earlier.subList(first, earlier.size()));
     return new Epoch(
-        number, origin, position, slotAt, Phase.SNAPSHOT, cursor, note, trail, unread, truncations);
+        number,
+        origin,
+        position,
+        slotAt,
+        Phase.SNAPSHOT,
+        cursor,
+        note,
+        trail,
+        unread,
+        truncations,
+        storage);
   }
 
   Version snapshotVersion() {
@@ -140,7 +154,8 @@ record Epoch(
                 Stream.of(last))
             .toList();
     Phase next = phase == Phase.VOID || phase == Phase.SNAPSHOT ? phase : Phase.SWEEP;
-    return new Epoch(number, origin, start, acknowledged, next, cursor, "", trail, earlier, all);
+    return new Epoch(
+        number, origin, start, acknowledged, next, cursor, "", trail, earlier, all, storage);
   }
 
   Epoch readTo(long position, Trail reached) {
@@ -155,12 +170,41 @@ record Epoch(
         note,
         new Trail(newest.commit(), newest.time(), reached.server(), reached.exact()),
         earlier,
-        truncations);
+        truncations,
+        storage);
   }
 
   Epoch at(Cursor next) {
     return new Epoch(
-        number, origin, start, acknowledged, phase, next, note, trail, earlier, truncations);
+        number,
+        origin,
+        start,
+        acknowledged,
+        phase,
+        next,
+        note,
+        trail,
+        earlier,
+        truncations,
+        storage);
+  }
+
+  /** Notes how the tables are stored now. It is void if one was rewritten with no event. */
+  Epoch storedAs(List<Storage> now) {
+    return now.stream().anyMatch(table -> storage.stream().anyMatch(table::mayHaveOtherValuesThan))
+        ? voided()
+        : new Epoch(
+            number,
+            origin,
+            start,
+            acknowledged,
+            phase,
+            cursor,
+            note,
+            trail,
+            earlier,
+            truncations,
+            now);
   }
 
   Epoch voided() {
@@ -171,7 +215,17 @@ record Epoch(
   Epoch moved(Phase from, Phase to, String why) {
     return phase == from
         ? new Epoch(
-            number, origin, start, acknowledged, to, cursor, why, trail, earlier, truncations)
+            number,
+            origin,
+            start,
+            acknowledged,
+            to,
+            cursor,
+            why,
+            trail,
+            earlier,
+            truncations,
+            storage)
         : this;
   }
 }

@@ -40,6 +40,7 @@ final class Session {
 
   private final Connector connector;
   private final String fingerprint;
+  private final List<Storage> storage;
   private final Continuity continuity;
   private final Lag<Long> lag;
   private final Semaphore phaseChanges = new Semaphore(0);
@@ -57,6 +58,7 @@ final class Session {
     activity = connector.activity;
     tables = catalog.tables();
     fingerprint = catalog.fingerprint();
+    storage = catalog.storage();
   }
 
   Connection connect() throws SQLException {
@@ -108,6 +110,9 @@ final class Session {
 
   /** Streams until something fails, or the epoch is outdated. */
   void run(Connection replication) throws SQLException, IOException, InterruptedException {
+    if (wasRewritten(storage)) {
+      return;
+    }
     // The driver sends its status only when a message comes, so an idle stream answers once a
     // heartbeat.
     Database.column(replication, "select set_config('wal_sender_timeout', '60s', false)");
@@ -208,7 +213,13 @@ final class Session {
       return false;
     }
     Catalog catalog = connector.catalog(connection);
-    return catalog.isSound() && catalog.fingerprint().equals(fingerprint);
+    return catalog.isSound()
+        && catalog.fingerprint().equals(fingerprint)
+        && !wasRewritten(catalog.storage());
+  }
+
+  private boolean wasRewritten(List<Storage> now) throws InterruptedException {
+    return update(stored -> stored.storedAs(now)).phase() == Epoch.Phase.VOID;
   }
 
   private boolean holdsSlot(Connection connection, int reader) throws SQLException {

@@ -6,12 +6,15 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
+import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +34,7 @@ public final class Lookup implements Payer, Running {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Context context;
+  private final GroupSpec spec;
   private final int group;
   private final boolean fenced;
   private final Activity activity;
@@ -43,7 +47,8 @@ public final class Lookup implements Payer, Running {
    */
   public Lookup(Environment environment, Context context, LookupSettings settings, Budget budget) {
     this.context = context;
-    group = settings.group.id();
+    spec = settings.group;
+    group = spec.id();
     fenced = environment.has(Defence.LOOKUP_FENCE);
     activity = new Activity(settings.group.name(), "lookup", environment.meters());
     activity.enter("running", "");
@@ -99,6 +104,48 @@ public final class Lookup implements Payer, Running {
     CompletableFuture<Change> answer = askReplica(id, version, claim.priority());
     return (claim.tries() == 0 ? judged(answer) : answer)
         .exceptionallyCompose(_ -> askPrimary.get());
+  }
+
+  /** Completes once a takedown in the answer is staged. Any other answer shows in the status. */
+  @Override
+  public CompletableFuture<?> contradicted(Change answer) {
+    if (!(answer instanceof Change.Put reply)) {
+      return completedFuture(true);
+    }
+    activity.problem(
+        "item %s: the lookup has version %s with other content than is stored"
+            .formatted(Names.quote(reply.id().toString()), reply.version()));
+    return hideIfMissed(reply);
+  }
+
+  /**
+   * The stored version was announced again, and its quick lookup gave no answer. It makes no debt,
+   * so a group that can hide asks once more on the side. If that fails too, the audit is left.
+   */
+  public void askAgain(Change.Announce announcement) {
+    if (spec.canHide()) {
+      var _ =
+          askReplica(announcement.id(), announcement.version(), Endpoint.Priority.RETRY)
+              .thenCompose(answer ->
+                  answer instanceof Change.Put reply ? hideIfMissed(reply) : completedFuture(true));
+    }
+  }
+
+  private CompletableFuture<Boolean> hideIfMissed(Change.Put reply) {
+    if (!spec.hides(reply.fields())) {
+      return completedFuture(true);
+    }
+    return context
+        .read(reply.id(), group)
+        .thenApply(row -> Contradiction.takedown(spec, row.cell(group), reply).stream().toList())
+        .thenCompose(takedown ->
+            context.writer().write(context.configuration(), Origin.live(activity.name()), takedown))
+        .thenApply(results -> {
+          if (results.stream().anyMatch(result -> result.outcome().asksForResend())) {
+            throw new UnavailableException("staging did not take the lookup's takedown");
+          }
+          return true;
+        });
   }
 
   private CompletableFuture<Change> askReplica(

@@ -25,8 +25,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the values that a lookup holds in a newer version than staging has heard of, and announces
- * those versions. It also brings back a withdrawn value that the lookup has again. A copy that lags
- * can hide a missed event, but cannot make one up.
+ * those versions. It also brings back a withdrawn value that the lookup has again, and stages a
+ * takedown that the lookup holds at the stored version. A copy that lags can hide a missed event,
+ * but cannot make one up.
  *
  * <p>It never asks the primary. It has requests and a circuit breaker of its own, so that neither
  * its load nor its failures hold up a lookup that is owed.
@@ -97,9 +98,13 @@ public final class LookupCheck implements Check {
     if (version != null && version.isAfter(known)) {
       return Optional.of(new Change.Announce(id, group.id(), version));
     }
-    return cell.isWithdrawn() && found.fields() != null && version != null && version.equals(known)
+    if (found.fields() == null || version == null || !version.equals(known)) {
+      return Optional.empty();
+    }
+    return cell.isWithdrawn()
         ? Optional.of(new Change.Found(id, group.id(), version, found.fields(), cell.changedAt()))
-        : Optional.empty();
+        : Contradiction.takedown(
+            group, cell, new Change.Put(id, group.id(), version, found.fields()));
   }
 
   /** Staging's answer tells a version that was missed from one that has arrived meanwhile. */

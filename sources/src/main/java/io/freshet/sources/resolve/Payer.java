@@ -21,4 +21,9 @@ public interface Payer {
 
   /** The change that clears the debt. The future must end, and fails if there is no answer yet. */
   CompletableFuture<Change> pay(Claim claim);
+
+  /** Staging holds the version of an answer with other content. */
+  default CompletableFuture<?> contradicted(Change answer) {
+    return CompletableFuture.completedFuture(true);
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Names;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -202,7 +204,7 @@ public final class Resolver implements Running {
     Duration age = Duration.ofNanos(System.nanoTime() - attempt.firstSeen);
     completedFuture(new Payer.Claim(debt, attempt.tries++, age))
         .thenCompose(payer::pay)
-        .thenCompose(change -> writes.ask(change, Endpoint.Priority.FIRST_TRY, WRITE_PATIENCE))
+        .thenCompose(this::stage)
         .whenComplete((_, failure) -> {
           if (!remembered) {
             roundGain.addAndGet(failure == null ? 1 : -1);
@@ -210,6 +212,16 @@ public final class Resolver implements Running {
           finish(debt, attempt, failure);
         });
     return true;
+  }
+
+  private CompletableFuture<WriteResult> stage(Change answer) {
+    return writes
+        .ask(answer, Endpoint.Priority.FIRST_TRY, WRITE_PATIENCE)
+        .thenCompose(result ->
+            result.outcome() == Outcome.CONFLICT
+                ? payer.contradicted(answer).thenApply(_ -> result)
+                : completedFuture(result))
+        .thenApply(Resolver::requireAccepted);
   }
 
   private Attempt attemptAt(Staging.Debt debt) {
@@ -284,7 +296,7 @@ public final class Resolver implements Running {
   private List<Supplier<WriteResult>> write(List<Change> changes) throws InterruptedException {
     Origin origin = new Origin(activity.name(), scope.lane() == Lane.BULK);
     return Task.await(context.writer().write(context.configuration(), origin, changes)).stream()
-        .<Supplier<WriteResult>>map(result -> () -> requireAccepted(result))
+        .<Supplier<WriteResult>>map(result -> () -> result)
         .toList();
   }
 

@@ -5,6 +5,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
  * place among all the changes of its id. An amendment, and an event that names no version, keep
- * theirs among those of their group.
+ * theirs among those of their group. Two events at one version keep theirs too: if they differ, it
+ * is the later that must become the dead letter.
  */
 final class Batch {
   private static final int MAX_EVENTS = 4000;
@@ -39,18 +41,24 @@ final class Batch {
    */
   private record Slot(int wave, int index, boolean ordered, @Nullable Version highest) {}
 
+  private record Statement(Target target, Version version) {}
+
   final List<Wave> waves = new ArrayList<>();
 
   private final Map<Target, Slot> newest = new HashMap<>();
   private final Map<ItemId, Integer> lastWave = new HashMap<>();
   private final Map<ItemId, Integer> lastDeleteOrCreation = new HashMap<>();
   private final Set<ItemId> ordered = new HashSet<>();
+  private final Set<Statement> statements = new HashSet<>();
   private int events;
   private long bytes;
 
   void add(Change change, Event event) {
     events++;
     bytes += change instanceof Change.Valued value ? value.fields().bytes().length : 0;
+    if (change instanceof Change.Versioned named) {
+      statements.add(new Statement(Target.of(change), named.version()));
+    }
     if (!foldIntoNewest(change, event)) {
       append(change, event);
     }
@@ -83,7 +91,8 @@ final class Batch {
 
   boolean mustFollow(Batch earlier) {
     return ordered.stream().anyMatch(earlier.lastWave::containsKey)
-        || earlier.ordered.stream().anyMatch(lastWave::containsKey);
+        || earlier.ordered.stream().anyMatch(lastWave::containsKey)
+        || !Collections.disjoint(statements, earlier.statements);
   }
 
   private boolean foldIntoNewest(Change change, Event event) {

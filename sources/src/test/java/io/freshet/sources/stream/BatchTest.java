@@ -48,6 +48,12 @@ class BatchTest {
     assertThat(of(create(2)).mustFollow(of(put(A, 1, 1)))).isTrue();
   }
 
+  @Test
+  void eventsAtOneVersionKeepTheirOrderAcrossBatches() {
+    assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 4), put(A, 1, 5)))).isTrue();
+    assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 0, 5), put(B, 1, 5)))).isFalse();
+  }
+
   private static Batch of(Change... changes) {
     Batch batch = new Batch();
     for (Change change : changes) {

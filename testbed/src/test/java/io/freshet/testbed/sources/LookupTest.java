@@ -124,6 +124,31 @@ class LookupTest {
   }
 
   @Test
+  void otherContentAtTheStoredVersionWinsOnlyIfItHides() {
+    start(REPLICA);
+    for (String id : List.of("quick", "slow")) {
+      handler = _ -> found(7, "ok");
+      announce(id, 7);
+      rig.expect(id, "moderation", "{'state':'ok'}");
+      handler =
+          _ -> {
+            Tasks.sleep(Duration.ofMillis(id.equals("slow") ? 200 : 0));
+            return found(7, "taken_down");
+          };
+      announce(id, 7);
+      rig.expect(id, "moderation", "{'state':'taken_down'}");
+      assertThat(rig.cell(id, "moderation").version()).isGreaterThan(Version.of(7));
+    }
+
+    handler = _ -> found(7, "ok");
+    Rig.eventually(() -> {
+      announce("slow", 7);
+      assertThat(rig.status("moderation").detail()).contains("'slow': the lookup has");
+    });
+    rig.expect("slow", "moderation", "{'state':'taken_down'}");
+  }
+
+  @Test
   void notFoundThatDoesNotNameTheItemProvesNothing() {
     handler =
         request ->

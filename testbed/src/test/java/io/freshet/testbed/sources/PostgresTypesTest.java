@@ -8,7 +8,9 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
+import io.freshet.testbed.load.Tasks;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Columns whose text is not simply their value. */
@@ -75,6 +77,20 @@ class PostgresTypesTest extends PostgresFixture {
     sql("alter type aisle rename value 'garden' to 'outdoors'");
     rig.expect("1", "catalog", "{'a':['outdoors']}");
     rig.expect("2", "catalog", "{'a':['outdoors']}");
+  }
+
+  @Test
+  void columnRewrittenToItsOwnTypeReachesEveryRowAndAMereRewriteCostsNoSnapshot() {
+    expectRead("a text", "'low'", "fields: {a: keyword}", "{'a':'low'}");
+    long epoch = epochOf("1");
+    sql("vacuum full things");
+    // The connector looks every 3 seconds.
+    Tasks.sleep(Duration.ofSeconds(5));
+    assertThat(epochOf("1")).isEqualTo(epoch);
+
+    sql("alter table things alter column a type text using upper(a)");
+    rig.expect("1", "catalog", "{'a':'LOW'}");
+    rig.expect("2", "catalog", "{'a':'LOW'}");
   }
 
   @Test
