@@ -65,7 +65,7 @@ public final class Rebuilds {
 
   /** What applying this text would do. It is refused if a sample of the stored values objects. */
   public CompletableFuture<Plan> plan(String yaml) {
-    return admin.plan(yaml).thenApply(this::requireUnderstood).thenCompose(this::sample);
+    return admin.plan(yaml).thenCompose(this::sample);
   }
 
   /** Completes once every live node has the configuration, or has begun to build its index. */
@@ -144,15 +144,6 @@ public final class Rebuilds {
             answers.stream()
                 .max(Comparator.comparingLong(BuildStanding::getNoticed))
                 .orElse(unknown));
-  }
-
-  private Plan requireUnderstood(Plan plan) {
-    if (plan.target().needsUpgradedNodes() && !requireNonNull(cluster.map()).isUpgraded()) {
-      throw new InvalidInputException(
-          "nothing was applied, because a node still runs release 0.1.0, which knows no analyzer,"
-              + " audit_per_second, ca_file, or lookup of a linked group. Upgrade or drain it first");
-    }
-    return plan;
   }
 
   /** As {@link #apply}, for a plan that was made already. */

@@ -111,7 +111,7 @@ public class NodeCommand implements Subcommand {
       names = "--shards",
       paramLabel = "N",
       description =
-          "A new cluster's shards, which are then split only on request (default: one for each staging node, and more as it grows).")
+          "A new cluster's shards, which are then split only on request (default: about one for each three nodes, and more as it grows).")
   private int shards;
 
   @Option(

@@ -58,9 +58,4 @@ public record ClusterMap(
     NodeInfo info = nodes.get(node);
     return info != null && info.alive();
   }
-
-  /** Whether every member, alive or not, understands what was added after release 0.1.0. */
-  public boolean isUpgraded() {
-    return nodes.values().stream().allMatch(node -> node.protocol() > 0);
-  }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How a new cluster starts. The founders' settings count, once; a running cluster keeps its own.
  *
  * @param nodes how many nodes the first placement waits for
- * @param shards 0 for one shard for each staging node that is there by then
+ * @param shards 0 to let the planner choose, for the nodes that are there by then
  * @param stagingCopies the most Raft replicas of a shard; fewer while there are too few nodes
  * @param searchCopies the same for search replicas
  * @param replaceAfter how long a node may be away before its replicas are made anew elsewhere

@@ -9,7 +9,8 @@ import java.util.Set;
  * @param zone its failure domain
  * @param url where clients reach it
  * @param alive whether the control group has heard from it lately; a hint, never a proof
- * @param protocol what its release understands: 0 for 0.1.0
+ * @param speed how fast one of its cores is, in a unit that all nodes share; 0 if that is not known
+ * @param slow whether it is much slower than most nodes
  */
 public record NodeInfo(
     NodeId id,
@@ -18,13 +19,11 @@ public record NodeInfo(
     String url,
     boolean alive,
     boolean draining,
-    int protocol) {
-  /** That of this release. */
-  public static final int PROTOCOL = 1;
-
-  /** A node that runs this release. */
+    int speed,
+    boolean slow) {
+  /** A node of unknown speed. */
   public NodeInfo(
       NodeId id, Set<Role> roles, String zone, String url, boolean alive, boolean draining) {
-    this(id, roles, zone, url, alive, draining, PROTOCOL);
+    this(id, roles, zone, url, alive, draining, 0, false);
   }
 }

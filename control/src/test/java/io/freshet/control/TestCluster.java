@@ -40,9 +40,12 @@ final class TestCluster {
     this.seeds = Stream.of(seeds).map(NodeId::new).toList();
   }
 
-  /** Nodes n0, n1, ... with every role, in three zones, once they have settled. */
+  /**
+   * Nodes n0, n1, ... with every role, in three zones and with a shard each, once they have
+   * settled.
+   */
   static TestCluster of(long seed, int size) {
-    TestCluster cluster = unstarted(seed, size, ClusterSettings.of(size));
+    TestCluster cluster = unstarted(seed, size, ClusterSettings.of(size).withShards(size));
     IntStream.range(0, size).forEach(cluster::add);
     cluster.settle();
     return cluster;

@@ -11,4 +11,9 @@ public interface Workers {
   Executor queries();
 
   int cores();
+
+  /** How fast one core has lately been, in a unit that all nodes share; 0 if that is not known. */
+  default int speed() {
+    return 0;
+  }
 }

@@ -1,6 +1,5 @@
 package io.freshet.sources;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +8,6 @@ import io.freshet.model.config.Configuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ValidationTest {
   private static final String YAML =
@@ -80,17 +78,6 @@ class ValidationTest {
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(message)
         .hasMessageNotContaining("hunter2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"primary_per_second: 200", "from: [catalog.title]"})
-  void caFileWaitsUntilEveryNodeIsUpgraded(String setting) {
-    String separator = setting.startsWith("from") ? ", " : "\n      ";
-    assertThat(Configuration.parse(YAML).needsUpgradedNodes()).isFalse();
-    assertThat(
-            Configuration.parse(YAML.replace(setting, setting + separator + "ca_file: /ca.pem"))
-                .needsUpgradedNodes())
-        .isTrue();
   }
 
   @Test

@@ -114,13 +114,6 @@ public final class ControlServer {
       return completedFuture(
           Reply.newBuilder().setRedirect(leader == null ? "" : leader.address()).build());
     }
-    if (request.getProtocol() == 0 && controller.machine().layout().hasSplits()) {
-      return completedFuture(
-          Reply.newBuilder()
-              .setRefusal(
-                  "this cluster has split its shards, so " + from + " needs a release after 0.1.0")
-              .build());
-    }
     CompletableFuture<Reply> reply = answer(controller, from, request);
     Futures.guard(env.loop(), reply);
     return reply;

@@ -2,6 +2,7 @@ package io.freshet.control.group;
 
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
+import io.freshet.control.layout.Speeds;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
@@ -116,14 +117,23 @@ final class Roster {
   /** How the layout's members differ from what has been heard. */
   Delta news(Layout layout) {
     Delta.Builder news = layout.change();
+    Speeds speeds =
+        new Speeds(
+            layout.shards().isEmpty()
+                ? heartbeats().values().stream().map(Heartbeat::getSelf).toList()
+                : layout.members().values());
     contacts.forEach((node, contact) -> {
       Member known = layout.members().get(node);
       Member described = contact.last == null ? known : contact.last.getSelf();
       if (described == null || (known == null && !contact.alive)) {
         return;
       }
-      Member member =
-          described.toBuilder().setAlive(contact.alive).setDraining(layout.isDrained(node)).build();
+      Member.Builder next =
+          described.toBuilder().setAlive(contact.alive).setDraining(layout.isDrained(node));
+      if (known != null) {
+        next.setSpeed(Speeds.settle(known.getSpeed(), next.getSpeed())).setSlow(known.getSlow());
+      }
+      Member member = next.setSlow(speeds.isSlow(next.build())).build();
       if (!member.equals(known)) {
         news.addMembers(member);
       }

@@ -6,12 +6,15 @@ import io.freshet.control.Role;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Keeper;
+import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,28 +28,43 @@ public final class KeeperPlanner {
   public static final int SHARDS_A_RANGE = 32;
 
   /**
-   * Shards are placed in the order of addresses. In that order the busy keepers of a large cluster
-   * would hold all the copies of the same shards, and searches could not turn to a freer node.
+   * Nodes of one speed get shards in the order of addresses. In that order the busy keepers of a
+   * large cluster would hold all the copies of the same shards, and searches could not turn to a
+   * freer node.
    */
   private static final Comparator<String> SHUFFLED =
       Comparator.comparingInt(
               (String node) -> Hashing.murmur3_32_fixed().hashUnencodedChars(node).asInt())
           .thenComparing(Comparator.naturalOrder());
 
+  /** Its keepers carry so little that any node which is not slow will do. */
+  private static final int SMALL_CLUSTER = 8;
+
   private final Layout layout;
   private final Observations seen;
   private final Spread spread;
 
-  private KeeperPlanner(Layout layout, Observations seen, int shards) {
+  private KeeperPlanner(Layout layout, Observations seen, List<Shard> shards) {
     this.layout = layout;
     this.seen = seen;
+    Set<String> leaders =
+        shards.stream().map(shard -> shard.getStaging().getWanted(0)).collect(Collectors.toSet());
+    Speeds speeds = new Speeds(layout.members().values());
     spread =
         new Spread(
             layout,
             Role.CONTROL,
             Pace.unlimited(),
             layout.epochs().stream().map(Layout::keepers),
-            shards > SHARDS_A_RANGE ? SHUFFLED : Comparator.naturalOrder());
+            layout.members().size() <= SMALL_CLUSTER
+                ? Comparator.naturalOrder()
+                : Comparator.<String, Boolean>comparing(leaders::contains)
+                    .thenComparing(this::member, speeds.fastestFirst())
+                    .thenComparing(SHUFFLED));
+  }
+
+  private Member member(String node) {
+    return layout.members().getOrDefault(node, Member.getDefaultInstance());
   }
 
   /**
@@ -54,11 +72,12 @@ public final class KeeperPlanner {
    *
    * @param opened a child that waits to be admitted
    */
-  static List<Epoch> plan(Layout layout, Observations seen, int shards, @Nullable Shard opened) {
+  static List<Epoch> plan(
+      Layout layout, Observations seen, List<Shard> shards, @Nullable Shard opened) {
     KeeperPlanner planner = new KeeperPlanner(layout, seen, shards);
     if (layout.epochs().isEmpty()) {
-      return IntStream.range(0, IntMath.divide(shards, SHARDS_A_RANGE, RoundingMode.CEILING))
-          .mapToObj(range -> planner.first(range, shards))
+      return IntStream.range(0, IntMath.divide(shards.size(), SHARDS_A_RANGE, RoundingMode.CEILING))
+          .mapToObj(range -> planner.first(range, shards.size()))
           .toList();
     }
     List<Epoch> affected = opened == null ? List.of() : affectedBy(layout, opened);
@@ -82,7 +101,7 @@ public final class KeeperPlanner {
     if (!seen.floors().keySet().containsAll(affected)) {
       return List.of();
     }
-    KeeperPlanner planner = new KeeperPlanner(layout, seen, layout.shards().size());
+    KeeperPlanner planner = new KeeperPlanner(layout, seen, layout.shards());
     List<Epoch> next = new ArrayList<>(affected.stream().map(planner::step).toList());
     int range = child.getNumber() / SHARDS_A_RANGE;
     if (range == layout.epochs().size()) {

@@ -35,7 +35,7 @@ public final class Planner {
           shards.get(opened.getNumber()).toBuilder().setSplit(opened.getSplit()).build());
       delta.addAllEpochs(switched);
     } else {
-      delta.addAllEpochs(KeeperPlanner.plan(layout, seen, shards.size(), opened));
+      delta.addAllEpochs(KeeperPlanner.plan(layout, seen, shards, opened));
     }
     for (Shard shard : shards) {
       if (shard.getNumber() >= layout.shards().size()

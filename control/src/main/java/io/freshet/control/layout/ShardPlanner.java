@@ -24,6 +24,7 @@ final class ShardPlanner {
   private final Layout layout;
   private final Observations seen;
   private final List<Shard> shards;
+  private final Speeds speeds;
   private final Spread staging;
   private final Spread search;
   private final Spread assemblers;
@@ -35,6 +36,7 @@ final class ShardPlanner {
     this.layout = layout;
     this.seen = seen;
     this.shards = shards;
+    speeds = new Speeds(layout.members().values());
     staging = spread(Role.STAGING, Shard::getStaging);
     search = spread(Role.SEARCH, Shard::getSearch);
     assemblers =
@@ -105,12 +107,17 @@ final class ShardPlanner {
     List<Copies> all = shards.stream().map(kind).toList();
     Pace pace = all.isEmpty() ? Pace.unlimited() : Pace.of(layout, all);
     paces.add(pace);
-    return new Spread(layout, role, pace, all.stream().map(Copies::getWantedList));
+    return new Spread(
+        layout,
+        role,
+        pace,
+        all.stream().map(Copies::getWantedList),
+        Rows.order(layout, role, layout.policy().getStagingCopies()));
   }
 
   private List<Shard> placeFirst() {
     int configured = layout.policy().getShards();
-    int count = configured > 0 ? configured : layout.candidates(Role.STAGING).size();
+    int count = configured > 0 ? configured : Rows.firstShards(layout);
     List<Shard> placed = new ArrayList<>();
     for (int number = 0; number < count; number++) {
       Copies replicas = withLeastBusyLeader(nextStaging(Copies.getDefaultInstance()));
@@ -155,16 +162,20 @@ final class ShardPlanner {
         copies, search, layout.policy().getSearchCopies(), favoured, seen, layout.version());
   }
 
-  /** Prefers the replica whose node leads the fewest other shards, and counts the choice. */
+  /** Prefers the replica whose node would lead the least for its speed, and counts the choice. */
   private Copies withLeastBusyLeader(Copies copies) {
     List<String> wanted = new ArrayList<>(copies.getWantedList());
     if (shards.isEmpty() || (Layout.isSettled(copies) && seen.steady().containsAll(wanted))) {
-      String leader =
-          Collections.min(wanted, Comparator.comparingInt(node -> leads.getOrDefault(node, 0)));
+      String leader = Collections.min(wanted, Comparator.comparingDouble(this::burdenOfLeading));
       Collections.swap(wanted, 0, wanted.indexOf(leader));
     }
     leads.merge(wanted.getFirst(), 1, Integer::sum);
     return copies.toBuilder().clearWanted().addAllWanted(wanted).build();
+  }
+
+  private double burdenOfLeading(String node) {
+    Member member = layout.members().getOrDefault(node, Member.getDefaultInstance());
+    return (leads.getOrDefault(node, 0) + 1) / speeds.relative(member);
   }
 
   private List<String> nextAssemblers(List<String> present, Copies replicas) {

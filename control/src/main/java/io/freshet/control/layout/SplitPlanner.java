@@ -26,12 +26,6 @@ public final class SplitPlanner {
   private static final int NODES_A_SPLIT = 8;
   private static final long HASHES = 1L << Integer.SIZE;
 
-  /**
-   * A shard is halved once it holds this many nodes' shares. That leaves from 2/3 to 4/3 shards for
-   * each node, all of one size, and adding a node to replace another seldom causes a split.
-   */
-  private static final double MOST_SHARES = 1.5;
-
   private final Layout layout;
   private final Observations seen;
 
@@ -42,13 +36,6 @@ public final class SplitPlanner {
 
   /** Why no split can begin, whatever the shards are like; null if one can. */
   public static @Nullable String obstacle(Layout layout) {
-    for (Member member : layout.members().values()) {
-      if (member.getProtocol() == 0) {
-        return "node "
-            + member.getAddress()
-            + " runs 0.1.0, which cannot split shards; upgrade or drain it";
-      }
-    }
     if (layout.configuration().isEmpty()) {
       return "the cluster has no configuration yet";
     }
@@ -76,6 +63,7 @@ public final class SplitPlanner {
         || filling.size() >= Math.max(1, nodes / NODES_A_SPLIT)) {
       return null;
     }
+    int columns = Rows.columns((int) nodes, layout.policy().getStagingCopies());
     long[] widths = widths();
     long widest = Arrays.stream(widths).max().orElse(0);
     boolean asked = layout.shards().size() < layout.policy().getLeastShards();
@@ -86,9 +74,9 @@ public final class SplitPlanner {
       ShardReport report = report(parent);
       // The widest go first, so that the shards stay of one size.
       boolean wide = 2 * width > widest + 1 && width > 1;
-      boolean outgrown =
-          (wide && width * nodes > MOST_SHARES * HASHES + nodes)
-              || (report.getOversized() && width > 1);
+      // Short of that, a split would relieve no machine, and every search would pay for it.
+      boolean halvesHaveColumns = (width + 1) * columns > 2 * HASHES;
+      boolean outgrown = (wide && halvesHaveColumns) || (report.getOversized() && width > 1);
       if (((asked && wide) || (outgrown && isAutomatic(layout)))
           && report.getSplittable()
           && !busy.contains(parent.getNumber())

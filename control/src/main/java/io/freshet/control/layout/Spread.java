@@ -20,17 +20,23 @@ import org.jspecify.annotations.Nullable;
  * Chooses the nodes for one kind of duty, one set of copies at a time, keeping count of the load.
  *
  * <p>A place is better if fewer other copies share its failure domain, then if it is among the
- * favoured nodes, then if its node has less load. A copy moves only to a strictly better place, so
- * the moves come to an end.
+ * favoured nodes, then if its node has less load for its speed. A copy moves only to a strictly
+ * better place, so the moves come to an end.
  */
 final class Spread {
-  private record Place(boolean unusable, int clashes, boolean unfavoured, int load, String node) {}
+  private record Place(
+      boolean unusable, int clashes, boolean unfavoured, int burden, String node) {}
+
+  /** A slow node gets about half as much, but its first copy before another gets a second. */
+  private static final int BURDEN = 4;
+
+  private static final int BURDEN_IF_SLOW = 7;
 
   private static final Comparator<Place> BY_COST =
       Comparator.comparing(Place::unusable)
           .thenComparingInt(Place::clashes)
           .thenComparing(Place::unfavoured)
-          .thenComparingInt(Place::load);
+          .thenComparingInt(Place::burden);
 
   private final Layout layout;
   private final Role role;
@@ -56,7 +62,9 @@ final class Spread {
       Pace pace,
       Stream<? extends List<String>> duties,
       Comparator<String> ties) {
-    this.candidates = new TreeSet<>(Comparator.comparingInt(this::load).thenComparing(ties));
+    this.candidates =
+        new TreeSet<>(
+            Comparator.comparingInt((String node) -> burden(node, load(node))).thenComparing(ties));
     this.layout = layout;
     this.role = role;
     this.pace = pace;
@@ -147,7 +155,7 @@ final class Spread {
       if (!nodes.contains(node)) {
         places.add(place(node, others, favoured, load(node)));
         if (places.getLast().clashes() <= fewestClashes) {
-          break; // Candidates come by load, so no later one is better.
+          break; // Candidates come by burden, so no later one is better.
         }
       }
     }
@@ -179,7 +187,14 @@ final class Spread {
   private Place place(String node, List<String> others, List<String> favoured, int load) {
     String zone = zone(node);
     int clashes = (int) others.stream().filter(other -> zone(other).equals(zone)).count();
-    return new Place(!candidates.contains(node), clashes, !favoured.contains(node), load, node);
+    return new Place(
+        !candidates.contains(node), clashes, !favoured.contains(node), burden(node, load), node);
+  }
+
+  /** What a node would bear with one copy beside this load. */
+  private int burden(String node, int load) {
+    Member member = layout.members().get(node);
+    return (load + 1) * (member != null && member.getSlow() ? BURDEN_IF_SLOW : BURDEN);
   }
 
   private void replace(List<String> nodes, String from, String to) {

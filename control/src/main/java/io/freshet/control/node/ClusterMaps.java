@@ -67,7 +67,8 @@ final class ClusterMaps {
               member.getUrl(),
               member.getAlive(),
               member.getDraining(),
-              member.getProtocol()));
+              member.getSpeed(),
+              member.getSlow()));
     }
     Layout.nodeIds(delta.getForgottenList()).forEach(nodes::remove);
     return Collections.unmodifiableNavigableMap(nodes);

@@ -1,11 +1,11 @@
 package io.freshet.control.node;
 
 import com.google.protobuf.ByteString;
-import io.freshet.control.NodeInfo;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.layout.Speeds;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -43,6 +43,7 @@ public final class Heartbeats {
   private final Set<Integer> searchReady = new TreeSet<>();
   private final Set<Integer> stagingReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
+  private int speed;
   private boolean beatQueued;
 
   public Heartbeats(
@@ -66,7 +67,6 @@ public final class Heartbeats {
             .setZone(
                 settings.zone().isEmpty() ? address.replaceFirst(":\\d+$", "") : settings.zone())
             .setUrl(settings.url())
-            .setProtocol(NodeInfo.PROTOCOL)
             .build();
     firstConfiguration = first == null ? ByteString.EMPTY : first.encode();
     link.onNewLeader(this::beatSoon);
@@ -138,10 +138,11 @@ public final class Heartbeats {
 
   private Request.Builder request() {
     Layout layout = local.latest();
+    speed = Speeds.settle(speed, env.workers().speed());
     return Request.newBuilder()
         .setHeartbeat(
             Heartbeat.newBuilder()
-                .setSelf(self)
+                .setSelf(self.toBuilder().setSpeed(speed))
                 .setVersion(layout.version())
                 .putAllLed(led)
                 .putAllShardReports(reports)

@@ -1,6 +1,5 @@
 package io.freshet.control.node;
 
-import io.freshet.control.NodeInfo;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
@@ -111,8 +110,7 @@ public final class LeaderLink {
           lastProblem = problem;
           answer.completeExceptionally(new UnavailableException(problem));
         };
-    Request sent =
-        request.setCluster(local.latest().cluster()).setProtocol(NodeInfo.PROTOCOL).build();
+    Request sent = request.setCluster(local.latest().cluster()).build();
     Callbacks.whenDone(
         env.loop(),
         env.rpc().call(to, Protocol.REQUEST, sent, timeout),

@@ -74,17 +74,17 @@ class PlannerTest {
   }
 
   @Test
-  void aThousandNodesEachLeadOneShardAndHoldThree() {
+  void aThousandNodesEachHoldOneCopy() {
     random = new Random(1);
     zones = 3;
     start(999, 0);
     step(1);
 
     assertThat(layout.shards())
-        .hasSize(999)
+        .hasSize(333)
         .map(shard -> shard.getStaging().getWanted(0))
         .doesNotHaveDuplicates();
-    assertThat(stagingLoads().values()).containsOnly(3L);
+    assertThat(stagingLoads().values()).hasSize(999).containsOnly(1L);
     assertThat(layout.shards())
         .map(shard -> Integer.toUnsignedLong(shard.getFirstHash()))
         .isSorted()
@@ -109,7 +109,12 @@ class PlannerTest {
             List.of(),
             Map.of(epoch.build(), List.of(0L)));
 
-    assertThat(KeeperPlanner.plan(layout, sealed, 1, null).getFirst().getKeepersList()).hasSize(3);
+    assertThat(
+            KeeperPlanner.plan(
+                    layout, sealed, List.of(Shard.newBuilder().setStaging(shrinking).build()), null)
+                .getFirst()
+                .getKeepersList())
+        .hasSize(3);
   }
 
   private void start(int nodes, int shards) {

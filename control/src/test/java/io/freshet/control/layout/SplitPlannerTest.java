@@ -3,12 +3,10 @@ package io.freshet.control.layout;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.control.NodeInfo;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
-import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.ShardReport;
@@ -26,9 +24,9 @@ class SplitPlannerTest {
       ShardReport.newBuilder().setSplittable(true).setSequenceBound(64).build();
 
   @Test
-  void shardsAreSplitOnceEachHoldsMoreThanOneAndAHalfNodesShares() {
-    assertThat(nextChild(layout(4), SPLITTABLE)).isNull();
-    Shard child = requireNonNull(nextChild(layout(5), SPLITTABLE));
+  void shardsAreSplitOnceEveryCopyOfTheHalvesCanHaveItsOwnMachine() {
+    assertThat(nextChild(layout(17), SPLITTABLE)).isNull();
+    Shard child = requireNonNull(nextChild(layout(18), SPLITTABLE));
     assertThat(child.getNumber()).isEqualTo(3);
     assertThat(child.getFirstHash()).isEqualTo((int) ((1L << 32) / 6));
   }
@@ -40,26 +38,16 @@ class SplitPlannerTest {
 
   @Test
   void givenNumberOfShardsStaysUntilTheOperatorSaysOtherwise() {
-    Policy.Builder fixed = Policy.newBuilder().setShards(3);
-    assertThat(nextChild(with(layout(9), fixed), SPLITTABLE)).isNull();
-    assertThat(nextChild(with(layout(9), fixed.clone().setAutomaticSplits(true)), SPLITTABLE))
+    Policy.Builder fixed = Policy.newBuilder().setStagingCopies(3).setShards(3);
+    assertThat(nextChild(with(layout(18), fixed), SPLITTABLE)).isNull();
+    assertThat(nextChild(with(layout(18), fixed.clone().setAutomaticSplits(true)), SPLITTABLE))
         .isNotNull();
     assertThat(nextChild(with(layout(3), fixed.clone().setLeastShards(4)), SPLITTABLE)).isNotNull();
   }
 
   @Test
-  void oneMemberOfTheFirstReleaseHoldsEverySplitBackEvenWhileItIsDown() {
-    Layout layout = layout(9);
-    Layout mixed =
-        layout.with(layout.change().addMembers(Member.newBuilder().setAddress("old")).build());
-
-    assertThat(nextChild(mixed, SPLITTABLE)).isNull();
-    assertThat(SplitPlanner.obstacle(mixed)).contains("old runs 0.1.0");
-  }
-
-  @Test
   void layoutKeepsTheFirstFormatUntilItHasASplit() throws IOException {
-    Layout whole = layout(5);
+    Layout whole = layout(18);
     Layout split =
         whole.with(whole.change().addShards(requireNonNull(nextChild(whole, SPLITTABLE))).build());
 
@@ -78,15 +66,11 @@ class SplitPlannerTest {
         Layout.NONE
             .change()
             .setWhole(true)
+            .setPolicy(Policy.newBuilder().setStagingCopies(3))
             .setConfiguration(
                 Configuration.parse("owner: a\ngroups: {a: {fields: {b: text}}}").encode());
     for (int node = 0; node < nodes; node++) {
-      delta
-          .addMembersBuilder()
-          .setAddress("n" + node)
-          .addRoles("STAGING")
-          .setAlive(true)
-          .setProtocol(NodeInfo.PROTOCOL);
+      delta.addMembersBuilder().setAddress("n" + node).addRoles("STAGING").setAlive(true);
     }
     Copies copies = Copies.newBuilder().addWanted("n0").build();
     for (int shard = 0; shard < 3; shard++) {

@@ -61,19 +61,6 @@ public record Configuration(
     return ConfigurationReader.read(1, yaml, new Ids(), 0);
   }
 
-  /** Whether it has a setting that a node of release 0.1.0 could not read. */
-  public boolean needsUpgradedNodes() {
-    return sources.values().stream().anyMatch(source -> source.has("audit_per_second"))
-        || groups.stream()
-            .anyMatch(group ->
-                group.fields().stream().anyMatch(field -> field.language() != null)
-                    || (group.lookup() != null
-                        && (group.link() != null
-                            || group.lookup().has("audit_per_second")
-                            || group.lookup().has("ca_file")))
-                    || (group.derive() != null && group.derive().settings().has("ca_file")));
-  }
-
   /** The type of the source that fills a group, {@code lookup}, or null if it has neither. */
   public @Nullable String connectorOf(GroupSpec group) {
     for (JsonNode source : sources.values()) {

@@ -16,14 +16,19 @@ import org.slf4j.LoggerFactory;
 final class ThreadWorkers implements Workers, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadWorkers.class);
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(20);
+  private static final Duration SPEED_SAMPLE_PERIOD = Duration.ofSeconds(2);
 
   private final Loop loop;
+  private final Speedometer speedometer = new Speedometer();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
   private final ExecutorService queries = Executors.newFixedThreadPool(2 * cores, threads("query"));
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
+    Executor sampler = serial("speedometer");
+    loop.execute(
+        () -> loop.repeat(SPEED_SAMPLE_PERIOD, () -> sampler.execute(speedometer::sample)));
   }
 
   @Override
@@ -39,6 +44,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int cores() {
     return cores;
+  }
+
+  @Override
+  public int speed() {
+    return speedometer.speed();
   }
 
   @Override

@@ -45,10 +45,8 @@ final class TokenSettler {
   private boolean hasLinksToAwait() {
     ClusterMap map = cluster.map();
     Configuration configuration = map == null ? null : map.configuration();
-    return map != null
-        && configuration != null
-        && configuration.groups().stream().anyMatch(group -> group.link() != null)
-        && map.isUpgraded();
+    return configuration != null
+        && configuration.groups().stream().anyMatch(group -> group.link() != null);
   }
 
   private CompletableFuture<Long> linkedThrough(int shard, long sequence) {

@@ -39,6 +39,11 @@ public final class Splits {
   /** A copy of a larger shard takes too long to move, or to make anew. */
   private static final long MOST_ITEMS = 10_000_000;
 
+  /** A shard must leave a machine room to spare: 2 million items with 8 GiB of memory. */
+  private static final long HEAP_BYTES_AN_ITEM = 1700;
+
+  private static final long ITEMS_ON_ANY_MACHINE = 1_000_000;
+
   private static final long LEAST_SEQUENCE_BOUND = 64;
 
   /** The work of one leadership. One step runs at a time. */
@@ -195,7 +200,10 @@ public final class Splits {
           .setSequenceBound(
               Math.max(LEAST_SEQUENCE_BOUND, 2 * Long.highestOneBit(shard.sequence())))
           .setSplittable(!lineage.hasLeftoverItems())
-          .setOversized(shard.items() > MOST_ITEMS);
+          .setOversized(
+              shard.items()
+                  > Math.clamp(
+                      env.heapBytes() / HEAP_BYTES_AN_ITEM, ITEMS_ON_ANY_MACHINE, MOST_ITEMS));
     } else if (shard.splits().isFilling()) {
       report.setCaughtUp(term.child.hasCaughtUp());
     } else if (term.leader.released() >= lineage.getOpenedAt()) {

@@ -105,7 +105,7 @@ final class SplitScript {
     load(300);
     world.runFor(Duration.ofSeconds(2));
     wanted = FOUNDERS;
-    while (3 * wanted < 2 * all.size()) {
+    while (2 * wanted * cluster.shape().stagingCopies() <= all.size()) {
       wanted *= 2;
     }
     inPeace(() -> {

@@ -1,0 +1,42 @@
+package io.freshet.control.layout;
+
+import io.freshet.control.wire.Member;
+import java.util.Collection;
+import java.util.Comparator;
+
+/**
+ * How the machines' speeds compare. A published speed, and the mark of a slow machine, both change
+ * only by a wide margin, so noise in the measurements moves nothing.
+ */
+public final class Speeds {
+  private static final double NOISE = 1.3;
+  private static final double SLOW_BELOW = 0.65;
+  private static final double SLOW_UNTIL = 0.8;
+
+  private final int median;
+
+  public Speeds(Collection<Member> members) {
+    int[] known =
+        members.stream().mapToInt(Member::getSpeed).filter(speed -> speed > 0).sorted().toArray();
+    median = known.length == 0 ? 1 : known[known.length / 2];
+  }
+
+  /** The speed to publish after a new measurement. */
+  public static int settle(int published, int measured) {
+    return measured > published * NOISE || measured * NOISE < published ? measured : published;
+  }
+
+  /** A node whose speed is not known counts as typical. */
+  double relative(Member member) {
+    return member.getSpeed() == 0 ? 1 : (double) member.getSpeed() / median;
+  }
+
+  Comparator<Member> fastestFirst() {
+    return Comparator.comparingDouble(this::relative).reversed();
+  }
+
+  /** Whether a node should be marked as slow from now on. */
+  public boolean isSlow(Member member) {
+    return relative(member) < (member.getSlow() ? SLOW_UNTIL : SLOW_BELOW);
+  }
+}
