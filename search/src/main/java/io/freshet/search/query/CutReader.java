@@ -2,6 +2,7 @@ package io.freshet.search.query;
 
 import io.freshet.control.Cuts;
 import io.freshet.model.Fence;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -11,17 +12,38 @@ import org.jspecify.annotations.Nullable;
 final class CutReader {
   private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
+  /** Wide searches that start together share their packets, which are most of their cost. */
+  private static final Duration BATCH_PERIOD = Duration.ofMillis(10);
+
   private final Loop loop;
   private final Cuts cuts;
   private @Nullable CompletableFuture<Fence> nextPoll;
+  private @Nullable CompletableFuture<Fence> nextBatch;
+  private long batchNanos;
 
   CutReader(Loop loop, Cuts cuts) {
     this.loop = loop;
     this.cuts = cuts;
+    this.batchNanos = loop.nanoTime() - BATCH_PERIOD.toNanos();
   }
 
   CompletableFuture<Fence> now() {
     return cuts.read();
+  }
+
+  /** A read that begins at once, unless the last of its kind began only just now. */
+  CompletableFuture<Fence> inBatch() {
+    if (nextBatch == null) {
+      long left = Math.max(0, batchNanos + BATCH_PERIOD.toNanos() - loop.nanoTime());
+      nextBatch =
+          Futures.delay(loop, Duration.ofNanos(left))
+              .thenCompose(_ -> {
+                nextBatch = null;
+                batchNanos = loop.nanoTime();
+                return cuts.read();
+              });
+    }
+    return nextBatch;
   }
 
   /** A read that begins after a short pause, and so after this call. */

@@ -39,6 +39,7 @@ final class OpenQuery<T> {
 
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
+  private boolean batched;
 
   /** What to report if the deadline comes now. */
   private Supplier<UnavailableException> obstacle =
@@ -61,6 +62,11 @@ final class OpenQuery<T> {
 
   CompletableFuture<T> result() {
     return result;
+  }
+
+  /** Makes it set off together with other wide searches. */
+  void batch() {
+    batched = true;
   }
 
   Duration remaining() {
@@ -103,7 +109,7 @@ final class OpenQuery<T> {
   private void awaitCut(Fence fence) {
     waitFor = fence;
     obstacle = () -> late("the cut could not be read");
-    useCut(cuts.now());
+    useCut(batched ? cuts.inBatch() : cuts.now());
   }
 
   private void useCut(CompletableFuture<Fence> read) {

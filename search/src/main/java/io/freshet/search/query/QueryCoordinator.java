@@ -28,16 +28,19 @@ import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.Hub;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,6 +70,7 @@ public final class QueryCoordinator {
   private final ViewLeases leases;
   private final WordTables statistics;
   private final SearchAdmission admission;
+  private final Hub hub;
   private final AtomicInteger open = new AtomicInteger();
 
   /**
@@ -91,6 +95,8 @@ public final class QueryCoordinator {
     this.leases = new ViewLeases(replicas);
     this.statistics = new WordTables(environment, metadata, replicas);
     this.admission = new SearchAdmission(environment);
+    this.hub = new Hub(environment);
+    environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);
   }
 
@@ -144,7 +150,12 @@ public final class QueryCoordinator {
               request.timeout(),
               attempt -> answer(forIndexOf(attempt, request, body), attempt, shards, memory));
       CompletableFuture<Answer> answer =
-          start(query, request.waitFor(), () -> awaitTurn(ticket, query.result()));
+          start(
+              query,
+              request.waitFor(),
+              () ->
+                  awaitTurn(ticket, query.result())
+                      .thenCompose(_ -> route(request, shards, query, memory)));
       return Futures.cancelling(
           answer, answer.thenApply(found -> SearchResult.of(found.request(), found.page())));
     } catch (InvalidInputException | OverloadedException e) {
@@ -166,6 +177,62 @@ public final class QueryCoordinator {
         },
         loop);
     return ticket.awaitTurn();
+  }
+
+  /** Lets the hub answer a wide search, or else has it batched here. */
+  private CompletableFuture<Boolean> route(
+      SearchRequest request,
+      BiFunction<Search, ClusterMap, BitSet> shards,
+      OpenQuery<Answer> query,
+      Reservation memory) {
+    ClusterMap map = requireNonNull(cluster.map());
+    if (!replicas.isWide(map)
+        || shards.apply(request.search(), map).cardinality() < map.shards().size()) {
+      return completedFuture(true);
+    }
+    query.batch();
+    if (!HandedSearches.suits(request)) {
+      return completedFuture(true);
+    }
+    CompletableFuture<Optional<Page>> offer =
+        hub.offer(map, HandedSearches.write(request, query.remaining()));
+    query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
+    return offer.thenApply(page -> {
+      if (page.isPresent()) {
+        memory.holdForReply(page.get().getSerializedSize());
+        query.result().complete(new Answer(request, page.get()));
+      }
+      return true;
+    });
+  }
+
+  /** Whatever goes wrong, the gateway is only told to run the search itself. */
+  private CompletableFuture<Page> runAsHub(HandedSearch handed) {
+    ClusterMap map = cluster.map();
+    SearchRequest request = HandedSearches.read(handed, map == null ? null : map.configuration());
+    CompletableFuture<Answer> answer =
+        briefly(memory -> {
+          OpenQuery<Answer> query =
+              new OpenQuery<>(
+                  loop,
+                  cluster,
+                  cuts,
+                  request.timeout(),
+                  attempt ->
+                      attempt.index() == request.configuration().index()
+                          ? answer(request, attempt, ShardsInPlay::of, memory)
+                          : failedFuture(new UnavailableException("the index has changed")));
+          query.batch();
+          return start(query, Fence.NONE, () -> completedFuture(true));
+        });
+    return Futures.cancelling(
+        answer,
+        answer.handle((found, failure) -> {
+          if (failure != null || !HandedSearches.fits(found.page())) {
+            throw new UnavailableException("the hub has no page for this search");
+          }
+          return found.page();
+        }));
   }
 
   private CompletableFuture<Answer> answer(

@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ public final class QueryServer {
   private final Environment environment;
   private final HeldViews views;
   private final CallQueue queue;
+  private final ReplyBatches batches;
   private final SegmentCache cache;
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
@@ -59,15 +62,16 @@ public final class QueryServer {
             task -> environment.workers().queries().execute(task),
             environment.workers().cores());
     this.cache = new SegmentCache(environment.heapBytes());
+    this.batches = new ReplyBatches(environment.loop());
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
-    environment.rpc().serve(Scatter.QUERY, (_, request) -> answer(request));
+    environment.rpc().serve(Scatter.QUERY, this::answer);
   }
 
-  private CompletableFuture<QueryReply> answer(QueryRequest request) {
+  private CompletableFuture<QueryReply> answer(NodeId caller, QueryRequest request) {
     QueryReply held = request.getHoldMillis() > 0 ? hold(request) : null;
     return held == null || request.hasSearch() || request.hasFetch()
-        ? admit(request)
+        ? admit(caller, request)
         : completedFuture(held);
   }
 
@@ -88,7 +92,7 @@ public final class QueryServer {
     return reply.build();
   }
 
-  private CompletableFuture<QueryReply> admit(QueryRequest request) {
+  private CompletableFuture<QueryReply> admit(NodeId caller, QueryRequest request) {
     if (request.getShardsCount() > 0 && open.get() >= MAX_OPEN_CALLS) {
       return completedFuture(refusal(Refusal.BUSY));
     }
@@ -110,6 +114,9 @@ public final class QueryServer {
     CompletableFuture<QueryReply> answer = new CompletableFuture<>();
     open.incrementAndGet();
     answer.whenComplete((_, _) -> deadline.abandon());
+    // A reply to this node itself needs no packet, so it waits for no other.
+    Executor replies =
+        caller.equals(environment.self()) ? Runnable::run : batches.join(caller)::finish;
     long arrivedNanos = environment.loop().nanoTime();
     Runnable work =
         () -> {
@@ -120,16 +127,18 @@ public final class QueryServer {
             reply.setWaitedMicros(Math.clamp(waited / 1000, 1, Integer.MAX_VALUE));
           }
           try {
-            answer.complete(run(request, held, deadline, reply.clone()));
+            QueryReply found = run(request, held, deadline, reply.clone());
+            replies.execute(() -> answer.complete(found));
           } catch (CallQueue.PutOff later) {
             throw later;
           } catch (RefusedException e) {
-            answer.complete(refusal(e.refusal()));
+            replies.execute(() -> answer.complete(refusal(e.refusal())));
           } catch (IOException | RuntimeException e) {
             // A dropped replica closes under its queries. Another replica answers, so the node
             // stays up.
             LOG.warn("A query failed on shards {}", held.keySet(), e);
-            answer.completeExceptionally(new UnavailableException("the query failed: " + e));
+            replies.execute(() ->
+                answer.completeExceptionally(new UnavailableException("the query failed: " + e)));
           }
           held.values().forEach(IndexView::release);
           open.decrementAndGet();

@@ -7,11 +7,14 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which node answers for which shard, and when a call is worth hedging. */
 public final class ReplicaChooser {
@@ -31,7 +34,11 @@ public final class ReplicaChooser {
 
   private static final Duration REVIVAL_PERIOD = Duration.ofMillis(100);
 
+  private static final int LEAST_WIDE_CALLS = 4;
+  private static final int KEPT_PLANS = 16;
+
   private final Environment environment;
+  private final Deque<Plan> plans = new ArrayDeque<>();
   private final Counter hedges;
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
@@ -66,11 +73,47 @@ public final class ReplicaChooser {
     return environment.loop();
   }
 
+  /** Whether a search of every shard takes so many calls that they are worth batching. */
+  public boolean isWide(ClusterMap map) {
+    return largestShare(map) * LEAST_WIDE_CALLS <= 1;
+  }
+
+  /**
+   * Which node to ask for which shards. The wide searches of one read of the cut all ask the same
+   * nodes, for their hits too, so that their calls share packets.
+   */
+  Map<SearchNode, BitSet> choose(Attempt attempt, BitSet shards, List<NodeId> tried) {
+    Map<SearchNode, BitSet> chosen = tried.isEmpty() ? shared(attempt, shards) : null;
+    if (chosen == null) {
+      chosen = cover(attempt.map(), shards, tried);
+      if (tried.isEmpty()
+          && shards.cardinality() == attempt.map().shards().size()
+          && isWide(attempt.map())) {
+        plans.addFirst(new Plan(attempt.cut(), chosen));
+        if (plans.size() > KEPT_PLANS) {
+          plans.removeLast();
+        }
+      }
+    }
+    savedHedges = Math.min(MOST_SAVED_HEDGES, savedHedges + HEDGES_PER_CALL * chosen.size());
+    return chosen;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal cuts of different reads get plans of their own.
+  private @Nullable Map<SearchNode, BitSet> shared(Attempt attempt, BitSet shards) {
+    for (Plan plan : plans) {
+      if (plan.cut() == attempt.cut()) {
+        return plan.within(shards, loop().nanoTime());
+      }
+    }
+    return null;
+  }
+
   /**
    * Covers the shards greedily, the local ones first, each time with the node whose expected time
    * is lowest for each shard that it covers. A shard whose replicas were all tried is left out.
    */
-  Map<SearchNode, BitSet> choose(ClusterMap map, BitSet shards, List<NodeId> tried) {
+  private Map<SearchNode, BitSet> cover(ClusterMap map, BitSet shards, List<NodeId> tried) {
     follow(map);
     Map<SearchNode, BitSet> chosen = new LinkedHashMap<>();
     BitSet left = (BitSet) shards.clone();
@@ -92,7 +135,6 @@ public final class ReplicaChooser {
         chosen.computeIfAbsent(best.node(), _ -> new BitSet()).or(best.shards());
       }
     }
-    savedHedges = Math.min(MOST_SAVED_HEDGES, savedHedges + HEDGES_PER_CALL * chosen.size());
     return chosen;
   }
 
@@ -138,6 +180,7 @@ public final class ReplicaChooser {
     }
     mapVersion = map.version();
     placed.clear();
+    plans.clear();
     for (Placement placement : map.shards()) {
       for (NodeId node : placement.search()) {
         placed.computeIfAbsent(node, _ -> new BitSet()).set(placement.shard());

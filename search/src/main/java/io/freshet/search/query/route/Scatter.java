@@ -103,7 +103,7 @@ public final class Scatter {
     List<Call> calls = new ArrayList<>();
     if (remaining().isPositive() && !attempt.calls().areAbandoned()) {
       replicas
-          .choose(attempt.map(), shards, tried)
+          .choose(attempt, shards, tried)
           .forEach((node, some) -> calls.add(new Call(node, some, tried, Kind.DIRECT)));
     }
     return calls;
@@ -171,7 +171,7 @@ public final class Scatter {
             case RELAYED ->
                 attempt
                     .calls()
-                    .add(node.relay(request.build(), timeout))
+                    .add(node.delegate(RELAY, request.build(), timeout))
                     .handle((replies, failure) -> answered(replies, failure, this::takeRelayed));
           };
       answer.thenCompose(Function.identity()).whenComplete(this::settle);

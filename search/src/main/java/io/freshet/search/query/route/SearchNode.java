@@ -1,5 +1,6 @@
 package io.freshet.search.query.route;
 
+import com.google.protobuf.MessageLite;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -7,7 +8,6 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
-import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
 import java.time.Duration;
 import java.util.BitSet;
@@ -122,8 +122,9 @@ final class SearchNode {
   }
 
   /** Has the node put a search to others. Its time says nothing of the node's own speed. */
-  CompletableFuture<RelayedReplies> relay(QueryRequest request, Duration timeout) {
-    CompletableFuture<RelayedReplies> call = rpc.call(id, Scatter.RELAY, request, timeout);
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> delegate(
+      Rpc.Method<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> call = rpc.call(id, method, request, timeout);
     call.thenRun(this::heard);
     return call;
   }

@@ -1,0 +1,59 @@
+package io.freshet.search.query;
+
+import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.HandedSearch;
+import io.freshet.search.query.wire.Page;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which searches go to a hub, and in what form. */
+final class HandedSearches {
+  private static final int MOST_HITS = 100;
+
+  /** A page arrives unannounced, so its gateway cannot reserve room for it. */
+  private static final int MOST_PAGE_BYTES = 256 << 10;
+
+  private HandedSearches() {}
+
+  static boolean suits(SearchRequest request) {
+    return request.limit() <= MOST_HITS
+        && !request.partial()
+        && request.waitFor().sequences().isEmpty();
+  }
+
+  static boolean fits(Page page) {
+    return page.getSerializedSize() <= MOST_PAGE_BYTES;
+  }
+
+  static HandedSearch write(SearchRequest request, Duration remaining) {
+    HandedSearch.Builder search =
+        HandedSearch.newBuilder()
+            .setConfiguration(request.configuration().version())
+            .setSearch(request.search())
+            .setOffset(request.offset())
+            .setLimit(request.limit())
+            .setTimeoutMillis((int) Math.max(1, remaining.toMillis()));
+    return (request.fetch() == null ? search : search.setFetch(request.fetch())).build();
+  }
+
+  /** It has no facet requests, since the gateway makes the buckets from the page's counts. */
+  static SearchRequest read(HandedSearch search, @Nullable Configuration known) {
+    if (known == null || known.version() != search.getConfiguration()) {
+      throw new UnavailableException("the hub has another configuration");
+    }
+    return new SearchRequest(
+        known,
+        search.getSearch(),
+        search.hasFetch() ? search.getFetch() : null,
+        search.getOffset(),
+        search.getLimit(),
+        List.of(),
+        Fence.NONE,
+        Duration.ofMillis(search.getTimeoutMillis()),
+        /* partial= */ false);
+  }
+}
