@@ -33,6 +33,24 @@ sealed interface ColumnTest {
     }
   }
 
+  record Below(Column values, long limit) implements ColumnTest {
+    @Override
+    public List<Column> columns() {
+      return List.of(values);
+    }
+
+    @Override
+    public IntPredicate at(Snapshot snapshot) {
+      Column.Reader reader = values.at(snapshot);
+      return ordinal -> reader.get(ordinal) < limit;
+    }
+
+    @Override
+    public boolean passesNow(int ordinal) {
+      return values.get(ordinal) < limit;
+    }
+  }
+
   record Range(NumberColumn field, long min, long max) implements ColumnTest {
     @Override
     public List<Column> columns() {

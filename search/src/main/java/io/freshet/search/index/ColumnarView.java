@@ -149,6 +149,10 @@ final class ColumnarView implements SearchView {
         : -1;
   }
 
+  Column hashColumn() {
+    return records.hashes();
+  }
+
   /** The item's ordinal, or -1 if the view has no record of it. */
   int ordinalOf(ItemId id) {
     return read(() -> {

@@ -37,7 +37,7 @@ final class FilterCache {
 
   private static final Duration MOST_PAUSE_SAVED = Duration.ofMillis(300);
   private static final Duration UNUSED_UNTIL_REPLACED = Duration.ofSeconds(5);
-  private static final Duration UNUSED_UNTIL_DROPPED = Duration.ofMinutes(30);
+  private static final Duration UNUSED_UNTIL_DROPPED = Duration.ofMinutes(10);
 
   private final Cache<ColumnTest, AtomicInteger> uses =
       Caffeine.newBuilder().maximumSize(4 * MAX_TESTS).executor(Runnable::run).build();

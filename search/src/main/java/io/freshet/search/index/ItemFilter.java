@@ -45,6 +45,11 @@ public abstract class ItemFilter {
     return new NumberFilter(field, min, max);
   }
 
+  /** Items whose {@link ItemId#hash}, unsigned, is below a limit. */
+  public static ItemFilter hashBelow(long limit) {
+    return new HashFilter(limit);
+  }
+
   /** Items that wait for this group's value, so that nothing is known of its fields. */
   public static ItemFilter pending(int group) {
     return new PendingFilter(group);

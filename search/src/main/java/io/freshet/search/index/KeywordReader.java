@@ -45,7 +45,18 @@ public final class KeywordReader {
     synchronized (table) {
       commonNumbers = keywords.common().stream().map(BytesRef::new).mapToInt(table::add).toArray();
       lists = table.listsOf(keywords.rare(), view.snapshot.number());
+      leads = table.leads();
     }
+  }
+
+  /** All the values that any item has, if they are so few that each is a bit; else none. */
+  public List<String> fewValues() {
+    return lists.length == 0 ? keywords.common() : List.of();
+  }
+
+  /** The number of one of {@link #fewValues}, by its place among them. */
+  public int numberOfFew(int place) {
+    return commonNumbers[place];
   }
 
   /** Reads the distinct values of the first so many items, for {@link #end} and {@link #number}. */

@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Comparators;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
@@ -182,19 +183,58 @@ class AgainstBruteForceTest {
       ObjectNode request = random.request().without(List.of("q", "filter"));
       request.put("limit", 15).putArray("fields");
       BruteForce meaning = new BruteForce(request);
-      Comparator<ItemRecord> byScore =
-          Comparator.<ItemRecord>comparingDouble(item -> -(float) meaning.score(item))
-              .thenComparing(ItemRecord::id);
       List<ItemRecord> expected =
-          matches(meaning).stream()
-              .sorted(request.has("sort") ? meaning.sortOrder() : byScore)
-              .limit(30)
-              .toList();
+          matches(meaning).stream().sorted(order(request, meaning)).limit(30).toList();
       JsonNode first = search(request);
       List<String> found = new ArrayList<>(TestCluster.ids(first));
       found.addAll(TestCluster.ids(search(request.deepCopy().set("after", first.get("next")))));
       assertThat(found).as("%s", request).isEqualTo(ids(expected));
     }
+  }
+
+  /** Filters, facets and the leading items of an order become bit sets once they are used often. */
+  @Test
+  void repeatedSearchesStayRightWhileTheirFieldsChange() {
+    for (String order :
+        List.of(
+            "'sort':['counts.views:desc','counts.quality:asc']",
+            "'sort':['counts.rank:desc']",
+            "'sort':['counts.rank:asc'],'filter':{'counts.live':true}",
+            "'sort':['tags.tags:desc']",
+            "'sort':['tags.tags:asc'],'filter':{'counts.views':{'gte':3}}",
+            "'boost':{'counts.rank':{'weight':1,'max':100000}}",
+            "'filter':{'catalog.category':{'not':'a'}}")) {
+      JsonNode request =
+          TestCluster.json(
+              "{'limit':3,'facets':{'catalog.category':{},'counts.views':{'edges':[0,30]}},"
+                  + order
+                  + "}");
+      BruteForce meaning = new BruteForce(request);
+      for (int round = 0; round < 6; round++) {
+        change(random, 200);
+        List<ItemRecord> all = matches(meaning);
+        JsonNode reply = cluster.search(cluster.nodes.getFirst(), request);
+        assertThat(TestCluster.ids(reply))
+            .as(order)
+            .isEqualTo(ids(all.stream().collect(Comparators.least(3, order(request, meaning)))));
+        assertThat(counts(reply, "catalog.category"))
+            .containsExactlyInAnyOrderElementsOf(tally(all, "catalog.category", at -> at).values());
+        assertThat(counts(reply, "counts.views")).isEqualTo(viewRanges(all));
+      }
+    }
+  }
+
+  private static Comparator<ItemRecord> order(JsonNode request, BruteForce meaning) {
+    return request.has("sort")
+        ? meaning.sortOrder()
+        : Comparator.<ItemRecord>comparingDouble(item -> -(float) meaning.score(item))
+            .thenComparing(ItemRecord::id);
+  }
+
+  private static List<Long> viewRanges(List<ItemRecord> items) {
+    Map<Object, Long> views =
+        tally(items, "counts.views", count -> (long) count < 0 ? 0 : (long) count < 30 ? 1 : 2);
+    return Stream.of(0, 1, 2).map(range -> views.getOrDefault(range, 0L)).toList();
   }
 
   @Test
@@ -230,11 +270,7 @@ class AgainstBruteForceTest {
       Map<Object, Long> live = tally(expected, "counts.live", flag -> flag);
       assertThat(counts(reply, "counts.live"))
           .containsExactly(live.getOrDefault(false, 0L), live.getOrDefault(true, 0L));
-      Map<Object, Long> views =
-          tally(
-              expected, "counts.views", count -> (long) count < 0 ? 0 : (long) count < 30 ? 1 : 2);
-      assertThat(counts(reply, "counts.views"))
-          .isEqualTo(Stream.of(0, 1, 2).map(range -> views.getOrDefault(range, 0L)).toList());
+      assertThat(counts(reply, "counts.views")).isEqualTo(viewRanges(expected));
     }
   }
 

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,6 +61,7 @@ final class RandomSearches {
     values.put("story.french", words(random.nextInt(3)));
     FIELDS.forEach(field -> values.put(field, value(field)));
     values.put("tags.tags", Stream.generate(this::tag).limit(random.nextInt(4)).toList());
+    values.put("counts.rank", (long) Objects.hash(values.get("catalog.body"), id) % 100_000);
     values.put("embedding.vector", vector());
     values.keySet().removeIf(_ -> random.nextInt(8) == 0);
     ItemRecord record = cluster.record(id, values);

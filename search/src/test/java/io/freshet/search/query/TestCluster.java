@@ -67,7 +67,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
                 at: timestamp
                 note: {type: keyword, index: false}
             counts:
-              fields: {views: long, quality: double, live: boolean}
+              fields: {views: long, quality: double, live: boolean, rank: long}
             tags:
               fields: {tags: keyword, caption: text}
             embedding:

@@ -31,15 +31,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's shards of the Quillmarket catalogue, fed directly with the live mix of changes. */
 final class ChangingIndexes implements AutoCloseable {
   static final Configuration CONFIGURATION = Configuration.parse(Quillmarket.yaml());
   private static final int GENERATION = 2000;
+  private static final long FIRST_BULK_VERSION = 1L << 40;
 
   private final Catalogue catalogue;
   private final ChangeStream changes;
   private final int items;
+  private final @Nullable PackageList text;
   private final RecordBuilder builder = new RecordBuilder(CONFIGURATION);
   private final ShardIndexes factory;
   private final List<ShardIndex> shards = new ArrayList<>();
@@ -48,14 +51,18 @@ final class ChangingIndexes implements AutoCloseable {
   /** One for each item loaded, then one for each change. */
   private long sequence;
 
+  private long qualityRows;
+
   /** Loads the catalogue and changes it twice over, unless an earlier run left it in the folder. */
-  ChangingIndexes(Path folder, long seed, int items, int shardCount) {
+  ChangingIndexes(Path folder, long seed, int items, int shardCount, @Nullable PackageList text) {
+    this.text = text;
     this.catalogue = new Catalogue(seed);
     this.changes = new ChangeStream(seed, items, Mix.QUILLMARKET);
     this.items = items;
     this.factory =
         new ShardIndexes(
-            folder.resolve(seed + "-" + items + "-" + shardCount),
+            folder.resolve(
+                seed + "-" + items + "-" + shardCount + (text == null ? "" : "-packages")),
             Runtime.getRuntime().maxMemory());
     for (int shard = 0; shard < shardCount; shard++) {
       shards.add(factory.open(shard, CONFIGURATION));
@@ -95,6 +102,21 @@ final class ChangingIndexes implements AutoCloseable {
         rows.entrySet().stream().map(row -> builder.build(row.getKey(), row.getValue())).toList());
   }
 
+  /** Gives the next items, in the order of a bulk table, new quality scores as one generation. */
+  void loadQuality(int count) {
+    List<ItemRecord> records = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int item = (int) (qualityRows % items);
+      Write write = Write.put(item, Group.QUALITY, FIRST_BULK_VERSION + qualityRows++ / items);
+      ItemId id = ItemId.of(Items.id(item));
+      Row row = held(id);
+      if (!row.isDeleted() && !row.equals(Row.EMPTY)) {
+        records.add(builder.build(id, row.with(cell(write, ++sequence))));
+      }
+    }
+    apply(records);
+  }
+
   private Row held(ItemId id) {
     ItemRecord record = requireNonNull(views.get(shardOf(id))).get(id);
     return record == null ? Row.EMPTY : record.row();
@@ -109,7 +131,8 @@ final class ChangingIndexes implements AutoCloseable {
   }
 
   private Cell cell(Write write, long changedAt) {
-    Fields fields = catalogue.fields(write.item(), write.group(), write.version());
+    List<Object> values = catalogue.values(write.item(), write.group(), write.version());
+    Fields fields = Fields.of(text == null ? values.toArray() : text.replaceText(write, values));
     return new Cell(
         write.group().id(), changedAt, Version.of(write.version()), null, false, 0, fields);
   }

@@ -33,7 +33,6 @@ public final class QueryBenchCommand implements Subcommand {
   private static final Duration VIEW_LIFE = Duration.ofMillis(25);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final int CHANGES_PER_VIEW = 100;
 
   private static final int RECALL_SEARCHES = 200;
 
@@ -73,9 +72,26 @@ public final class QueryBenchCommand implements Subcommand {
   @Option(names = "--only", split = ",", description = "The kinds to time. Default: all.")
   private List<String> only = new ArrayList<>();
 
+  @Option(
+      names = "--changes",
+      description = "Live changes for each view. Default: ${DEFAULT-VALUE}.")
+  private int changes = 100;
+
+  @Option(names = "--bulk-rows", description = "New quality scores for each view. Default: none.")
+  private int bulkRows;
+
+  @Option(
+      names = "--packages",
+      description =
+          "Takes the text and the words from what 'apt-cache dumpavail' wrote to this file.")
+  private @Nullable Path packages;
+
+  private @Nullable PackageList text;
+
   @Override
   public Integer call() throws IOException {
-    QueryKinds draws = new QueryKinds(seed, items);
+    text = packages == null ? null : PackageList.read(packages);
+    QueryKinds draws = new QueryKinds(seed, items, text);
     Map<String, Supplier<ObjectNode>> kinds = draws.byName();
     for (String name : only) {
       if (!kinds.containsKey(name)) {
@@ -113,11 +129,16 @@ public final class QueryBenchCommand implements Subcommand {
   private void timeIndexes(Map<String, Supplier<ObjectNode>> kinds, QueryKinds draws)
       throws IOException {
     LocalSearches node = new LocalSearches(ChangingIndexes.CONFIGURATION);
-    try (ChangingIndexes indexes = new ChangingIndexes(subject.folder, seed, items, shards)) {
+    try (ChangingIndexes indexes = new ChangingIndexes(subject.folder, seed, items, shards, text)) {
       print(
           "CPU microseconds",
           kinds,
-          () -> indexes.change(CHANGES_PER_VIEW),
+          () -> {
+            if (bulkRows > 0) {
+              indexes.loadQuality(bulkRows);
+            }
+            indexes.change(changes);
+          },
           body -> {
             long start = THREADS.getCurrentThreadCpuTime();
             node.run(body, indexes.views());

@@ -12,20 +12,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The kinds of query that are timed, by name. Words are drawn as viewers draw them. */
 final class QueryKinds {
   private final Dice dice;
+  private final @Nullable PackageList text;
   private final QueryStream withVectors;
   private final Map<String, Supplier<ObjectNode>> kinds = new LinkedHashMap<>();
 
-  QueryKinds(long seed, int items) {
+  QueryKinds(long seed, int items, @Nullable PackageList text) {
+    this.text = text;
     dice = new Dice(seed);
     QueryStream keywords = new QueryStream(seed, false);
     withVectors = new QueryStream(seed);
     Supplier<ObjectNode> vector = () -> vectorSearch().toJson();
-    kinds.put("viewers", () -> keywords.at(dice.nextInt(1 << 30)).toJson());
+    kinds.put("viewers", () -> inOwnWords(keywords.at(dice.nextInt(1 << 30))));
     kinds.put("one-word", () -> boosted(words(1)));
     kinds.put("two-words", () -> boosted(words(2)));
     kinds.put("three-words", () -> boosted(words(3)));
@@ -85,7 +88,11 @@ final class QueryKinds {
   }
 
   private String words(int count) {
-    return String.join(" ", Vocabulary.words(dice, count));
+    return String.join(" ", text == null ? Vocabulary.words(dice, count) : text.words(dice, count));
+  }
+
+  private ObjectNode inOwnWords(Search search) {
+    return text == null ? search.toJson() : search.toJson().put("q", words(search.words().size()));
   }
 
   private String longWord() {

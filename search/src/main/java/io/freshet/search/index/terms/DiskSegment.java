@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored {
   static final String FORMAT = "FreshetTerms";
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int TERMS_PER_SAMPLE = 16;
   static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

@@ -51,19 +51,23 @@ final class Lexicon {
     return ids.find(key, 0, Keys.hash(key, 0));
   }
 
-  /** The id of the marker of a short field, given those of its first and last word. */
-  int markerOf(int first, int last, int words) {
+  /** That of a short field, given the ids of its first and last word. */
+  int printOf(int first, int last, int words) {
     long[] entries = ids.entries();
-    int number =
-        WholeFields.number(
-            WholeFields.hash(entries, addresses[first]),
-            WholeFields.hash(entries, addresses[last]),
-            words);
+    return WholeFields.print(
+        WholeFields.hash(entries, addresses[first]),
+        WholeFields.hash(entries, addresses[last]),
+        words);
+  }
+
+  /** The id of a print's marker. */
+  int markerOf(int print) {
+    int number = WholeFields.numberOf(print);
     if (markers.length == 0) {
       markers = new int[WholeFields.MARKERS];
     }
     if (markers[number] == 0) {
-      long[] key = WholeFields.term(number).key;
+      long[] key = WholeFields.marker(number).key;
       markers[number] = idOf(key, 0, Keys.hash(key, 0));
     }
     return markers[number];

@@ -137,6 +137,17 @@ final class PostingPool {
     }
   }
 
+  void addMarker(int id, Text text, int code) {
+    long[] known = states;
+    if (isLast(known[id], text.doc)) {
+      int address = endOf(known[id]) - stride;
+      pool[address] |= WholeFields.ANY_PRINT;
+      addPosition(pool, address, text.start);
+    } else {
+      append(known, id, text.doc, text.doc << CODE_BITS | code, text.start);
+    }
+  }
+
   private static boolean isLast(long state, int doc) {
     return lastDocOf(state) == doc && state != 0;
   }
@@ -176,9 +187,13 @@ final class PostingPool {
       int eighths = EIGHTHS * (posting & CODE_MASK) - (posting >>> EXCESS_SHIFT & (EIGHTHS - 1));
       ints[address] = posting(text.doc, eighths + text.gain(before + 1), before + 1);
     }
+    addPosition(ints, address, position);
+  }
+
+  private void addPosition(int[] ints, int address, int position) {
     repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
     repeats[repeatsUsed] = position;
-    repeats[repeatsUsed + 1] = link;
+    repeats[repeatsUsed + 1] = ints[address + 1];
     ints[address + 1] = ~repeatsUsed;
     repeatsUsed += 2;
   }

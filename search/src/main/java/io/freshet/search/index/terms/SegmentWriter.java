@@ -142,7 +142,7 @@ final class SegmentWriter {
     positions.start();
     for (Source source : sources) {
       if (source.term != null && source.term.bytesEquals(term)) {
-        take(source, source.terms.postings());
+        take(source, source.terms.postings(), WholeFields.isMarker(term));
         source.term = source.terms.next();
       }
     }
@@ -174,7 +174,7 @@ final class SegmentWriter {
     terms.writeLong(docsAt << CODE_BITS | ceiling);
   }
 
-  private void take(Source source, Postings postings) throws IOException {
+  private void take(Source source, Postings postings, boolean isMarker) throws IOException {
     entries = ArrayUtil.grow(entries, count + postings.count);
     for (int first = 0, previous = -1; first < postings.count; ) {
       int read = postings.read(first, previous, batch);
@@ -182,7 +182,7 @@ final class SegmentWriter {
       for (int i = 0; i < read; i++) {
         newDocsOfBatch[i] = source.newDocs[batch[i] >>> CODE_BITS];
       }
-      if (source.reweighed != null) {
+      if (source.reweighed != null && !isMarker) {
         reweigh(source.reweighed, postings, first, read);
       }
       int kept = count;

@@ -25,8 +25,11 @@ final class TextIntake extends Intake {
   /** Occurrences are kept for as long as a field lasts, but not the room for a long one. */
   private static final int USUAL_OCCURRENCES = 4 * KeyBatch.SIZE;
 
-  /** A text that has ended. Its occurrences lie before {@code end}. */
-  private record Ended(PostingPool.Text text, int end) {}
+  /**
+   * A text that has ended. Its occurrences lie before {@code end}, and then its marker if it has
+   * one.
+   */
+  private record Ended(PostingPool.Text text, int end, int markerCode) {}
 
   private final Yardstick yardstick;
   private final List<Ended> ended = new ArrayList<>();
@@ -147,14 +150,20 @@ final class TextIntake extends Intake {
     int length = position + 1 - start;
     if (text >= 0 && length > 0) {
       texts[text + LENGTH] = length;
+      int end = found;
+      int markerCode = -1;
       if (length <= WholeFields.MOST_WORDS) {
-        append(lexicon.markerOf(ids[firstWord], lastWord, length), start);
+        int print = lexicon.printOf(ids[firstWord], lastWord, length);
+        append(lexicon.markerOf(print), start);
+        markerCode = WholeFields.codeOf(print);
       }
       Yardstick.Field field = yardstick.of(texts[text + FIELD]);
       double damping = Yardstick.damping(length, field.meanLength());
       ended.add(
           new Ended(
-              new PostingPool.Text(doc, start, field.weight() / yardstick.unit(), damping), found));
+              new PostingPool.Text(doc, start, field.weight() / yardstick.unit(), damping),
+              end,
+              markerCode));
     }
     text = -1;
     if (found >= KeyBatch.SIZE) {
@@ -168,6 +177,9 @@ final class TextIntake extends Intake {
     for (Ended next : ended) {
       postings.addText(next.text(), ids, positions, from, next.end());
       from = next.end();
+      if (next.markerCode() >= 0) {
+        postings.addMarker(ids[from++], next.text(), next.markerCode());
+      }
     }
     ended.clear();
     found = 0;

@@ -1,23 +1,54 @@
 package io.freshet.search.index.terms;
 
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks short fields, so that a search can find the few docs in which a field may be the whole
- * query. A field gets one of a few thousand marker terms, by its length and its first and last
- * word.
+ * query. A field's <em>print</em> is a hash of its length and its first and last word. One part of
+ * it picks one of a few thousand marker terms, and another is the code of that term's posting.
  */
 public final class WholeFields {
   public static final int MOST_WORDS = 16;
   static final int MARKERS = 1 << 12;
 
+  /** The code in a doc that has the same marker twice. */
+  static final int ANY_PRINT = Postings.CODE_MASK;
+
   /** No word starts with it, so no prefix or near spelling reaches a marker. */
   private static final char MARK = '\2';
 
-  private WholeFields() {}
+  private final Term marker;
+  private final int code;
 
-  public static Term marker(Term first, Term last, int words) {
-    return term(number(hash(first.key, 0), hash(last.key, 0), words));
+  /** Looks for the fields that may consist of these words. */
+  public WholeFields(Term[] words) {
+    int print = print(hash(words[0].key, 0), hash(words[words.length - 1].key, 0), words.length);
+    marker = marker(numberOf(print));
+    code = codeOf(print);
+  }
+
+  /** It has a position at the start of each such field. Null if the segment has none. */
+  public @Nullable Postings markerIn(Dictionary segment) {
+    return segment.find(marker);
+  }
+
+  /** Those of the marker's docs that have the rest of the print too. */
+  public DocSet candidates(Postings marked) {
+    IntsRefBuilder found = new IntsRefBuilder();
+    marked.forEachEntry(entry -> {
+      int held = entry & Postings.CODE_MASK;
+      if (held == code || held == ANY_PRINT) {
+        found.append(entry);
+      }
+    });
+    return found.length() == 0
+        ? DocSets.NONE
+        : new ListPostings(
+            PostingList.ofEntries(found.ints()), found.length(), 0, NumberLists.NONE);
   }
 
   public static boolean isMarker(BytesRef term) {
@@ -29,11 +60,19 @@ public final class WholeFields {
     return Keys.hash(keys, at, 0);
   }
 
-  static int number(int firstHash, int lastHash, int words) {
-    return (31 * (31 * firstHash + lastHash) + words) & (MARKERS - 1);
+  static int print(int firstHash, int lastHash, int words) {
+    return 31 * (33 * firstHash + lastHash) + words;
   }
 
-  static Term term(int number) {
+  static int numberOf(int print) {
+    return print & (MARKERS - 1);
+  }
+
+  static int codeOf(int print) {
+    return (print >>> Short.SIZE) % ANY_PRINT;
+  }
+
+  static Term marker(int number) {
     return new Term("" + MARK + (char) ('@' + number / 64) + (char) ('@' + number % 64));
   }
 }

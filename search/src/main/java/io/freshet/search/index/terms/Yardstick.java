@@ -1,6 +1,8 @@
 package io.freshet.search.index.terms;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
@@ -23,6 +25,9 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
   public static final Field USUAL = new Field(1, 20);
 
   static final Yardstick NONE = new Yardstick(ImmutableMap.of(), 1);
+
+  /** Equal ones are one object, so that a search works out what codes are worth only once. */
+  private static final Interner<Yardstick> SHARED = Interners.newWeakInterner();
 
   private static final double K1 = 1.2;
   private static final double B = 0.75;
@@ -78,8 +83,9 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
       revised.put(field.getKey(), new Field(weight, length));
       sum += weight;
     }
-    return new Yardstick(
-        revised.buildOrThrow(), Math.min(sum, FIELDS_THAT_CODES_COVER * top) / CODES);
+    return SHARED.intern(
+        new Yardstick(
+            revised.buildOrThrow(), Math.min(sum, FIELDS_THAT_CODES_COVER * top) / CODES));
   }
 
   /** The code of a term at these positions of a doc. */
@@ -113,7 +119,7 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
     for (int left = in.readVInt(); left > 0; left--) {
       fields.put(in.readVInt(), new Field(readFloat(in), readFloat(in)));
     }
-    return new Yardstick(fields.buildOrThrow(), readFloat(in));
+    return SHARED.intern(new Yardstick(fields.buildOrThrow(), readFloat(in)));
   }
 
   private static float readFloat(DataInput in) throws IOException {

@@ -27,6 +27,12 @@ final class Boosts {
     return ceiling;
   }
 
+  /** The ceiling for the items whose value for one of the boosts is at most this. */
+  float ceilingWith(Boost boost, long value) {
+    return (float)
+        (ceiling - boost.getWeight() * (1 - (value == ABSENT ? 0 : share(boost, value))));
+  }
+
   void read(SearchView view, int[] ordinals, int count, float[] factors) {
     Arrays.fill(factors, 0, count, 1);
     for (int i = 0; i < boosts.size() && count > 0; i++) {

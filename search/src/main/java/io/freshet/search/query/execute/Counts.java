@@ -1,15 +1,12 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.collect.Comparators;
-import com.google.common.primitives.Longs;
-import io.freshet.model.config.FieldRef;
-import io.freshet.search.index.Numbers;
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,86 +20,68 @@ public final class Counts {
           .thenComparing(Map.Entry.comparingByKey());
 
   interface Tally {
-    MatchCollector in(Segment segment) throws IOException;
+    void add(Segment segment, DocBits matches);
 
-    FacetCounts result(Deadline deadline) throws IOException;
+    FacetCounts result() throws IOException;
   }
 
-  private final List<Tally> tallies = new ArrayList<>();
+  private final List<Facet> facets;
+  private final ShardSet shards;
+
+  /** By the number of the segment. They are kept only for facets. */
+  private final List<DocBits.Builder> matches = new ArrayList<>();
+
   private long total;
 
-  Counts(List<Facet> facets) {
-    for (Facet facet : facets) {
-      tallies.add(facet.getEdgesCount() == 0 ? new KeywordTally(facet) : new RangeTally(facet));
-    }
+  Counts(List<Facet> facets, ShardSet shards) {
+    this.facets = facets;
+    this.shards = shards;
+    shards.segments().forEach(_ -> matches.add(new DocBits.Builder()));
   }
 
   public static List<Map.Entry<String, Long>> mostFrequent(Map<String, Long> counts, int most) {
     return counts.entrySet().stream().collect(Comparators.least(most, MOST_FREQUENT_FIRST));
   }
 
-  MatchCollector in(Segment segment) throws IOException {
-    MatchCollector[] facets = new MatchCollector[tallies.size()];
-    for (int i = 0; i < facets.length; i++) {
-      facets[i] = tallies.get(i).in(segment);
-    }
+  MatchCollector in(Segment segment) {
+    DocBits.Builder kept = matches.get(segment.number());
     return new MatchCollector() {
       @Override
-      public void collect(int[] docs, int count) throws IOException {
+      public void collect(int[] docs, int count) {
         total += count;
-        for (MatchCollector facet : facets) {
-          facet.collect(docs, count);
+        for (int i = 0; i < count && !facets.isEmpty(); i++) {
+          kept.set(docs[i], true);
         }
       }
 
       @Override
-      public void takeWhole(long[] window) {
-        for (int i = 0; facets.length == 0 && i < window.length; i++) {
-          total += Long.bitCount(window[i]);
-          window[i] = 0;
+      public boolean takeWhole(long[] window, int base) {
+        for (long word : window) {
+          total += Long.bitCount(word);
         }
+        for (int i = 0; i < window.length && !facets.isEmpty(); i++) {
+          kept.add(base + Long.SIZE * i, window[i]);
+        }
+        return true;
       }
     };
   }
 
-  void addTo(QueryReply.Builder reply, Deadline deadline) throws IOException {
+  void addTo(QueryReply.Builder reply) throws IOException {
     reply.setTotal(total);
-    for (Tally tally : tallies) {
-      reply.addFacets(tally.result(deadline));
-    }
-  }
-
-  private static final class RangeTally implements Tally {
-    private final FieldRef field;
-    private final long[] edges;
-    private final long[] counts;
-    private final int[] ordinals = new int[MatchCollector.BATCH];
-    private final long[] numbers = new long[MatchCollector.BATCH];
-
-    RangeTally(Facet facet) {
-      this.field = Segment.ref(facet.getField());
-      this.edges = Longs.toArray(facet.getEdgesList());
-      this.counts = new long[edges.length + 1];
-    }
-
-    @Override
-    public MatchCollector in(Segment segment) throws IOException {
-      Numbers values = segment.view().numbers(field);
-      return (docs, count) -> {
-        segment.ordinals(docs, count, ordinals);
-        values.get(ordinals, count, numbers);
-        for (int i = 0; i < count; i++) {
-          if (values.isValue(ordinals[i], numbers[i])) {
-            int at = Arrays.binarySearch(edges, numbers[i]);
-            counts[at >= 0 ? at + 1 : -at - 1]++;
-          }
+    for (Facet facet : facets) {
+      Tally tally =
+          facet.getEdgesCount() == 0
+              ? new KeywordTally(facet, shards.deadline())
+              : new RangeTally(facet, shards.deadline());
+      for (Segment segment : shards.segments()) {
+        DocBits docs = matches.get(segment.number()).freeze();
+        if (docs.size() > 0) {
+          shards.deadline().check();
+          tally.add(segment, docs);
         }
-      };
-    }
-
-    @Override
-    public FacetCounts result(Deadline deadline) {
-      return FacetCounts.newBuilder().addAllCounts(Longs.asList(counts)).build();
+      }
+      reply.addFacets(tally.result());
     }
   }
 }

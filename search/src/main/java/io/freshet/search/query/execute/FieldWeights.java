@@ -7,6 +7,7 @@ import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What occurrences earn in the searched fields, by BM25, before the word's rarity. Weights are
@@ -25,6 +26,8 @@ final class FieldWeights {
   private final TextField[] settings;
   private float sum;
   private float highestWhole;
+  private @Nullable Yardstick lastYardstick;
+  private float lastWorth;
 
   /**
    * @param statistics empty for a search that scores nothing
@@ -96,12 +99,16 @@ final class FieldWeights {
   }
 
   /** What a code of 1 is at most worth in a segment. */
+  @SuppressWarnings("ReferenceEquality")
   float worth(Yardstick yardstick) {
-    float worth = 0;
-    for (int i = 0; i < keys.length; i++) {
-      worth = Math.max(worth, yardstick.worth(keys[i], fields[i]));
+    if (yardstick != lastYardstick) {
+      lastYardstick = yardstick;
+      lastWorth = 0;
+      for (int i = 0; i < keys.length; i++) {
+        lastWorth = Math.max(lastWorth, yardstick.worth(keys[i], fields[i]));
+      }
     }
-    return worth;
+    return lastWorth;
   }
 
   /** The same for codes that go up to a ceiling, which may be one that bounds nothing. */

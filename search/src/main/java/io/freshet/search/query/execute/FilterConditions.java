@@ -126,6 +126,10 @@ final class FilterConditions {
   }
 
   private Condition passing(ItemFilter filter) {
+    return passing(filter, deadline);
+  }
+
+  static Condition passing(ItemFilter filter, Deadline deadline) {
     Map<Integer, DocSet[]> byShard = new HashMap<>();
     return segment ->
         byShard

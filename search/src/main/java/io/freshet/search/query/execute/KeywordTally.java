@@ -2,13 +2,17 @@ package io.freshet.search.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.KeywordReader;
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.BytesRef;
@@ -19,14 +23,20 @@ import org.apache.lucene.util.IntsRefBuilder;
  */
 final class KeywordTally implements Counts.Tally {
   private final Facet facet;
+  private final Deadline deadline;
   private final Map<Integer, ShardCounts> shards = new LinkedHashMap<>();
 
-  KeywordTally(Facet facet) {
+  KeywordTally(Facet facet, Deadline deadline) {
+    this.deadline = deadline;
     this.facet = facet;
   }
 
-  private static final class ShardCounts {
+  private final class ShardCounts {
     final KeywordReader keywords;
+    final long[] countsOfFew;
+    final BitTally byBits;
+
+    /** The ordinals of the matches that were not counted by bits. */
     final BitSet matches = new BitSet();
 
     /** The numbers that were counted. */
@@ -36,18 +46,45 @@ final class KeywordTally implements Counts.Tally {
 
     ShardCounts(KeywordReader keywords) {
       this.keywords = keywords;
+      List<ItemFilter> buckets =
+          Lists.transform(
+              keywords.fewValues(),
+              value -> ItemFilter.keywordIn(Segment.ref(facet.getField()), List.of(value)));
+      countsOfFew = new long[buckets.size()];
+      byBits = new BitTally(buckets, countsOfFew, deadline);
     }
 
-    void count(int[] ordinals) {
+    void add(Segment segment, DocBits docs) {
+      if (countsOfFew.length == 0 || !byBits.count(segment, docs)) {
+        docs.forEach(doc -> matches.set(segment.ordinal(doc)));
+      }
+    }
+
+    void finish() throws IOException {
+      Ordinals.inBatches(matches, this::count);
+      for (int place = 0; place < countsOfFew.length; place++) {
+        if (countsOfFew[place] > 0) {
+          count(keywords.numberOfFew(place), (int) countsOfFew[place]);
+        }
+      }
+    }
+
+    private void count(int number, int times) {
+      if (counts[number] == 0) {
+        seen.append(number);
+      }
+      counts[number] += times;
+    }
+
+    private void count(int[] ordinals) {
+      deadline.check();
       keywords.read(ordinals, ordinals.length);
       int values = ordinals.length == 0 ? 0 : keywords.end(ordinals.length - 1);
       if (counts.length < keywords.numberLimit()) {
         counts = Arrays.copyOf(counts, keywords.numberLimit());
       }
       for (int i = 0; i < values; i++) {
-        if (counts[keywords.number(i)]++ == 0) {
-          seen.append(keywords.number(i));
-        }
+        count(keywords.number(i), 1);
       }
     }
 
@@ -64,26 +101,21 @@ final class KeywordTally implements Counts.Tally {
   }
 
   @Override
-  public MatchCollector in(Segment segment) throws IOException {
+  public void add(Segment segment, DocBits matches) {
     if (!shards.containsKey(segment.shard())) {
       KeywordReader keywords = segment.view().keywords(Segment.ref(facet.getField()));
       if (keywords == null) {
-        return (_, _) -> {};
+        return;
       }
       shards.put(segment.shard(), new ShardCounts(keywords));
     }
-    return Ordinals.into(requireNonNull(shards.get(segment.shard())).matches, segment);
+    requireNonNull(shards.get(segment.shard())).add(segment, matches);
   }
 
   @Override
-  public FacetCounts result(Deadline deadline) throws IOException {
+  public FacetCounts result() throws IOException {
     for (ShardCounts shard : shards.values()) {
-      Ordinals.inBatches(
-          shard.matches,
-          ordinals -> {
-            deadline.check();
-            shard.count(ordinals);
-          });
+      shard.finish();
     }
     // One more than is sent, to tell whether any was left out.
     int kept = facet.getDepth() + 1;

@@ -25,8 +25,10 @@ interface MatchCollector {
     return 0;
   }
 
-  /** It may take a window of sure matches as bits, and then clears them. */
-  default void takeWhole(long[] window) {}
+  /** It may take a window of sure matches as bits, and says whether it did. */
+  default boolean takeWhole(long[] window, int base) {
+    return false;
+  }
 
   /** Clears bits of a window whose docs it does not want. */
   default void thin(long[] window, int base) {}

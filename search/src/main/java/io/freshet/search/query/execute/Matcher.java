@@ -11,8 +11,10 @@ import io.freshet.search.index.terms.ListPostings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,13 @@ final class Matcher {
   private static final int LEAST_BATCH = BATCH / 4;
 
   private static final int STEPS_BETWEEN_CHECKS = 8;
+
+  /**
+   * A bit is far cheaper to test than a list is to seek in, and so goes first if it rules much out.
+   */
+  private static final Comparator<DocSet> ORDER_OF_ASKING =
+      Comparator.comparingLong(
+          set -> set.size() * (set.walkCost() > 0 ? POSTINGS_PER_SEEK * POSTINGS_PER_SEEK : 1));
 
   private final List<Condition> conditions;
   private final Deadline deadline;
@@ -47,18 +56,24 @@ final class Matcher {
     this.matches = new DocSet[shards.segments().size()];
   }
 
+  /** About how many docs match, if conditions are independent and no costly test rules any out. */
+  double estimate(List<Segment> segments) {
+    double sum = 0;
+    for (Segment segment : segments) {
+      double docs = segment.maxDoc();
+      for (DocSet set : matches(segment).superset().parts()) {
+        docs *= Math.min(1, (double) set.size() / segment.maxDoc());
+      }
+      sum += docs;
+    }
+    return sum;
+  }
+
   /** Whether nothing rules out most items. */
   boolean matchesMost(List<Segment> segments) {
-    long most = 0;
-    long all = 0;
-    for (Segment segment : segments) {
-      most += Math.min(matches(segment).size(), segment.contents().docs().size());
-      all += segment.contents().docs().size();
-      if (!matches(segment).isListed()) {
-        return false;
-      }
-    }
-    return most > all / 2;
+    return segments.stream().allMatch(segment -> matches(segment).isListed())
+        && 2 * estimate(segments)
+            > segments.stream().mapToLong(segment -> segment.contents().docs().size()).sum();
   }
 
   DocSet matches(Segment segment) {
@@ -79,9 +94,7 @@ final class Matcher {
   void search(List<Segment> segments, IOFunction<Segment, MatchCollector> collectors)
       throws IOException {
     for (Segment segment : segments) {
-      if (matches(segment) != DocSets.NONE) {
-        search(segment, matches(segment), collectors.apply(segment));
-      }
+      search(segment, matches(segment), () -> collectors.apply(segment));
     }
   }
 
@@ -125,7 +138,11 @@ final class Matcher {
   /**
    * @param docs within the segment's visible ones
    */
-  void search(Segment segment, DocSet docs, MatchCollector collector) throws IOException {
+  void search(Segment segment, DocSet docs, IOSupplier<MatchCollector> collector)
+      throws IOException {
+    if (docs == DocSets.NONE) {
+      return;
+    }
     List<DocSet> listed = docs.superset().parts();
     List<DocSet> costly = new ArrayList<>(0);
     for (DocSet part : docs.parts()) {
@@ -133,7 +150,7 @@ final class Matcher {
         costly.add(part);
       }
     }
-    Delivery delivery = new Delivery(DocSets.all(costly), collector);
+    Delivery delivery = new Delivery(DocSets.all(costly), collector.get());
     if (listed.getFirst() instanceof ListPostings lead) {
       followList(lead, listed, delivery);
     } else {
@@ -143,14 +160,16 @@ final class Matcher {
 
   private record Delivery(DocSet costly, MatchCollector collector) {}
 
-  private void followList(ListPostings lead, List<DocSet> sets, Delivery delivery)
+  private void followList(ListPostings lead, List<DocSet> all, Delivery delivery)
       throws IOException {
+    List<DocSet> sets = new ArrayList<>(all.subList(1, all.size()));
+    sets.sort(ORDER_OF_ASKING);
     int count = 0;
     for (int first = 0, size = (int) lead.size(); first < size; ) {
       step();
       int end = Math.min(size, first + BATCH - count);
       int filled = lead.appendDocs(first, end, delivery.collector.leastCode(lead), batch, count);
-      for (int i = 1; i < sets.size() && filled > count; i++) {
+      for (int i = 0; i < sets.size() && filled > count; i++) {
         filled = sets.get(i).retain(batch, count, filled);
       }
       count = filled < LEAST_BATCH ? filled : deliver(filled, List.of(), delivery);
@@ -177,10 +196,8 @@ final class Matcher {
       for (int i = 0; isLeft && i < walked.size(); i++) {
         isLeft = walked.get(i).keepIn(window, base, scratch);
       }
-      if (isLeft) {
-        if (sought.isEmpty() && delivery.costly == DocSets.EVERY) {
-          delivery.collector.takeWhole(window);
-        }
+      boolean isSure = sought.isEmpty() && delivery.costly == DocSets.EVERY;
+      if (isLeft && !(isSure && delivery.collector.takeWhole(window, base))) {
         delivery.collector.thin(window, base);
         count = unpack(base, count, sought, delivery);
       }

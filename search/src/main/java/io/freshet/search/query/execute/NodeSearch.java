@@ -7,13 +7,11 @@ import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
-import io.freshet.search.query.wire.SortKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.IntPredicate;
-import org.apache.lucene.util.IOFunction;
 
 /**
  * One search over the shards that a node was asked for. It ranks and counts; it reads no record.
@@ -22,6 +20,7 @@ public final class NodeSearch {
   private final Search search;
   private final boolean hasWords;
   private final ShardSet shards;
+  private final SegmentCache cache;
   private final WordQuery words;
   private final Boosts boosts;
   private final Batch batch = new Batch();
@@ -36,6 +35,7 @@ public final class NodeSearch {
   public NodeSearch(
       Search search, SortedMap<Integer, IndexView> views, SegmentCache cache, Deadline deadline) {
     this.search = search;
+    this.cache = cache;
     hasWords = search.getWords().getWantedCount() > 0;
     shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), deadline);
     words = new WordQuery(search.getWords(), search.getStatistics(), shards, cache);
@@ -58,9 +58,7 @@ public final class NodeSearch {
     }
     Matcher matcher = new Matcher(all, shards);
     if (search.getDepth() > 0 && (!search.hasVector() || hasWords)) {
-      TopHits top = new TopHits(search.getDepth(), search.getAfter());
-      rank(matcher, top);
-      reply.addAllHits(top.inOrder());
+      reply.addAllHits(rank(matcher).inOrder());
     }
     if (search.getDepth() > 0 && search.hasVector()) {
       reply.addAllNeighbours(
@@ -68,35 +66,38 @@ public final class NodeSearch {
               .find());
     }
     if (search.getCount() || search.getFacetsCount() > 0) {
-      Counts counts = new Counts(search.getFacetsList());
+      Counts counts = new Counts(search.getFacetsList(), shards);
       count(matcher, counts);
-      counts.addTo(reply, shards.deadline());
+      counts.addTo(reply);
     }
   }
 
-  private void rank(Matcher matcher, TopHits top) throws IOException {
-    if (search.getSortCount() > 0) {
-      IOFunction<Segment, MatchCollector> sorters =
-          segment ->
-              new SortCollector(
-                  segment, top, search.getSortList(), doc -> score(segment, doc), batch);
-      SortKey first = search.getSort(0);
-      if (first.getKind() == SortKey.Kind.NUMBER && matcher.matchesMost(shards.segments())) {
-        new Browsing(top, SortCollector.leadsOfNumber(first)).search(shards, matcher, sorters);
-      } else {
-        matcher.search(shards.segments(), sorters);
-      }
-    } else if (hasWords) {
+  private TopHits rank(Matcher matcher) throws IOException {
+    TopHits top = new TopHits(search.getDepth(), search.getAfter());
+    if (hasWords && search.getSortCount() == 0) {
       rankByWords(matcher, new Contenders(top, search.getDepth()));
-    } else {
-      IOFunction<Segment, MatchCollector> boosted =
-          segment -> new BoostCollector(segment, top, boosts, batch);
-      if (matcher.matchesMost(shards.segments())) {
-        new Browsing(top, BoostCollector.leads(boosts, batch)).search(shards, matcher, boosted);
-      } else {
-        matcher.search(shards.segments(), boosted);
-      }
+      return top;
     }
+    TopHits quick = new Shortcuts(search, shards, matcher, cache, boosts, this::collector).rank();
+    if (quick != null) {
+      return quick;
+    }
+    Browsing.Leads leads =
+        search.getSortCount() == 0
+            ? BoostCollector.leads(boosts, batch)
+            : SortCollector.leads(search.getSort(0));
+    if (leads != null && matcher.matchesMost(shards.segments())) {
+      new Browsing(top, leads).search(shards, matcher, segment -> collector(segment, top));
+    } else {
+      matcher.search(shards.segments(), segment -> collector(segment, top));
+    }
+    return top;
+  }
+
+  private MatchCollector collector(Segment segment, TopHits top) {
+    return search.getSortCount() == 0
+        ? new BoostCollector(segment, top, boosts, batch)
+        : new SortCollector(segment, top, search.getSortList(), doc -> score(segment, doc), batch);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -112,7 +113,7 @@ public final class NodeSearch {
           ScoreCollector collector =
               new ScoreCollector(segment, found, contenders, boosts, batch, wholeFields);
           if (collector.isHopeful()) {
-            matcher.search(segment, docs, collector);
+            matcher.search(segment, docs, () -> collector);
           }
         }
       }

@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.freshet.runtime.memory.HeapShare;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -14,12 +16,21 @@ import java.util.function.ToLongFunction;
  */
 public final class SegmentCache {
   private static final int BYTES_PER_ENTRY = 256;
+  private static final int MOST_EDGES = 256;
+  private static final Duration LIFE_OF_AN_EDGE = Duration.ofMinutes(5);
 
   private record Key(Object segment, Object question) {}
 
   private record Entry(Object answer, int bytes) {}
 
   private final Cache<Key, Entry> entries;
+
+  private final Cache<Object, Long> edges =
+      Caffeine.newBuilder()
+          .maximumSize(MOST_EDGES)
+          .expireAfterWrite(LIFE_OF_AN_EDGE)
+          .executor(Runnable::run)
+          .build();
 
   /** Takes at most a twenty-fifth of this heap. */
   public SegmentCache(long heapBytes) {
@@ -29,6 +40,13 @@ public final class SegmentCache {
             .<Key, Entry>weigher((_, entry) -> entry.bytes())
             .executor(Runnable::run)
             .build();
+  }
+
+  /**
+   * A number that was sampled lately. It may be stale, so it may only decide what is tried first.
+   */
+  long edge(Object question, LongSupplier sample) {
+    return edges.get(question, _ -> sample.getAsLong());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
+import io.freshet.search.index.terms.WholeFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,7 @@ final class SegmentWords {
   private final DocSet wanted;
   private float ceiling;
   private @Nullable DocSet marked;
+  private @Nullable Postings marker;
 
   SegmentWords(WordQuery query, Segment segment) {
     this.query = query;
@@ -117,8 +119,9 @@ final class SegmentWords {
   /** The docs in which a field may be the whole query. */
   DocSet marked() {
     if (marked == null) {
-      Postings found = query.marker == null ? null : find(query.marker);
-      marked = found == null ? DocSets.NONE : found;
+      WholeFields whole = query.wholeFields;
+      marker = whole == null ? null : whole.markerIn(reader.segment.contents().dictionary());
+      marked = whole == null || marker == null ? DocSets.NONE : whole.candidates(marker);
     }
     return marked;
   }
@@ -127,7 +130,8 @@ final class SegmentWords {
   double wholeFieldScore(int doc) {
     WordQuery.Form whole = query.whole;
     if (whole == null
-        || !(marked() instanceof Postings marker)
+        || !marked().contains(doc)
+        || marker == null
         || !reader.read(marker, doc, reader.starts)) {
       return 0;
     }

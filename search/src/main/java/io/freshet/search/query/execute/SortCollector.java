@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.freshet.search.index.KeywordReader;
@@ -75,7 +77,29 @@ final class SortCollector implements MatchCollector {
     }
   }
 
-  static Browsing.Leads leadsOfNumber(SortKey by) {
+  /** The lead of an item that has this number. */
+  static long leadOf(long number, SortKey by) {
+    return number ^ flip(by);
+  }
+
+  /** The keyword with which a hit's key starts; null if the item has none. */
+  static @Nullable String firstKeyword(byte[] key, SortKey by) {
+    if (key[0] == ABSENT) {
+      return null;
+    }
+    int flip = by.getDescending() ? -1 : 0;
+    ByteArrayOutputStream keyword = new ByteArrayOutputStream();
+    for (int at = 1; key[at] != flip; at++) {
+      keyword.write((key[at] ^ flip) - 1);
+    }
+    return keyword.toString(UTF_8);
+  }
+
+  /** Null unless the key is a number. */
+  static Browsing.@Nullable Leads leads(SortKey by) {
+    if (by.getKind() != SortKey.Kind.NUMBER) {
+      return null;
+    }
     return (view, ordinals, count, leads) ->
         readLeads(view.numbers(Segment.ref(by.getField())), flip(by), ordinals, count, leads);
   }

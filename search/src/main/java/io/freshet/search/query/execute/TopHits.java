@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best hits of all of a node's shards so far, in the order of their keys and then their ids.
@@ -61,6 +62,11 @@ final class TopHits {
   /** The score of the last hit, once there are enough. */
   float worstScore() {
     return worstScore;
+  }
+
+  /** The last hit, once there are enough. */
+  @Nullable Candidate last() {
+    return worstFirst.size() == depth ? worstFirst.element() : null;
   }
 
   void offer(Candidate hit) {

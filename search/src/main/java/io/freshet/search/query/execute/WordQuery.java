@@ -41,10 +41,13 @@ final class WordQuery {
 
   final List<Form> unwanted = new ArrayList<>();
 
-  /** All the words that were typed, and their marker; null if no field can be just those. */
+  /**
+   * All the words that were typed, and what finds them as a field; null if no field can be just
+   * those.
+   */
   final @Nullable Form whole;
 
-  final @Nullable Term marker;
+  final @Nullable WholeFields wholeFields;
   final SegmentCache cache;
   final Deadline deadline;
   private final @Nullable SegmentWords[] bySegment;
@@ -77,11 +80,7 @@ final class WordQuery {
       unwanted.add(exact(form, 0));
     }
     whole = words.hasWhole() ? exact(words.getWhole(), WHOLE_FIELD_SHARE * allWords) : null;
-    marker =
-        whole == null
-            ? null
-            : WholeFields.marker(
-                whole.terms[0], whole.terms[whole.terms.length - 1], whole.terms.length);
+    wholeFields = whole == null ? null : new WholeFields(whole.terms);
   }
 
   private static float next(Iterator<Float> rarities) {

@@ -1,0 +1,73 @@
+package io.freshet.search.query.execute;
+
+import com.google.common.primitives.Longs;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.ItemFilter;
+import io.freshet.search.index.Numbers;
+import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.query.wire.Facet;
+import io.freshet.search.query.wire.FacetCounts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Counts the numbers below, between and from some edges. */
+final class RangeTally implements Counts.Tally {
+  private final FieldRef field;
+  private final long[] edges;
+  private final long[] counts;
+  private final BitTally byBits;
+  private final Deadline deadline;
+  private final int[] ordinals = new int[MatchCollector.BATCH];
+  private final long[] numbers = new long[MatchCollector.BATCH];
+  private int waiting;
+
+  RangeTally(Facet facet, Deadline deadline) {
+    this.deadline = deadline;
+    field = Segment.ref(facet.getField());
+    edges = Longs.toArray(facet.getEdgesList());
+    counts = new long[edges.length + 1];
+    List<ItemFilter> buckets = new ArrayList<>();
+    long from = Long.MIN_VALUE;
+    for (long edge : edges) {
+      buckets.add(
+          edge == from
+              ? ItemFilter.idIn(List.of())
+              : ItemFilter.numberRange(field, from, edge - 1));
+      from = edge;
+    }
+    buckets.add(ItemFilter.numberRange(field, from, Long.MAX_VALUE));
+    byBits = new BitTally(buckets, counts, deadline);
+  }
+
+  @Override
+  public void add(Segment segment, DocBits matches) {
+    if (!byBits.count(segment, matches)) {
+      Numbers values = segment.view().numbers(field);
+      matches.forEach(doc -> {
+        ordinals[waiting++] = segment.ordinal(doc);
+        if (waiting == ordinals.length) {
+          count(values);
+        }
+      });
+      count(values);
+    }
+  }
+
+  private void count(Numbers values) {
+    deadline.check();
+    values.get(ordinals, waiting, numbers);
+    for (int i = 0; i < waiting; i++) {
+      if (values.isValue(ordinals[i], numbers[i])) {
+        int at = Arrays.binarySearch(edges, numbers[i]);
+        counts[at >= 0 ? at + 1 : -at - 1]++;
+      }
+    }
+    waiting = 0;
+  }
+
+  @Override
+  public FacetCounts result() {
+    return FacetCounts.newBuilder().addAllCounts(Longs.asList(counts)).build();
+  }
+}

@@ -1,0 +1,188 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.ItemFilter;
+import io.freshet.search.index.Numbers;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.wire.Boost;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.SortKey;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks by a field without reading that field of every match. It looks only among the few items
+ * that lead by it, which a filter finds, and keeps the result only if no other item could get in.
+ */
+final class Shortcuts {
+  /** One item in so many leads. The filters become bit sets, so there are only two a field. */
+  private static final int[] RARITIES = {512, 32};
+
+  /** How many times the page the leading items should hold, for a try to be likely to fill it. */
+  private static final int MARGIN = 2;
+
+  private static final int SAMPLES = 16 * RARITIES[0];
+
+  /** With fewer matches for each that would be sampled, reading them all is as quick. */
+  private static final int LEAST_MATCHES_PER_SAMPLE = 4;
+
+  private static final long HASHES = 1L << Integer.SIZE;
+
+  /**
+   * The leading items.
+   *
+   * @param nextLead no other item has a better lead in {@link TopHits}
+   */
+  private record Leaders(ItemFilter filter, long nextLead) {}
+
+  private record Question(FieldRef field, boolean highest, int rarity, int magnitude) {}
+
+  private final Search search;
+  private final ShardSet shards;
+  private final Matcher matcher;
+  private final SegmentCache cache;
+  private final Boosts boosts;
+  private final BiFunction<Segment, TopHits, MatchCollector> collectors;
+
+  Shortcuts(
+      Search search,
+      ShardSet shards,
+      Matcher matcher,
+      SegmentCache cache,
+      Boosts boosts,
+      BiFunction<Segment, TopHits, MatchCollector> collectors) {
+    this.search = search;
+    this.shards = shards;
+    this.matcher = matcher;
+    this.cache = cache;
+    this.boosts = boosts;
+    this.collectors = collectors;
+  }
+
+  /** The hits of a search that is sorted or has no words; null if every match must be ranked. */
+  @Nullable TopHits rank() throws IOException {
+    double matches = matcher.estimate(shards.segments());
+    SortKey.Kind kind = search.getSortCount() == 0 ? null : search.getSort(0).getKind();
+    if (kind == SortKey.Kind.KEYWORD) {
+      return search.hasAfter() ? null : rankByKeyword(search.getSort(0), matches);
+    }
+    for (int rarity : RARITIES) {
+      if (kind != SortKey.Kind.SCORE && matches / rarity >= MARGIN * search.getDepth()) {
+        Leaders leaders = kind == null ? byBoost(rarity) : byNumber(search.getSort(0), rarity);
+        Condition leading = passing(leaders.filter);
+        if (shards.segments().stream().allMatch(segment -> leading.in(segment).isListed())) {
+          TopHits top = rankAmong(leading);
+          if (!top.admits(leaders.nextLead)) {
+            return top;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private Leaders byNumber(SortKey by, int rarity) {
+    FieldRef field = Segment.ref(by.getField());
+    long edge = edge(field, by.getDescending(), rarity);
+    return new Leaders(beyond(field, edge, by.getDescending()), SortCollector.leadOf(edge, by));
+  }
+
+  private Leaders byBoost(int rarity) {
+    Boost main =
+        search.getBoostsList().stream()
+            .max(Comparator.comparingDouble(Boost::getWeight))
+            .orElse(null);
+    if (main == null) {
+      long edge = HASHES / rarity;
+      return new Leaders(ItemFilter.hashBelow(edge), TopHits.leadOf(1, (int) edge));
+    }
+    FieldRef field = Segment.ref(main.getField());
+    long edge = edge(field, /* highest= */ true, rarity);
+    float most = boosts.ceilingWith(main, edge) / Contenders.SLACK;
+    return new Leaders(beyond(field, edge, /* highest= */ true), TopHits.leadOf(most, 0));
+  }
+
+  /** The edge itself is left out, since any number of items may tie there. */
+  private static ItemFilter beyond(FieldRef field, long edge, boolean highest) {
+    if (edge == (highest ? Long.MAX_VALUE : Long.MIN_VALUE)) {
+      return ItemFilter.idIn(List.of());
+    }
+    return highest
+        ? ItemFilter.numberRange(field, edge + 1, Long.MAX_VALUE)
+        : ItemFilter.numberRange(field, Long.MIN_VALUE, edge - 1);
+  }
+
+  /** A value that about one item in so many is beyond. It stays the same for minutes. */
+  private long edge(FieldRef field, boolean highest, int rarity) {
+    SearchView view = shards.views().firstEntry().getValue();
+    int items = view.ordinalLimit();
+    return cache.edge(
+        new Question(field, highest, rarity, Integer.highestOneBit(items)),
+        () -> {
+          Numbers values = view.numbers(field);
+          long[] sample = new long[SAMPLES];
+          Arrays.fill(sample, highest ? Long.MIN_VALUE : Long.MAX_VALUE);
+          for (int i = 0; i < SAMPLES && items > 0; i++) {
+            int ordinal = (int) ((long) items * i / SAMPLES);
+            long value = values.get(ordinal);
+            sample[i] = values.isValue(ordinal, value) ? value : sample[i];
+          }
+          Arrays.sort(sample);
+          return sample[highest ? SAMPLES - 1 - SAMPLES / rarity : SAMPLES / rarity];
+        });
+  }
+
+  /**
+   * Ranks a sample first. The last of its hits bounds the range in which the true ones lie, and the
+   * sample is so large that both steps cost about the same.
+   */
+  private @Nullable TopHits rankByKeyword(SortKey by, double matches) throws IOException {
+    long items = shards.views().values().stream().mapToLong(SearchView::size).sum();
+    double share = Math.sqrt((double) search.getDepth() * items) / matches;
+    if (!(share * LEAST_MATCHES_PER_SAMPLE < 1)) {
+      return null;
+    }
+    TopHits.Candidate last = rankAmong(segment -> first(share * segment.maxDoc())).last();
+    String keyword = last == null ? null : SortCollector.firstKeyword(last.key(), by);
+    if (keyword == null) {
+      return null;
+    }
+    ItemFilter.Bound bound = new ItemFilter.Bound(keyword, /* inclusive= */ true);
+    FieldRef field = Segment.ref(by.getField());
+    return rankAmong(
+        passing(
+            by.getDescending()
+                ? ItemFilter.keywordRange(field, bound, null)
+                : ItemFilter.keywordRange(field, null, bound)));
+  }
+
+  private static DocSet first(double docs) {
+    DocBits.Builder first = new DocBits.Builder();
+    for (int doc = 0; doc < docs; doc += Long.SIZE) {
+      first.setWord(doc, -1);
+    }
+    return first.freeze();
+  }
+
+  private Condition passing(ItemFilter filter) {
+    return FilterConditions.passing(filter, shards.deadline());
+  }
+
+  private TopHits rankAmong(Condition among) throws IOException {
+    TopHits top = new TopHits(search.getDepth(), search.getAfter());
+    for (Segment segment : shards.segments()) {
+      matcher.search(
+          segment,
+          DocSets.all(List.of(matcher.matches(segment), among.in(segment))),
+          () -> collectors.apply(segment, top));
+    }
+    return top;
+  }
+}
