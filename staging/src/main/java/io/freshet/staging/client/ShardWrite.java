@@ -14,14 +14,10 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
 import io.freshet.staging.Origin;
-import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.wire.Batch;
-import io.freshet.staging.wire.Redirect;
-import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,19 +25,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** The changes of one {@code Staging.write} that go to one shard, on their way there. */
+/**
+ * The changes of one {@code Staging.write} that go to one shard: how they are cut into requests,
+ * and which may still go once one is refused.
+ */
 final class ShardWrite {
   private static final int MAX_REQUEST_BYTES = 512 << 10;
   private static final int MAX_BULK_ROWS_PER_REQUEST = 256;
 
-  /** On top of the wait for admission. Past it the leader is taken for frozen. */
-  private static final Duration COMMIT_TIME = Duration.ofMillis(600);
-
   /** What the shards of one write share. Each fills its own places in {@code results}. */
   record Whole(
-      LeaderRouter router,
+      WriteSender sender,
       Switches switches,
       Configuration configuration,
       Origin origin,
@@ -58,6 +53,7 @@ final class ShardWrite {
     int count;
     int urgent;
     boolean repeatable = true;
+    boolean compares;
     boolean moved;
 
     void add(int place, boolean isUrgent) {
@@ -66,6 +62,7 @@ final class ShardWrite {
       places.add(place);
       count++;
       repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
+      compares |= change instanceof Change.Expect;
       urgent += isUrgent ? 1 : 0;
     }
 
@@ -79,6 +76,9 @@ final class ShardWrite {
   private final int shard;
   private final int splits;
   private final List<Part> parts = new ArrayList<>();
+
+  /** What follows a refusal has waited enough. */
+  private boolean awaited = true;
 
   private ShardWrite(Whole whole, int shard, int splits) {
     this.whole = whole;
@@ -101,8 +101,13 @@ final class ShardWrite {
     return writes;
   }
 
-  /** Completes once each change has its result. Call it on the loop. */
-  static CompletableFuture<Void> sendAll(List<ShardWrite> writes) {
+  /**
+   * Completes once each change has its result. Call it on the loop.
+   *
+   * @param awaited whether their source sends nothing more until then
+   */
+  static CompletableFuture<Void> sendAll(List<ShardWrite> writes, boolean awaited) {
+    writes.forEach(write -> write.awaited = awaited);
     return CompletableFuture.allOf(
         writes.stream().map(ShardWrite::send).toArray(CompletableFuture[]::new));
   }
@@ -137,7 +142,7 @@ final class ShardWrite {
     return whole
         .switches()
         .after(shard, splits)
-        .thenCompose(map -> sendAll(route(whole, map, places)))
+        .thenCompose(map -> sendAll(route(whole, map, places), awaited))
         .handle((_, _) -> true);
   }
 
@@ -227,6 +232,8 @@ final class ShardWrite {
             .setConfiguration(whole.configuration().version())
             .setSource(whole.origin().source())
             .setUrgent(part.urgent)
+            .setCompares(part.compares)
+            .setAwaited(awaited)
             .setBatch(
                 Batch.newBuilder()
                     .setBulk(whole.origin().bulk())
@@ -235,8 +242,8 @@ final class ShardWrite {
                     .setChanges(part.encoded.toByteString()))
             .build();
     return whole
-        .router()
-        .call(call(request, part.repeatable))
+        .sender()
+        .send(request, part.repeatable)
         .handle((reply, failure) -> {
           if (failure != null) {
             return refuse(
@@ -263,25 +270,6 @@ final class ShardWrite {
 
   private int tokenShard(int place) {
     return Parents.isParent(whole.changes().get(place).id()) ? shard + Parents.SPREAD_TOKEN : shard;
-  }
-
-  static LeaderRouter.Call<WriteRequest, WriteReply> call(
-      WriteRequest request, boolean repeatable) {
-    boolean bulk = request.getBatch().getBulk();
-    Duration timeout =
-        (bulk ? StagingMethods.BULK_WAIT : StagingMethods.LIVE_WAIT).plus(COMMIT_TIME);
-    return new LeaderRouter.Call<>(
-        request.getShard(),
-        bulk ? StagingMethods.WRITE_BULK : StagingMethods.WRITE,
-        request,
-        () -> request.toBuilder().setRelay(true).build(),
-        timeout,
-        repeatable,
-        ShardWrite::redirectOf);
-  }
-
-  private static @Nullable Redirect redirectOf(WriteReply reply) {
-    return reply.hasRedirect() ? reply.getRedirect() : null;
   }
 
   private Optional<WriteResult> refuse(Part part, WriteResult refusal) {

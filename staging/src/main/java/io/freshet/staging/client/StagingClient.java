@@ -62,6 +62,8 @@ public final class StagingClient implements Staging {
   private final Loop loop;
   private final ClusterView cluster;
   private final LeaderRouter router;
+  private final WriteSender sender;
+  private final WaitingSenders waitingSenders;
   private final Switches switches;
   private final TokenSettler settler;
 
@@ -74,6 +76,8 @@ public final class StagingClient implements Staging {
     this.cluster = cluster;
     this.switches = new Switches(loop, cluster);
     this.router = new LeaderRouter(env, cluster, knownLeaders);
+    this.sender = new WriteSender(router);
+    this.waitingSenders = new WaitingSenders(loop);
     this.settler = new TokenSettler(loop, cluster, this);
   }
 
@@ -89,10 +93,14 @@ public final class StagingClient implements Staging {
     List<? extends Change> addressed = addressed(configuration, changes);
     ShardWrite.Whole whole =
         new ShardWrite.Whole(
-            router, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
+            sender, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
     List<ShardWrite> writes = ShardWrite.route(whole, map, IntStream.range(0, changes.size()));
     return Futures.onLoop(
-        loop, () -> ShardWrite.sendAll(writes).thenApply(_ -> Arrays.asList(whole.results())));
+        loop,
+        () ->
+            waitingSenders
+                .track(origin.source(), awaited -> ShardWrite.sendAll(writes, awaited))
+                .thenApply(_ -> Arrays.asList(whole.results())));
   }
 
   @Override
@@ -222,7 +230,7 @@ public final class StagingClient implements Staging {
 
   /** Sends a write that is safe to repeat. */
   CompletableFuture<WriteReply> send(WriteRequest request) {
-    return router.call(ShardWrite.call(request, true));
+    return sender.send(request, true);
   }
 
   @Override

@@ -127,8 +127,19 @@ final class Admission {
     return taken;
   }
 
-  long liveBytes() {
-    return urgent.bytes + live.values().stream().mapToLong(lane -> lane.bytes).sum();
+  /** How many rows of fan-outs and bulk jobs wait, counted up to a limit. */
+  long pacedRows(long limit) {
+    long rows = 0;
+    for (Lane lane : List.of(fanOut, bulk)) {
+      for (Iterator<Write> writes = lane.writes.iterator(); rows < limit && writes.hasNext(); ) {
+        rows += writes.next().batch().getCount();
+      }
+    }
+    return Math.min(rows, limit);
+  }
+
+  boolean hasFanOutWaiting() {
+    return !fanOut.writes.isEmpty();
   }
 
   boolean hasBulkWaiting() {

@@ -8,12 +8,15 @@ import java.util.Deque;
  * Decides, from a shard's backlog (head minus cut), how much more it may take.
  *
  * <p>A bulk row costs the index anything from a microsecond to a hundred, so no fixed window suits
- * every job. The window grows while rows get from the log's door to the cut within a target time,
- * and shrinks when they do not. Live writes are held back only at a far larger backlog.
+ * every job. The window grows while rows add little to the time from the log's door to the cut, and
+ * shrinks when they add more. Live writes are held back only at a far larger backlog.
  */
 final class Pacer {
   private static final int MIN_BULK_WINDOW = 384;
-  private static final int MAX_BULK_WINDOW = 32_768;
+  private static final int MAX_BULK_WINDOW = 49_152;
+
+  /** A request in each tick. A job keeps this much unless changes are {@link #LATE}. */
+  private static final int MODEST_BULK_WINDOW = 768;
 
   /**
    * In parts, the window keeps every stage busy at once, and a live write waits behind only one
@@ -21,8 +24,18 @@ final class Pacer {
    */
   private static final int ENTRIES_PER_WINDOW = 3;
 
-  private static final Duration TARGET_BESIDE_LIVE = Duration.ofMillis(38);
+  /** What bulk rows may add to the usual delay. */
+  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(30);
+
+  // Both on top of the shortest delay ever seen.
+  private static final Duration LATE = Duration.ofMillis(150);
   private static final Duration TARGET_ALONE = Duration.ofMillis(400);
+
+  /** A running job hides the usual delay. The last estimate then fades to the shortest. */
+  private static final Duration USUAL_FADES_IN = Duration.ofSeconds(30);
+
+  private static final double WEIGHT_OF_A_SAMPLE = 0.1;
+
   private static final Duration LIVE_MEMORY = Duration.ofSeconds(5);
 
   private static final long LIVE_WINDOW = 60_000;
@@ -34,13 +47,17 @@ final class Pacer {
 
   private record Admitted(long sequence, long rows, long atNanos) {}
 
-  private final Deque<Admitted> unreleasedBulk = new ArrayDeque<>();
+  private final Deque<Admitted> unreleased = new ArrayDeque<>();
   private long unreleasedBulkRows;
   private double bulkWindow = MIN_BULK_WINDOW;
   private long lastLiveNanos;
+  private long releasedAtNanos;
+  private long shortestNanos = MAX_LAG.toNanos();
+  private double usualNanos;
 
   Pacer(long nowNanos) {
     this.lastLiveNanos = nowNanos;
+    this.releasedAtNanos = nowNanos;
   }
 
   /**
@@ -60,11 +77,11 @@ final class Pacer {
     lastLiveNanos = nowNanos;
   }
 
-  /** Bulk rows that entered the log at a time have changed the shard, up to this sequence. */
-  void tookBulk(long sequence, long rows, long admittedAtNanos) {
-    if (rows > 0) {
-      unreleasedBulk.add(new Admitted(sequence, rows, admittedAtNanos));
+  /** An entry with so many bulk rows has changed the shard, up to this sequence. */
+  void took(long sequence, long rows, long admittedAtNanos) {
+    if (rows > 0 || unreleased.isEmpty()) {
       unreleasedBulkRows += rows;
+      unreleased.add(new Admitted(sequence, rows, admittedAtNanos));
     }
   }
 
@@ -74,19 +91,45 @@ final class Pacer {
    * @param wanted whether more bulk rows are waiting
    */
   void released(long cut, boolean wanted, long nowNanos) {
-    long lagNanos = unreleasedBulk.isEmpty() ? 0 : nowNanos - unreleasedBulk.element().atNanos();
-    long rows = 0;
-    while (!unreleasedBulk.isEmpty() && unreleasedBulk.element().sequence() <= cut) {
-      rows += unreleasedBulk.remove().rows();
-    }
-    unreleasedBulkRows -= rows;
-    if (rows == 0) {
+    Admitted oldest = unreleased.peek();
+    if (oldest == null || oldest.sequence() > cut) {
       return;
     }
-    Duration target =
-        nowNanos - lastLiveNanos < LIVE_MEMORY.toNanos() ? TARGET_BESIDE_LIVE : TARGET_ALONE;
-    double headroom = (double) target.toNanos() / Math.max(1, lagNanos);
-    double factor = Math.clamp(Math.sqrt(headroom), 0.6, wanted ? 1.15 : 1);
-    bulkWindow = Math.clamp(bulkWindow * factor, MIN_BULK_WINDOW, MAX_BULK_WINDOW);
+    long rows = 0;
+    while (!unreleased.isEmpty() && unreleased.element().sequence() <= cut) {
+      rows += unreleased.remove().rows();
+    }
+    long lagNanos = Math.max(1, nowNanos - oldest.atNanos());
+    learn(lagNanos, nowNanos);
+    unreleasedBulkRows -= rows;
+    if (rows > 0) {
+      resize(lagNanos, wanted, nowNanos - lastLiveNanos >= LIVE_MEMORY.toNanos());
+    }
+  }
+
+  private void learn(long lagNanos, long nowNanos) {
+    shortestNanos = Math.min(shortestNanos, lagNanos);
+    if (unreleasedBulkRows <= MIN_BULK_WINDOW) {
+      usualNanos += WEIGHT_OF_A_SAMPLE * ((double) Math.min(lagNanos, lateNanos()) - usualNanos);
+    } else {
+      usualNanos *=
+          StrictMath.exp((double) (releasedAtNanos - nowNanos) / USUAL_FADES_IN.toNanos());
+    }
+    usualNanos = Math.max(usualNanos, (double) shortestNanos);
+    releasedAtNanos = nowNanos;
+  }
+
+  private void resize(long lagNanos, boolean wanted, boolean isAlone) {
+    double target =
+        isAlone
+            ? (double) (shortestNanos + TARGET_ALONE.toNanos())
+            : Math.min(usualNanos + (double) ADDED_BESIDE_LIVE.toNanos(), (double) lateNanos());
+    double factor = Math.clamp(Math.sqrt(target / (double) lagNanos), 0.6, wanted ? 1.15 : 1);
+    int least = lagNanos > lateNanos() ? MIN_BULK_WINDOW : MODEST_BULK_WINDOW;
+    bulkWindow = Math.clamp(bulkWindow * factor, least, MAX_BULK_WINDOW);
+  }
+
+  private long lateNanos() {
+    return shortestNanos + LATE.toNanos();
   }
 }

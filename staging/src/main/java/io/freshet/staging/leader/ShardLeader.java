@@ -11,6 +11,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.StagingMethods;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica does while it leads its shard: it admits writes to the log, and passes the notices
- * to an assembler. One entry is in flight at a time, so batches grow with the load and a lone write
- * never waits.
+ * to an assembler. One entry is in flight at a time, and a busy shard's wait for the {@link
+ * CommitTick}.
  */
 public final class ShardLeader {
   private static final Duration NOTICE_REPEAT = Duration.ofMillis(250);
@@ -51,14 +52,15 @@ public final class ShardLeader {
   private final Admission admission;
   private final Pacer pacer;
   private final LargeBacklog largeBacklog = new LargeBacklog();
-  private final CommitGap gap;
+  private final CommitTick commitTick;
   private final LinkWork links;
   private final long headWhenElected;
   private final long electedAtNanos;
   private long released;
   private long noticedAtNanos;
   private boolean proposing;
-  private boolean wakeSet;
+  private Loop.@Nullable Timer wake;
+  private long wakeAtNanos;
   private boolean resigned;
 
   public ShardLeader(
@@ -76,7 +78,7 @@ public final class ShardLeader {
     this.shard = shard;
     this.admission = new Admission(Math.max(1 << 16, env.bytesFor(HeapShare.ADMISSION_LANE)));
     this.electedAtNanos = env.loop().nanoTime();
-    this.gap = new CommitGap(electedAtNanos);
+    this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
@@ -96,6 +98,9 @@ public final class ShardLeader {
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {
     CompletableFuture<WriteReply> reply = admission.offer(request, env.loop().nanoTime());
+    if (!reply.isDone() && !request.getBatch().getBulk()) {
+      commitTick.arrived(request, env.loop().nanoTime());
+    }
     proposeNext();
     return reply;
   }
@@ -197,12 +202,15 @@ public final class ShardLeader {
   }
 
   private void proposeNext() {
-    if (proposing || resigned || !leads(replica) || waitsForGap()) {
+    if (proposing || resigned || !leads(replica)) {
       return;
     }
     boolean open =
         Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? pacer.bulkRoom() : 0;
+    if (waitsForTick(bulkRoom)) {
+      return;
+    }
     boolean holdsLarge = largeBacklog.isFull(paced());
     List<Admission.Write> writes =
         admission.take(
@@ -222,7 +230,7 @@ public final class ShardLeader {
     writes.forEach(write -> entry.addBatches(write.batch()));
     proposing = true;
     long proposedAt = env.loop().nanoTime();
-    gap.proposed(writes, proposedAt);
+    commitTick.proposed(proposedAt);
     long before = shard.sequence();
     Futures.guard(
         env.loop(),
@@ -242,21 +250,27 @@ public final class ShardLeader {
             }));
   }
 
-  private boolean waitsForGap() {
-    long waiting = admission.liveBytes();
-    long remaining =
-        waiting == 0 && !admission.hasBulkWaiting()
-            ? 0
-            : gap.remainingNanos(waiting, env.loop().nanoTime());
-    if (remaining > 0 && !wakeSet) {
-      wakeSet = true;
-      env.loop()
-          .schedule(
-              Duration.ofNanos(remaining),
-              () -> {
-                wakeSet = false;
-                proposeNext();
-              });
+  private boolean waitsForTick(long bulkRoom) {
+    long now = env.loop().nanoTime();
+    long pacedRows = admission.pacedRows(bulkRoom);
+    if (pacedRows > 0) {
+      commitTick.mayTakePaced(pacedRows, admission.hasFanOutWaiting(), now);
+    }
+    long remaining = commitTick.remainingNanos(now);
+    if (wake != null && (remaining == 0 || wakeAtNanos != now + remaining)) {
+      wake.cancel();
+      wake = null;
+    }
+    if (remaining > 0 && wake == null) {
+      wakeAtNanos = now + remaining;
+      wake =
+          env.loop()
+              .schedule(
+                  Duration.ofNanos(remaining),
+                  () -> {
+                    wake = null;
+                    proposeNext();
+                  });
     }
     return remaining > 0;
   }
@@ -293,11 +307,10 @@ public final class ShardLeader {
         pacer.tookLive(env.loop().nanoTime());
       }
     }
-    // Rows that changed nothing give the index no work, and would never be released.
-    pacer.tookBulk(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
     if (applied > 0) {
-      // Paced rows wait for the cut, so a slow generation would starve them.
-      notifyAssembler(urgent || bulkRows > 0);
+      // Rows that changed nothing give the index no work, and would never be released.
+      pacer.took(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
+      notifyAssembler(urgent);
       links.step();
     }
   }

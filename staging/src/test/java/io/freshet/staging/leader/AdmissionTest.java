@@ -79,7 +79,7 @@ class AdmissionTest {
         long start = sequence;
         for (long rows = pacer.bulkRoom(); rows > 0; rows = pacer.bulkRoom()) {
           sequence += rows;
-          pacer.tookBulk(sequence, rows, 0);
+          pacer.took(sequence, rows, 0);
         }
         lag = (sequence - start) * nanosPerRow;
         pacer.released(sequence, true, lag);

@@ -1,0 +1,120 @@
+package io.freshet.staging.leader;
+
+import io.freshet.staging.wire.WriteRequest;
+import java.time.Duration;
+
+/**
+ * Says when a shard's next entry is due. A round of commit, generation and release costs about the
+ * same whatever it carries, so a busy shard makes one in each tick. Ticks are multiples of the
+ * node's clock, so its shards share their fsyncs and messages.
+ *
+ * <p>Waiting must gather something. A shard that has been idle does not wait. Nor does one whose
+ * waits end in silence, since its writes are then few, or their senders wait for the answers.
+ */
+final class CommitTick {
+  static final Duration TICK = Duration.ofMillis(40);
+
+  /** Takedowns and deletes are frequent in a large stream, so each cannot have its own round. */
+  private static final Duration URGENT_TICK = TICK.dividedBy(2);
+
+  private static final Duration AWAITED_TICK = TICK.dividedBy(4);
+
+  /** So much work outweighs the cost of its round. */
+  private static final long BYTES_WORTH_A_ROUND = 128 << 10;
+
+  private static final long CHANGES_WORTH_A_ROUND = 512;
+
+  private static final int FREE_ENTRIES_PER_IDLE_TICK = 2;
+  private static final int FREE_ENTRIES_OF_AN_IDLE_SHARD = 16;
+  private static final int MOST_FREE_ENTRIES = 256;
+
+  /** How many entries may still go without waiting. */
+  private long freeEntries = FREE_ENTRIES_OF_AN_IDLE_SHARD;
+
+  private int freeAfterSilence = 1;
+  private long proposedAtNanos;
+
+  // Of what has come for the next entry.
+  private boolean isDueSet;
+  private long dueNanos;
+  private long stepNanos;
+  private long bytes;
+  private long changes;
+  private long arrivedAtNanos;
+  private boolean waits;
+  private long waitsSinceNanos;
+
+  CommitTick(long nowNanos) {
+    this.proposedAtNanos = nowNanos;
+    this.arrivedAtNanos = nowNanos;
+  }
+
+  /** A live write has joined the queue. */
+  void arrived(WriteRequest request, long nowNanos) {
+    arrivedAtNanos = nowNanos;
+    bytes += request.getBatch().getSerializedSize();
+    changes += request.getBatch().getCount();
+    if (request.getCompares() || bytes >= BYTES_WORTH_A_ROUND || changes >= CHANGES_WORTH_A_ROUND) {
+      dueAtNext(Duration.ofNanos(1), nowNanos);
+    } else if (request.getAwaited() || request.getBatch().getChanges().isEmpty()) {
+      dueAtNext(AWAITED_TICK, nowNanos);
+    } else {
+      dueAtNext(request.getUrgent() > 0 ? URGENT_TICK : TICK, nowNanos);
+    }
+  }
+
+  /**
+   * Paced rows may go. A few of them ride with the live writes, if there are any.
+   *
+   * @param isFanOut whether they carry a live change of a parent
+   */
+  void mayTakePaced(long rows, boolean isFanOut, long nowNanos) {
+    boolean ridesAlong =
+        rows < CHANGES_WORTH_A_ROUND && nowNanos - arrivedAtNanos < 2 * TICK.toNanos();
+    dueAtNext(!ridesAlong ? Duration.ofNanos(1) : isFanOut ? AWAITED_TICK : TICK, nowNanos);
+  }
+
+  /** How long the next entry should still wait; 0 if it should go now. */
+  long remainingNanos(long nowNanos) {
+    if (!isDueSet || freeEntries > 0 || dueNanos - nowNanos <= 0) {
+      return 0;
+    }
+    if (!waits) {
+      waits = true;
+      waitsSinceNanos = nowNanos;
+    }
+    return dueNanos - nowNanos;
+  }
+
+  /** An entry has gone. Whatever it left behind is due already. */
+  void proposed(long nowNanos) {
+    freeEntries = Math.max(0, freeEntries - 1);
+    long waited = waits ? nowNanos - waitsSinceNanos : 0;
+    if (waits && waited >= stepNanos / 2) {
+      boolean endedInSilence = nowNanos - arrivedAtNanos > waited / 2;
+      freeEntries = endedInSilence ? freeAfterSilence : 0;
+      freeAfterSilence = endedInSilence ? Math.min(MOST_FREE_ENTRIES, 4 * freeAfterSilence) : 1;
+    }
+    proposedAtNanos = nowNanos;
+    isDueSet = false;
+    waits = false;
+    bytes = 0;
+    changes = 0;
+  }
+
+  private void dueAtNext(Duration step, long nowNanos) {
+    if (!isDueSet && freeEntries < FREE_ENTRIES_OF_AN_IDLE_SHARD) {
+      // A busy shard's next write comes within the tick.
+      long idleTicks = (nowNanos - proposedAtNanos) / TICK.toNanos();
+      freeEntries =
+          Math.min(
+              FREE_ENTRIES_OF_AN_IDLE_SHARD, freeEntries + FREE_ENTRIES_PER_IDLE_TICK * idleTicks);
+    }
+    long due = nowNanos + Math.floorMod(-nowNanos, step.toNanos());
+    if (!isDueSet || due - dueNanos < 0) {
+      isDueSet = true;
+      dueNanos = due;
+      stepNanos = step.toNanos();
+    }
+  }
+}
