@@ -7,6 +7,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
+import io.freshet.control.Role;
 import io.freshet.control.wire.Split;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
@@ -213,7 +214,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     for (int i = 0; i <= searchNodes; i++) {
       nodes.add(new Node("n" + i, folder));
       NodeId id = nodes.getLast().process.id();
-      members.put(id, new NodeInfo(id, Set.of(), "", "", true, false));
+      members.put(id, new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false));
     }
     List<Placement> placements = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
@@ -334,7 +335,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
   void declareDead(Node node) {
     TreeMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());
     NodeId id = node.process.id();
-    members.put(id, new NodeInfo(id, Set.of(), "", "", false, false));
+    members.put(id, new NodeInfo(id, Set.of(Role.GATEWAY), "", "", false, false));
     map =
         new ClusterMap(
             map.version() + 1, "test", members, map.shards(), CONFIGURATION, new TreeMap<>());

@@ -1,0 +1,113 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.rpc.Header;
+import io.freshet.search.query.route.Hub;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.simulation.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Twelve gateways that each take 50 searches a second. Times here are simulated. */
+class HubTest {
+  private static final int NODES = 12;
+  private static final String SEARCH =
+      "{'q':'tea','sort':['counts.views:desc'],'limit':3,'count':true,'facets':['catalog.category']}";
+
+  private TestCluster cluster;
+  private SearchResult alone;
+  private final List<Network.Message> sent = new ArrayList<>();
+  private final List<Duration> times = new ArrayList<>();
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(3, folder, NODES, NODES, 2);
+    cluster.commit(
+        IntStream.range(0, 100)
+            .mapToObj(i ->
+                cluster.record(
+                    "i" + i,
+                    Map.of(
+                        "catalog.title",
+                        "tea",
+                        "catalog.category",
+                        "c" + i % 2,
+                        "counts.views",
+                        (long) i)))
+            .toList());
+    alone = cluster.world.await(cluster.gateway().queries.search(json(SEARCH)));
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    cluster.world.network().observe(sent::add);
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void onlyTheHubsCallTheSearchNodesAndTheAnswersAreTheSame() {
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    assertThat(requests(Hub.SEARCH.name()).map(Network.Message::to).distinct())
+        .hasSizeBetween(2, 3);
+    assertThat(requests(Scatter.QUERY.name()).map(Network.Message::from).distinct())
+        .hasSizeBetween(2, 3);
+  }
+
+  @Test
+  void aFrozenHubCostsLessThanAQuarterOfASecond() {
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    NodeId hub = requests(Hub.SEARCH.name()).findFirst().orElseThrow().to();
+    List<TestCluster.Node> others = new ArrayList<>(cluster.nodes.subList(0, NODES));
+    others.stream()
+        .filter(node -> node.process.id().equals(hub))
+        .forEach(node -> node.process.pause());
+    others.removeIf(node -> node.process.isPaused());
+    times.clear();
+    searchForASecond(others);
+    assertThat(times).allMatch(time -> time.toMillis() < 250);
+  }
+
+  private Stream<Network.Message> requests(String method) {
+    return sent.stream()
+        .filter(message ->
+            message.header().kind() == Header.Kind.REQUEST
+                && message.header().name().equals(method));
+  }
+
+  private void searchForASecond(List<TestCluster.Node> gateways) {
+    List<CompletableFuture<SearchResult>> results = new ArrayList<>();
+    for (int i = 0; i < 50 * gateways.size(); i++) {
+      Duration began = cluster.world.now();
+      CompletableFuture<SearchResult> result =
+          gateways.get(i % gateways.size()).queries.search(json(SEARCH));
+      result.thenRun(() -> times.add(cluster.world.now().minus(began)));
+      results.add(result);
+      cluster.world.runFor(Duration.ofMillis(20).dividedBy(gateways.size()));
+    }
+    for (CompletableFuture<SearchResult> result : results) {
+      assertThat(cluster.world.await(result))
+          .extracting(
+              found -> found.hits().stream().map(hit -> hit.record().id().toString()).toList(),
+              SearchResult::total,
+              SearchResult::facets,
+              SearchResult::next,
+              SearchResult::cut)
+          .containsExactly(
+              List.of("i99", "i98", "i97"), 100L, alone.facets(), alone.next(), alone.cut());
+    }
+  }
+}
