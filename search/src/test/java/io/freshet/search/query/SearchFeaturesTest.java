@@ -53,6 +53,8 @@ class SearchFeaturesTest {
     assertThat(ids(reply)).containsExactly("0", "1");
     assertThat(reply.at("/hits/0/score").asDouble())
         .isCloseTo(3 * rarity / (1 + 1.2 * (0.25 + 0.75)), within(1e-5));
+    assertThat(reply.at("/hits/1/score").asDouble())
+        .isCloseTo(3 * rarity / (1 + 1.2 * (0.25 + 0.75 * 3 / 2)), within(1e-5));
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresStreamTest extends PostgresFixture {
   @Test
@@ -277,8 +279,9 @@ class PostgresStreamTest extends PostgresFixture {
     rig.expect("b", "score", "{'score':0.3333333333333333}");
   }
 
-  @Test
-  void failoverToAStandbyEndsWithWhatTheStandbyHolds() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failoverToAStandbyEndsWithWhatTheStandbyHolds(boolean connectorRuns) throws IOException {
     try (PostgresServer primary = PostgresServer.start("fsync=off")) {
       primary.execute(
           "postgres",
@@ -295,15 +298,24 @@ class PostgresStreamTest extends PostgresFixture {
         primary.execute("postgres", "update videos set name = 'never replicated' where id = 'a'");
         expectTitle("a", "never replicated");
 
-        rig.stop();
+        if (!connectorRuns) {
+          rig.stop();
+        }
         primary.kill();
         standby.restart();
         standby.execute("postgres", "select pg_promote()");
         standby.execute("postgres", "delete from videos where id = 'b'");
-        rig.start();
+        if (!connectorRuns) {
+          rig.start();
+        }
 
         expectTitle("a", "old");
-        expectWithdrawn("b");
+        if (connectorRuns) {
+          // It may have made its new slot in time to read the DELETE.
+          Rig.eventually(() -> assertThat(rig.shown("b", "catalog")).isIn("deleted", "withdrawn"));
+        } else {
+          expectWithdrawn("b");
+        }
         standby.execute("postgres", "insert into videos values ('b', 'again')");
         expectTitle("b", "again");
       }
