@@ -173,9 +173,13 @@ public final class FaultsCommand implements Subcommand {
             : null;
     Path first = fault == Fault.UPGRADE && earlier != null ? earlier.toRealPath() : null;
     List<String> roles = separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
+    if (fault.movesReplicas()) {
+      roles = Nodes.Layout.withSpare(roles);
+    }
+    Trial.Load load = first == null ? load() : load().without(Feature.REUSE, Feature.RANKING);
     Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small, first);
     LocalTrial trial =
-        new LocalTrial(List.of(fault), layout, load(), Duration.ofSeconds(seconds), !untimed);
+        new LocalTrial(List.of(fault), layout, load, Duration.ofSeconds(seconds), !untimed);
     boolean held = report(fault.toString(), trial.run(folder, this::say), folder);
     if (small != null) {
       Disks.wipe(small);

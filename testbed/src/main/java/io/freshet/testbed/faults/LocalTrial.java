@@ -44,7 +44,7 @@ record LocalTrial(
           load,
           hold.plusSeconds(15).multipliedBy(faults.size()),
           timed && faults.stream().allMatch(Fault::isTimed),
-          traffic -> faults.forEach(fault -> nemesis.strike(fault, traffic)));
+          traffic -> faults.forEach(fault -> nemesis.strike(fault, traffic, trial.crowd)));
     }
   }
 }

@@ -1,11 +1,13 @@
 package io.freshet.testbed.faults;
 
+import com.google.common.collect.Sets;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.check.Checker;
 import io.freshet.testbed.faults.check.Findings;
 import io.freshet.testbed.faults.check.Summary;
 import io.freshet.testbed.faults.clients.Access;
 import io.freshet.testbed.faults.clients.Client;
+import io.freshet.testbed.faults.clients.Crowd;
 import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.clients.FeatureClients;
 import io.freshet.testbed.faults.clients.Operator;
@@ -38,12 +40,17 @@ final class Trial implements AutoCloseable {
    * @param rate live changes a second
    * @param items how many items they are spread over
    */
-  record Load(long seed, int rate, int items, Set<Feature> features) {}
+  record Load(long seed, int rate, int items, Set<Feature> features) {
+    Load without(Feature... leftOut) {
+      return new Load(seed, rate, items, Sets.difference(features, Set.of(leftOut)));
+    }
+  }
 
   record Result(Findings findings, String summary) {}
 
   final Recorder recorder;
   final Operator operator;
+  final Crowd crowd;
 
   private final Access access;
   private final Http http;
@@ -61,6 +68,7 @@ final class Trial implements AutoCloseable {
     http = access.http();
     recorder = new Recorder(http, outside.services());
     operator = new Operator(http, recorder);
+    crowd = new Crowd(access, http, recorder, operator);
   }
 
   /**

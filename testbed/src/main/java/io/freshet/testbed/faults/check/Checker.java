@@ -74,6 +74,8 @@ public final class Checker {
     numbering.checkFences();
     numbering.checkOrder();
     KeyCheck.check(events, findings);
+    RankingCheck.check(events, findings);
+    new LifeCheck(timed, findings).check(events);
     finalState.requireWholePass();
 
     List<Event.Read> reads = Event.only(Event.Read.class, events);

@@ -75,14 +75,16 @@ public final class Summary {
 
   private static String features(List<Event> history) {
     List<Event.Backup> backups = Event.only(Event.Backup.class, history);
-    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys"
+    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys,\n             %d steps of reused ids, %d rankings compared"
         .formatted(
             Event.only(Event.Walk.class, history).size(),
             Event.only(Event.Fed.class, history).size(),
             backups.stream().filter(Event.Backup::whole).count(),
             backups.size(),
             Event.only(Event.Restored.class, history).size(),
-            Event.only(Event.KeyUse.class, history).size());
+            Event.only(Event.KeyUse.class, history).size(),
+            Event.only(Event.LifeStep.class, history).size(),
+            RankingCheck.comparable(history).size());
   }
 
   private static String describe(List<Freshness.Delay> delays) {

@@ -4,10 +4,17 @@ import io.freshet.cli.Main;
 import io.freshet.client.ClientBuilder;
 import io.freshet.client.FreshetClient;
 import io.freshet.testbed.load.Http;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +41,30 @@ public record Access(List<String> urls, @Nullable Path authority, @Nullable Path
 
   public Http http() {
     return new Http(urls, authority, key(), TIMEOUT);
+  }
+
+  /** A client that shares nothing with {@link #http}, and reads a reply only when asked to. */
+  HttpClient separateClient() {
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (authority != null) {
+      try {
+        SslContext trust =
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority.toFile())
+                .build();
+        builder.sslContext(((JdkSslContext) trust).context());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return builder.build();
+  }
+
+  HttpRequest.Builder request(URI uri) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
+    String key = key();
+    return key == null ? request : request.header("Authorization", "Bearer " + key);
   }
 
   FreshetClient client() {

@@ -18,7 +18,11 @@ public enum Feature {
   /** Backups under load, and a restore of the last one. */
   BACKUP,
   /** API keys, where the cluster has credentials. */
-  KEYS;
+  KEYS,
+  /** Withdrawals, and ids that are used again. */
+  REUSE,
+  /** The same search through all nodes at once. */
+  RANKING;
 
   @Override
   public String toString() {

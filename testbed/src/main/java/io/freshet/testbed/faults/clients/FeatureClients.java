@@ -48,6 +48,8 @@ public record FeatureClients(
       case FEED -> new FeedFollower(recorder, http, operator, run);
       case IMPORT -> new FileImporter(recorder, access, dir, run);
       case BACKUP -> new BackupTaker(recorder, access, dir);
+      case REUSE -> new IdReuser(recorder, http, operator, outside.services(), run);
+      case RANKING -> new Comparer(recorder, http, operator);
       case KEYS -> new KeyHolder(recorder, http, operator, run);
     };
   }

@@ -75,6 +75,14 @@ public final class Operator {
         .require("ask for " + shards + " shards");
   }
 
+  /** Starts a node's drain, or undoes it. */
+  public void drain(String address, boolean on) {
+    String path = "/v1/nodes/" + address + "/drain";
+    await(
+        "an answer to " + path,
+        () -> http.call(http.pick(), on ? "PUT" : "DELETE", path, new byte[0]).isOk());
+  }
+
   /** Applies a configuration, and returns the number of the index that it needs. */
   public long configure(String yaml) {
     return http.call(http.pick(), "PUT", "/v1/config", yaml.getBytes(UTF_8))

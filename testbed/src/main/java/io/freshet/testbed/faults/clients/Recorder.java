@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,6 +140,15 @@ public final class Recorder {
             node, start, now(), question, reply.status(), new String(reply.body(), UTF_8));
     events.add(read);
     return read;
+  }
+
+  /** The answer to a search that the caller records itself. A refusal must ask for a retry. */
+  Optional<JsonNode> search(int node, JsonNode search) {
+    Http.Reply reply = http.post(node, "/v1/search", search);
+    if (!reply.isOk() && !Event.asksForRetry(reply.status())) {
+      failed(search + " got " + reply);
+    }
+    return reply.isOk() ? Optional.of(reply.json()) : Optional.empty();
   }
 
   public Event.Act note(String what, List<Integer> nodes) {

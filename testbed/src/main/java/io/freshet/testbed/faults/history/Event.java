@@ -2,6 +2,7 @@ package io.freshet.testbed.faults.history;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -124,6 +125,30 @@ public sealed interface Event {
    * @param beyondRole the path that was tried, if the key's role does not allow it
    */
   record KeyUse(int node, long start, long end, String key, @Nullable String beyondRole, int status)
+      implements Event {}
+
+  /**
+   * A step of an id's {@link Life}, from its first request to its last answer.
+   *
+   * @param outcomes of its lines
+   */
+  record LifeStep(long start, long end, String id, long number, List<String> outcomes)
+      implements Event {}
+
+  /**
+   * A query for ids that are used again.
+   *
+   * @param awaited the step whose token it waited for, or 0
+   * @param last whether the cluster had settled
+   */
+  record Glimpse(
+      int node, long start, long end, Map<String, String> shown, long awaited, boolean last)
+      implements Event {}
+
+  /**
+   * @param hits each with its id and score
+   */
+  record Ranking(int node, long start, long end, String search, String cut, List<String> hits)
       implements Event {}
 
   /** A client met an error that no fault explains. */

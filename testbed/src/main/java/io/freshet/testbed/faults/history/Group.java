@@ -45,6 +45,7 @@ public enum Group {
     groups:
       catalog:
         fields: {title: text, pool: keyword, rank: long, origin: keyword, creator: keyword}
+        lookup: {url: "URL/owner", batch_size: 100, audit_per_second: 0}
       moderation:
         fields: {rank: long, state: keyword}
         hide_when: {state: [hidden]}
@@ -82,6 +83,11 @@ public enum Group {
         fields: {rank: long, body: {type: text, index: false}}
       topic:
         fields: {rank: long}
+      note:
+        fields: {rank: long, body: {type: text, index: false}}
+      ruling:
+        fields: {rank: long, state: keyword}
+        hide_when: {state: [hidden]}
     """
         .replace("URL", lookupUrl);
   }

@@ -39,6 +39,9 @@ public final class Services implements AutoCloseable {
   /** For each lane, when each version was committed. */
   private final Map<Lane, NavigableMap<Long, Long>> commits = new ConcurrentHashMap<>();
 
+  /** For each id, the version at which the owner's source last had no row. */
+  private final Map<String, Long> lostRows = new ConcurrentHashMap<>();
+
   private final long began = System.nanoTime();
   private final HttpServer server;
   private final String host;
@@ -49,6 +52,7 @@ public final class Services implements AutoCloseable {
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", exchange -> answer(exchange, this::lookUp));
     server.createContext("/embed", exchange -> answer(exchange, (_, request) -> embed(request)));
+    server.createContext("/owner", exchange -> answer(exchange, (_, request) -> lost(request)));
     server.start();
   }
 
@@ -60,6 +64,21 @@ public final class Services implements AutoCloseable {
     commits
         .computeIfAbsent(announcement.lane(), _ -> new ConcurrentSkipListMap<>())
         .putIfAbsent(announcement.version(), System.nanoTime());
+  }
+
+  public void loseRow(String id, long version) {
+    lostRows.put(id, version);
+  }
+
+  private ArrayNode lost(JsonNode request) {
+    ArrayNode found = JsonMapper.shared().createArrayNode();
+    for (JsonNode id : request.path("ids")) {
+      Long version = lostRows.get(id.asString());
+      if (version != null) {
+        found.addObject().put("id", id.asString()).put("version", version).put("deleted", true);
+      }
+    }
+    return found;
   }
 
   private static void answer(HttpExchange exchange, BiFunction<String, JsonNode, ArrayNode> items)

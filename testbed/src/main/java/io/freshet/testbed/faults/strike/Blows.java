@@ -3,6 +3,7 @@ package io.freshet.testbed.faults.strike;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.load.Tasks;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -80,11 +81,27 @@ final class Blows {
     nodes.signal(victim, "CONT");
   }
 
-  void restartGently(int node) {
+  void powerOff(Integer... victims) throws IOException {
+    nodes.requireRunning();
+    note("kill, and clear the memory of", victims);
+    nodes.powerOff(List.of(victims));
+  }
+
+  /** Once the victim is well again another node goes, so that the victim's copies must serve. */
+  void makeServe(int victim, Victims victims) {
+    awaitHealth();
+    crash(victims.stagingOtherThan(victim));
+  }
+
+  void stop(int node) {
     note("stop", node);
     if (!nodes.stop(node)) {
       throw new CommandException("node " + node + " did not stop when it was asked to");
     }
+  }
+
+  void restartGently(int node) {
+    stop(node);
     start(node);
     rest();
     awaitHealth();
@@ -92,21 +109,32 @@ final class Blows {
 
   /** Clients still reach the victim. */
   void partition(int victim, boolean outgoing, boolean incoming) {
-    cutOff(victim, outgoing, incoming);
+    partition(List.of(victim), outgoing, incoming);
+  }
+
+  /** The nodes of the side still reach each other. */
+  void partition(List<Integer> side, boolean outgoing, boolean incoming) {
+    cutOff(side, outgoing, incoming);
     hold();
     heal();
   }
 
   void cutOff(int victim, boolean outgoing, boolean incoming) {
-    note(outgoing && incoming ? "isolate" : outgoing ? "mute" : "deafen", victim);
+    cutOff(List.of(victim), outgoing, incoming);
+  }
+
+  private void cutOff(List<Integer> side, boolean outgoing, boolean incoming) {
     for (int peer : nodes.all()) {
-      if (outgoing) {
-        nodes.relay().cut(victim, peer);
-      }
-      if (incoming) {
-        nodes.relay().cut(peer, victim);
+      for (int victim : side.contains(peer) ? List.<Integer>of() : side) {
+        if (outgoing) {
+          nodes.relay().cut(victim, peer);
+        }
+        if (incoming) {
+          nodes.relay().cut(peer, victim);
+        }
       }
     }
+    notes.accept(outgoing && incoming ? "isolate" : outgoing ? "mute" : "deafen", side);
   }
 
   void heal() {

@@ -1,14 +1,11 @@
 package io.freshet.testbed.faults.strike;
 
 import io.freshet.cli.CommandException;
-import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 
 /** Disks that are emptied, rolled back, damaged or filled. */
 final class DiskFaults {
@@ -26,7 +23,7 @@ final class DiskFaults {
     int victim = victims.shardLeader();
     startEmpty(victim);
     blows.hold();
-    makeServe(victim);
+    blows.makeServe(victim, victims);
   }
 
   /** The restored node can reach only a replica that went down at the instant of the copy. */
@@ -48,6 +45,38 @@ final class DiskFaults {
       Disks.wipe(data);
       Disks.copy(copy, data);
     }
+    startOnOldDisk(restored, behind, current, copy);
+  }
+
+  /**
+   * The copy is made while its node is in touch with no peer. Later only the frozen one sees what
+   * the node writes, and it is away when the copy is put back.
+   */
+  void restoreUnseen(boolean rebooted) throws IOException {
+    int restored = victims.shardLeader();
+    int behind = victims.stagingOtherThan(restored);
+    int current = victims.stagingOtherThan(restored, behind);
+    Path data = nodes.data(restored);
+    Path copy = data.resolveSibling("copy");
+    blows.pause(current);
+    blows.rest();
+    blows.kill(behind);
+    blows.rest();
+    blows.pause(restored);
+    Disks.copy(data, copy);
+    blows.wake(restored);
+    blows.wake(current);
+    blows.hold();
+    if (rebooted) {
+      blows.powerOff(restored, current);
+    } else {
+      blows.kill(restored, current);
+    }
+    Disks.rollBack(copy, data);
+    startOnOldDisk(restored, behind, current, copy);
+  }
+
+  private void startOnOldDisk(int restored, int behind, int current, Path copy) throws IOException {
     Disks.wipe(copy);
     blows.note("restore the old disk of", restored);
     blows.start(restored, behind);
@@ -68,20 +97,20 @@ final class DiskFaults {
     blows.note("damage " + files + " files in " + part + " of", victim);
     blows.start(victim);
     blows.hold();
-    makeServe(victim);
+    blows.makeServe(victim, victims);
   }
 
   /** Kills the receiver of a store's copy, and in the next attempt its sender. */
   void crashInTransfer() throws IOException {
     blows.hold();
     int receiver = victims.withRole("staging");
-    int seen = transfers(receiver).size();
+    LogWatch log = new LogWatch(nodes, List.of(receiver));
     startEmpty(receiver);
-    awaitTransfer(receiver, seen);
+    log.await(LogWatch.TRANSFER);
     blows.kill(receiver);
-    seen = transfers(receiver).size();
+    log = new LogWatch(nodes, List.of(receiver));
     blows.start(receiver);
-    blows.crash(awaitTransfer(receiver, seen));
+    blows.crash(nodes.named(log.await(LogWatch.TRANSFER).lastWord()).orElseThrow());
   }
 
   void fill() throws IOException {
@@ -93,13 +122,7 @@ final class DiskFaults {
     blows.note("free the disk of", victim);
     Files.delete(ballast);
     blows.rest();
-    makeServe(victim);
-  }
-
-  /** Once the victim is well again another node goes, so that the victim's copies must serve. */
-  private void makeServe(int victim) {
-    blows.awaitHealth();
-    blows.crash(victims.stagingOtherThan(victim));
+    blows.makeServe(victim, victims);
   }
 
   private void startEmpty(int victim) throws IOException {
@@ -107,25 +130,5 @@ final class DiskFaults {
     Disks.wipe(nodes.data(victim));
     blows.note("wipe", victim);
     blows.start(victim);
-  }
-
-  private List<Integer> transfers(int receiver) throws IOException {
-    return Files.readAllLines(nodes.log(receiver)).stream()
-        .filter(line -> line.contains("Copying shard"))
-        .flatMap(line -> nodes.named(line.substring(line.lastIndexOf(' ') + 1)).stream())
-        .toList();
-  }
-
-  private int awaitTransfer(int receiver, int seen) throws IOException {
-    for (long end = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-        System.nanoTime() - end < 0; ) {
-      List<Integer> senders = transfers(receiver);
-      if (senders.size() > seen) {
-        return senders.getLast();
-      }
-      Tasks.sleep(Duration.ofMillis(2));
-    }
-    throw new CommandException(
-        "node " + receiver + " copied no store, so the fault did not happen");
   }
 }

@@ -1,12 +1,16 @@
 package io.freshet.testbed.faults.strike;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.sun.security.auth.module.UnixSystem;
 import io.freshet.cli.CommandException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -53,15 +57,53 @@ public final class Disks {
       for (Path entry : entries.sorted().toList()) {
         List<Path> files = filesWithContent(entry);
         if (!files.isEmpty()) {
-          Path file = files.get(random.nextInt(files.size()));
-          byte[] bytes = Files.readAllBytes(file);
-          bytes[bytes.length / 2] ^= 1;
-          Files.write(file, bytes);
+          flipBit(files.get(random.nextInt(files.size())));
           damaged++;
         }
       }
     }
     return damaged;
+  }
+
+  static void flipBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  /** RocksDB's tables below a folder. */
+  static List<Path> tables(Path stores) throws IOException {
+    return filesWithContent(stores).stream().filter(it -> it.toString().endsWith(".sst")).toList();
+  }
+
+  /** Acts on each folder in this one. Permissions do not bind root, which needs an attribute. */
+  static void allowNewFiles(Path folder, boolean allowed) throws IOException {
+    boolean root = new UnixSystem().getUid() == 0;
+    List<String> command =
+        Lists.newArrayList(
+            root ? "chattr" : "chmod", root ? (allowed ? "-i" : "+i") : (allowed ? "u+w" : "u-w"));
+    try (Stream<Path> entries = Files.list(folder)) {
+      entries.map(Path::toString).forEach(command::add);
+    }
+    if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
+      throw new CommandException(command + " failed, so the fault did not happen");
+    }
+  }
+
+  /** The files in shared memory that a node's process has open. Only Linux has such. */
+  static List<Path> openInMemory(long pid) throws IOException {
+    Path open = Path.of("/proc", Long.toString(pid), "fd");
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> links = Files.exists(open) ? Files.list(open) : Stream.empty()) {
+      for (Path link : links.toList()) {
+        try {
+          found.add(Files.readSymbolicLink(link));
+        } catch (NoSuchFileException closed) {
+          // The node keeps its note open, so this was another file.
+        }
+      }
+    }
+    return found.stream().filter(file -> file.startsWith("/dev/shm")).distinct().toList();
   }
 
   private static List<Path> filesWithContent(Path root) throws IOException {

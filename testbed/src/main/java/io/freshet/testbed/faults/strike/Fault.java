@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum Fault {
   NONE,
   SPLIT,
+  SEARCH_FLOOD,
+  LARGE_REPLIES,
   KILL_SHARD_LEADER,
   FREEZE_SHARD_LEADER,
   KILL_CONTROL_LEADER,
@@ -19,6 +21,7 @@ public enum Fault {
   FREEZE_SEARCH,
   KILL_MAJORITY,
   KILL_ALL,
+  REBOOT_ALL,
   ROLLING_RESTART,
   UPGRADE,
   KILL_POSTGRES,
@@ -26,12 +29,17 @@ public enum Fault {
   LOSE_SLOT,
   OVERLOAD,
   CRASH_IN_REBUILD,
+  CRASH_IN_MOVE,
   CRASH_IN_SPLIT,
   FREEZE_IN_SPLIT,
   KILL_ALL_IN_SPLIT,
   WIPED_DISK,
   OLD_FILES,
   OLD_SNAPSHOT,
+  OLD_UNSEEN,
+  OLD_UNSEEN_REBOOTED,
+  DAMAGED_STORE,
+  FAILING_STORE,
   DAMAGED_LOG,
   DAMAGED_INDEX,
   CRASH_IN_TRANSFER,
@@ -42,6 +50,10 @@ public enum Fault {
   DEAFEN_LEADER,
   CUT_ONE_LINK,
   CUT_ALL_LINKS,
+  PARTITION_IN_MOVE,
+  MUTE_IN_MOVE,
+  DEAFEN_IN_MOVE,
+  PARTITION_IN_ELECTION,
   ISOLATE_IN_SPLIT,
   RANDOM,
   RANDOM_IN_SPLITS;
@@ -53,6 +65,12 @@ public enum Fault {
 
   public boolean needsConnectors() {
     return EnumSet.of(KILL_CONNECTOR, FREEZE_CONNECTOR, KILL_POSTGRES, KILL_KAFKA, LOSE_SLOT)
+        .contains(this);
+  }
+
+  /** Such a fault needs a fourth staging node. */
+  public boolean movesReplicas() {
+    return EnumSet.of(CRASH_IN_MOVE, PARTITION_IN_MOVE, MUTE_IN_MOVE, DEAFEN_IN_MOVE)
         .contains(this);
   }
 

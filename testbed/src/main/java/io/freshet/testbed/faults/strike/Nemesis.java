@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults.strike;
 
+import io.freshet.testbed.faults.clients.Crowd;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.faults.clients.Traffic;
 import io.freshet.testbed.faults.outside.Outside;
@@ -24,6 +25,8 @@ public final class Nemesis {
   private final Blows blows;
   private final Victims victims;
   private final DiskFaults disks;
+  private final StoreFaults stores;
+  private final EventFaults events;
   private final SplitFaults splits;
   private final SourceFaults sources;
 
@@ -45,6 +48,8 @@ public final class Nemesis {
     blows = new Blows(nodes, operator, notes, hold);
     victims = new Victims(nodes, operator, random);
     disks = new DiskFaults(nodes, blows, victims);
+    stores = new StoreFaults(nodes, operator, blows, victims);
+    events = new EventFaults(nodes, operator, blows, victims);
     splits = new SplitFaults(operator, blows, victims);
     sources = new SourceFaults(outside, operator, blows, victims);
   }
@@ -53,10 +58,10 @@ public final class Nemesis {
     blows.awaitHealth();
   }
 
-  public void strike(Fault fault, Traffic traffic) {
+  public void strike(Fault fault, Traffic traffic, Crowd crowd) {
     blows.rest();
     try {
-      cause(fault, traffic);
+      cause(fault, traffic, crowd);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -66,7 +71,7 @@ public final class Nemesis {
     nodes.requireRunning();
   }
 
-  private void cause(Fault fault, Traffic traffic) throws IOException {
+  private void cause(Fault fault, Traffic traffic, Crowd crowd) throws IOException {
     switch (fault) {
       case NONE -> blows.hold();
       case KILL_SHARD_LEADER -> blows.crash(victims.shardLeader());
@@ -82,7 +87,7 @@ public final class Nemesis {
       case KILL_MAJORITY -> blows.crash(victims.majority().toArray(Integer[]::new));
       case KILL_ALL -> crashAll();
       case ROLLING_RESTART -> nodes.all().forEach(blows::restartGently);
-      case UPGRADE -> nodes.all().forEach(this::upgrade);
+      case UPGRADE -> upgrade();
       case KILL_POSTGRES -> sources.crashPostgres();
       case KILL_KAFKA -> sources.crashKafka();
       case LOSE_SLOT -> sources.loseSlot();
@@ -95,6 +100,18 @@ public final class Nemesis {
       case ISOLATE_IN_SPLIT ->
           splits.strikeInEachStage(victim -> blows.partition(victim, true, true));
       case RANDOM_IN_SPLITS -> splits.split(9, this::strikeAtRandom);
+      case SEARCH_FLOOD -> blows.note("the flood got " + crowd.flood(hold));
+      case LARGE_REPLIES -> blows.note("the large pages got " + crowd.askForLargePages(hold));
+      case REBOOT_ALL -> rebootAll();
+      case CRASH_IN_MOVE -> events.strikeInMoves(half -> blows.crash(half.getFirst()));
+      case PARTITION_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, true, true));
+      case MUTE_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, true, false));
+      case DEAFEN_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, false, true));
+      case PARTITION_IN_ELECTION -> events.partitionInElections();
+      case OLD_UNSEEN, OLD_UNSEEN_REBOOTED ->
+          disks.restoreUnseen(fault == Fault.OLD_UNSEEN_REBOOTED);
+      case DAMAGED_STORE -> stores.damage();
+      case FAILING_STORE -> stores.fail();
       case WIPED_DISK -> disks.wipe();
       case OLD_FILES, OLD_SNAPSHOT -> disks.restoreOld(fault == Fault.OLD_SNAPSHOT);
       case DAMAGED_LOG -> disks.damage(victims.shardLeader(), "raft/log", random);
@@ -118,10 +135,20 @@ public final class Nemesis {
     blows.crash(nodes.all().toArray(Integer[]::new));
   }
 
-  private void upgrade(int node) {
-    nodes.upgrade(node);
-    blows.restartGently(node);
-    Tasks.sleep(hold.dividedBy(2));
+  private void rebootAll() throws IOException {
+    Integer[] all = nodes.all().toArray(Integer[]::new);
+    blows.powerOff(all);
+    blows.hold();
+    blows.start(all);
+  }
+
+  /** Nodes of different releases do not run together. */
+  private void upgrade() {
+    blows.hold();
+    nodes.all().forEach(blows::stop);
+    nodes.all().forEach(nodes::upgrade);
+    blows.start(nodes.all().toArray(Integer[]::new));
+    blows.hold();
   }
 
   private void overload(Traffic traffic) {

@@ -61,6 +61,12 @@ public final class Nodes implements AutoCloseable {
                 Collections.nCopies(3, "search"))
             .flatMap(List::stream)
             .toList();
+
+    /** Adds a node like the last one that has the staging role. */
+    public static List<String> withSpare(List<String> roles) {
+      String staging = roles.stream().filter(it -> it.contains("staging")).toList().getLast();
+      return Stream.concat(roles.stream(), Stream.of(staging)).toList();
+    }
   }
 
   private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
@@ -192,6 +198,18 @@ public final class Nodes implements AutoCloseable {
     doomed.forEach(process -> process.onExit().join());
   }
 
+  /** Kills the nodes, and drops what they kept in their machines' memory, as a reboot would. */
+  void powerOff(List<Integer> nodes) throws IOException {
+    List<Path> notes = new ArrayList<>();
+    for (int node : nodes) {
+      notes.addAll(Disks.openInMemory(requireNonNull(processes.get(node)).pid()));
+    }
+    kill(nodes);
+    for (Path note : notes) {
+      Files.delete(note);
+    }
+  }
+
   /** Asks a node to stop, and says whether it has within a minute. */
   boolean stop(int node) {
     requireRunning();
@@ -211,7 +229,7 @@ public final class Nodes implements AutoCloseable {
     return "n" + node + ".test";
   }
 
-  private String address(int node) {
+  String address(int node) {
     return host(node) + ":" + ports.peerPort(node);
   }
 

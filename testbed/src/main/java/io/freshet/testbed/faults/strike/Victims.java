@@ -45,6 +45,19 @@ final class Victims {
         .toList();
   }
 
+  int withStagingReplica() {
+    return any(nodes.withRole("staging").stream().filter(this::holdsStagingReplica).toList());
+  }
+
+  boolean holdsStagingReplica(int node) {
+    return operator
+        .awaitAnswer("/v1/status")
+        .path("shards")
+        .findValues("staging")
+        .toString()
+        .contains(nodes.address(node));
+  }
+
   int shardLeader() {
     return leaderOf(random.nextInt(nodes.withRole("staging").size()));
   }

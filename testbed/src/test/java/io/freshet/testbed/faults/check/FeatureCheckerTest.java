@@ -30,6 +30,18 @@ class FeatureCheckerTest {
   private final MadeUp history = new MadeUp().applied(Change.put(A, 1));
 
   @Test
+  void findsNodesThatRankDifferentlyAtOneCut() {
+    ranks("0.1", "a 2", "b 1");
+    ranks("0.2", "b 2", "a 1");
+    ranks("0.2", "b 2", "a 1");
+    history.breaks(Promise.SAME_HITS, () -> ranks("0.1", "b 2", "a 1"));
+  }
+
+  private void ranks(String cut, String... hits) {
+    history.add((start, end) -> new Event.Ranking(0, start, end, "rye", cut, List.of(hits)));
+  }
+
+  @Test
   void findsOldTokensBesideANewStory() {
     twoStories().shows(GET, told(1, 1));
     history.breaks(Promise.DERIVED, () -> history.shows(GET, told(2, 1)));
