@@ -33,6 +33,8 @@ final class RocksStore implements KeyValueStore {
   private final RocksDB database;
   private final Consumer<RocksStore> onClose;
   private final TableScrub scrub;
+  private final ColdTables coldTables;
+  private volatile boolean compressing;
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
@@ -40,6 +42,7 @@ final class RocksStore implements KeyValueStore {
 
   RocksStore(Path folder, RocksDB database, Options options, Consumer<RocksStore> onClose) {
     this.scrub = new TableScrub(database, options);
+    this.coldTables = new ColdTables(database);
     this.folder = folder;
     this.database = database;
     this.onClose = onClose;
@@ -111,8 +114,24 @@ final class RocksStore implements KeyValueStore {
     return use("verify", scrub::next);
   }
 
+  /** As {@link ColdTables#compressOne}. */
+  boolean compressColdTable(long nowNanos) {
+    compressing = true;
+    try {
+      return failure.get() == null
+          && folder.toFile().getUsableSpace() > ColdTables.FREE_BYTES_NEEDED
+          && use("compress", () -> coldTables.compressOne(nowNanos));
+    } finally {
+      compressing = false;
+    }
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (compressing && database.isOwningHandle()) {
+      // At its low priority the work could keep a close waiting for a long time.
+      database.cancelAllBackgroundWork(/* wait= */ false);
+    }
     guard.close(() -> {
       snapshots.forEach(RocksSnapshot::close);
       database.close();
