@@ -9,8 +9,8 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One long for each item, 0 at first. Its memory follows the values that are not 0: a page of items
- * is an array while it holds many, and a {@link SparsePage} while it holds few.
+ * One long for each item, 0 at first. Its memory follows the values that are not 0: each {@link
+ * Page} of items is of the kind that is smallest for them.
  */
 public final class Column {
   static final int PAGE_BITS = 12;
@@ -46,9 +46,7 @@ public final class Column {
   }
 
   private static long valueIn(long[][] pages, int ordinal) {
-    long[] page = pages[ordinal >>> PAGE_BITS];
-    int index = ordinal & PAGE_MASK;
-    return page.length == PAGE_SIZE ? page[index] : SparsePage.get(page, index);
+    return Page.get(pages[ordinal >>> PAGE_BITS], ordinal & PAGE_MASK);
   }
 
   /** Whether every item's latest value is 0, for the writer. */
@@ -66,12 +64,8 @@ public final class Column {
       changed.append(ordinal);
     }
     int number = ordinal >>> PAGE_BITS;
-    long[] page = pages[number];
-    if (page.length == PAGE_SIZE) {
-      page[ordinal & PAGE_MASK] = value;
-    } else {
-      setSparse(number, ordinal & PAGE_MASK, value);
-    }
+    int index = ordinal & PAGE_MASK;
+    Page.put(pageWithRoom(number, index, value), index, value);
     if (old == 0) {
       pagesWithValues += valueCounts[number]++ == 0 ? 1 : 0;
     } else if (value == 0) {
@@ -79,19 +73,18 @@ public final class Column {
     }
   }
 
-  private void setSparse(int number, int index, long value) {
+  private long[] pageWithRoom(int number, int index, long value) {
     long[] page = pages[number];
-    if (page[SparsePage.placeOf(page, index)] == 0) {
+    if (NarrowPage.is(page) && !NarrowPage.takes(page, value)) {
+      page = rebuild(number, value);
+    }
+    if (Page.isSparse(page) && !SparsePage.hasKey(page, index)) {
       if (keyCounts[number] == SparsePage.room(page.length)) {
-        page = resize(number);
+        page = rebuild(number, value);
       }
       keyCounts[number]++;
     }
-    if (page.length == PAGE_SIZE) {
-      page[index] = value;
-    } else {
-      SparsePage.put(page, SparsePage.placeOf(page, index), index, value);
-    }
+    return page;
   }
 
   private void noteRemoval(int number) {
@@ -99,14 +92,14 @@ public final class Column {
       pagesWithValues--;
       replace(number, SparsePage.EMPTY);
     } else if (pages[number].length > MOST_LONGS_PER_VALUE * valueCounts[number]) {
-      resize(number);
+      rebuild(number, 0);
     }
   }
 
   /** Leaves room for a quarter more, so that copying costs a constant for each change. */
-  private long[] resize(int number) {
+  private long[] rebuild(int number, long coming) {
     int values = valueCounts[number];
-    return replace(number, SparsePage.resized(pages[number], values + values / 4 + 1));
+    return replace(number, Page.rebuilt(pages[number], values + values / 4 + 1, coming));
   }
 
   private long[] replace(int number, long[] page) {

@@ -86,8 +86,8 @@ public final class ColumnFormat {
     long[] values = page;
     if (page.length != PAGE_SIZE) {
       values = scratch;
-      Arrays.fill(values, 0);
-      SparsePage.copyValues(page, values);
+      Arrays.fill(scratch, 0);
+      Page.forEach(page, (index, value) -> scratch[index] = value);
     }
     long[] pairs = replaced == null ? new long[0] : replaced.build().toArray();
     for (int at = 0; at < pairs.length; at += 2) {

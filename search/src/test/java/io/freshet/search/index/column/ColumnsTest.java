@@ -14,6 +14,8 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnsTest {
   private final Columns columns = new Columns();
@@ -78,6 +80,33 @@ class ColumnsTest {
     IntStream.range(0, items).forEach(item -> column.set(item, 0));
     assertThat(columns.bytes()).isEqualTo(empty);
     assertThat(column.isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000, -40, Long.MIN_VALUE, Long.MAX_VALUE - 70, 1L << 32})
+  void closeValuesTakeFewBitsAndAPageWidensForAnyOther(long from) {
+    int items = 4096;
+    IntStream.range(0, items).forEach(_ -> columns.addItem());
+    long empty = columns.bytes();
+    Random random = new Random(3);
+    long[] model = new long[items];
+    for (int bits = 0; bits < Long.SIZE; bits++) {
+      long[] before = model.clone();
+      Snapshot snapshot = columns.snapshot();
+      for (int change = 0; change < items; change++) {
+        int item = random.nextInt(items);
+        model[item] = change % 9 == 0 ? 0 : from + (random.nextLong() & ((1L << bits) - 1));
+        column.set(item, model[item]);
+      }
+      assertThat(values(columns, "a")).isEqualTo(model);
+      assertThat(IntStream.range(0, items).mapToLong(column.at(snapshot)::get).toArray())
+          .isEqualTo(before);
+      if (bits == 5) {
+        assertThat(columns.bytes() - empty).isLessThan(3L * items);
+      }
+      snapshot.release();
+      columns.forgetReleased();
+    }
   }
 
   @Test

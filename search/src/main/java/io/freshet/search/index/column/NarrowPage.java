@@ -1,0 +1,74 @@
+package io.freshet.search.index.column;
+
+import static io.freshet.search.index.column.Column.PAGE_SIZE;
+
+import com.google.common.math.IntMath;
+
+/**
+ * A page whose values lie close together: a base, and then a code of 1, 2, 4, 8, 16 or 32 bits for
+ * each item. Code 0 is the value 0, and any other is added to the base. Its length is odd, which no
+ * other page's is. A code lies within one long, so any thread may read while one writes.
+ */
+final class NarrowPage {
+  private static final int LONGS_PER_BIT_OF_WIDTH = PAGE_SIZE / Long.SIZE;
+
+  /** Bases that leave all the room above: for masks and hashes, and for numbers from 0 upwards. */
+  private static final long[] USUAL_BASES = {0, Long.MAX_VALUE};
+
+  private NarrowPage() {}
+
+  static boolean is(long[] page) {
+    return (page.length & 1) != 0;
+  }
+
+  static int widthOf(long[] page) {
+    return page.length / LONGS_PER_BIT_OF_WIDTH;
+  }
+
+  static int lengthFor(int width) {
+    return 1 + width * LONGS_PER_BIT_OF_WIDTH;
+  }
+
+  static long get(long[] page, int index) {
+    int width = widthOf(page);
+    int bit = index * width;
+    long code = (page[1 + (bit >>> 6)] >>> bit) & ((1L << width) - 1);
+    return code == 0 ? 0 : page[0] + code;
+  }
+
+  static boolean takes(long[] page, long value) {
+    return value == 0 || takes(page[0], widthOf(page), value);
+  }
+
+  private static boolean takes(long base, int width, long value) {
+    return value != base && (value - base) >>> width == 0;
+  }
+
+  static void put(long[] page, int index, long value) {
+    int width = widthOf(page);
+    int bit = index * width;
+    int at = 1 + (bit >>> 6);
+    long code = value == 0 ? 0 : value - page[0];
+    page[at] = (page[at] & ~(((1L << width) - 1) << bit)) | (code << bit);
+  }
+
+  /** The least width with a code for each value in a range of unsigned longs; 64 if none has. */
+  static int widthFor(long lowest, long highest) {
+    long span = highest - lowest;
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(span + 1);
+    return span < 0 ? Long.SIZE : IntMath.ceilingPowerOfTwo(bits);
+  }
+
+  /** An empty page that takes every value in a range, which fits the width. */
+  static long[] create(int width, long lowest, long highest) {
+    long[] page = new long[lengthFor(width)];
+    long spare = (1L << width) - 2 - (highest - lowest);
+    page[0] = lowest - 1 - spare / 2;
+    for (long base : USUAL_BASES) {
+      if (takes(base, width, lowest) && takes(base, width, highest)) {
+        page[0] = base;
+      }
+    }
+    return page;
+  }
+}

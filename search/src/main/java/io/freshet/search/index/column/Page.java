@@ -1,0 +1,89 @@
+package io.freshet.search.index.column;
+
+import static io.freshet.search.index.column.Column.PAGE_SIZE;
+
+/**
+ * The values of {@link Column#PAGE_SIZE} items, in an array whose length tells its kind: a long for
+ * each item, a {@link NarrowPage} or a {@link SparsePage}.
+ */
+final class Page {
+  /** Takes an item's value, which is not 0. */
+  interface Values {
+    void accept(int index, long value);
+  }
+
+  /** Of unsigned values. */
+  private static final class Range {
+    long lowest = -1;
+    long highest;
+
+    void add(long value) {
+      lowest = Long.compareUnsigned(value, lowest) < 0 ? value : lowest;
+      highest = Long.compareUnsigned(value, highest) > 0 ? value : highest;
+    }
+  }
+
+  private Page() {}
+
+  static boolean isSparse(long[] page) {
+    return page.length != PAGE_SIZE && !NarrowPage.is(page);
+  }
+
+  static long get(long[] page, int index) {
+    if (page.length == PAGE_SIZE) {
+      return page[index];
+    }
+    return NarrowPage.is(page) ? NarrowPage.get(page, index) : SparsePage.get(page, index);
+  }
+
+  /** The page has room for the value. */
+  static void put(long[] page, int index, long value) {
+    if (page.length == PAGE_SIZE) {
+      page[index] = value;
+    } else if (NarrowPage.is(page)) {
+      NarrowPage.put(page, index, value);
+    } else {
+      SparsePage.put(page, index, value);
+    }
+  }
+
+  static void forEach(long[] page, Values values) {
+    if (isSparse(page)) {
+      SparsePage.forEach(page, values);
+      return;
+    }
+    for (int index = 0; index < PAGE_SIZE; index++) {
+      long value = get(page, index);
+      if (value != 0) {
+        values.accept(index, value);
+      }
+    }
+  }
+
+  /**
+   * A copy of a page, of the kind that is smallest.
+   *
+   * @param values how many it must have room for
+   * @param coming a value that it must take too, or 0
+   */
+  static long[] rebuilt(long[] page, int values, long coming) {
+    Range range = new Range();
+    forEach(page, (_, value) -> range.add(value));
+    if (coming != 0) {
+      range.add(coming);
+    }
+    int width = NarrowPage.widthFor(range.lowest, range.highest);
+    if (NarrowPage.is(page) && !NarrowPage.takes(page, coming)) {
+      // Values that drift would otherwise have it copied again and again.
+      width = Math.max(width, 2 * NarrowPage.widthOf(page));
+    }
+    int denseLength = width == Long.SIZE ? PAGE_SIZE : NarrowPage.lengthFor(width);
+    int length = Math.min(SparsePage.lengthFor(values), denseLength);
+    long[] copy =
+        length == denseLength && width < Long.SIZE
+            ? NarrowPage.create(width, range.lowest, range.highest)
+            : new long[length];
+    forEach(page, (index, value) -> put(copy, index, value));
+    return copy;
+  }
+}
