@@ -109,6 +109,13 @@ public final class Fields {
     }
   }
 
+  /** Where in {@link #bytes} the components start, if the only value is a vector; else -1. */
+  public int startOfOnlyVector() {
+    ByteReader in = new ByteReader(bytes);
+    boolean isVector = in.hasMore() && (in.varint32() & ((1 << TAG_BITS) - 1)) == VECTOR;
+    return isVector && in.varint32() == bytes.length - in.position() ? in.position() : -1;
+  }
+
   private static void write(ByteWriter out, long field, Object value) {
     switch (value) {
       case String string -> out.varint(field | STRING).string(string);

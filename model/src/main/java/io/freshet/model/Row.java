@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,14 +115,60 @@ public final class Row {
     return cells;
   }
 
+  /** The cells that carry a large value. */
+  public List<Cell> cellsWithLargeValues() {
+    return cellsFlagged(Cell.HAS_LARGE_FIELDS);
+  }
+
   public List<Cell> owedCells() {
+    return cellsFlagged(Cell.HAS_OWED);
+  }
+
+  private List<Cell> cellsFlagged(int flag) {
     List<Cell> cells = new ArrayList<>();
     for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags() & Cell.HAS_OWED) != 0) {
+      if ((at.flags() & flag) != 0) {
         cells.add(at.cell());
       }
     }
     return cells;
+  }
+
+  /** A bit for each group below 64 that has a cell. */
+  public long groupBits() {
+    long bits = 0;
+    for (Cursor at = new Cursor(); at.next() && at.group < Long.SIZE; ) {
+      bits |= 1L << at.group;
+    }
+    return bits;
+  }
+
+  /** This row, at its sequence, with only some groups' cells. */
+  public Row only(IntPredicate groups) {
+    Cursor at = new Cursor();
+    ByteWriter out = new ByteWriter(64).raw(bytes, 0, at.end);
+    while (at.next()) {
+      if (groups.test(at.group)) {
+        out.raw(bytes, at.start, at.end);
+      }
+    }
+    return new Row(out.toByteArray());
+  }
+
+  /** This row, at its sequence, with another's cells of some groups that it lacks. */
+  public Row withCellsOf(Row other, IntPredicate groups) {
+    Cursor own = new Cursor();
+    ByteWriter out = new ByteWriter(bytes.length + other.bytes.length).raw(bytes, 0, own.end);
+    boolean hasOwn = own.next();
+    for (Cursor at = other.new Cursor(); at.next(); ) {
+      for (; hasOwn && own.group < at.group; hasOwn = own.next()) {
+        out.raw(bytes, own.start, own.end);
+      }
+      if (groups.test(at.group)) {
+        out.raw(other.bytes, at.start, at.end);
+      }
+    }
+    return new Row(out.raw(bytes, own.start, bytes.length).toByteArray());
   }
 
   /** This row with the cell in place of its group's. */
@@ -153,10 +200,14 @@ public final class Row {
 
   /** This row as it is stored: every version, and only the small values. */
   public Row withoutLargeValues() {
+    return withoutLargeValues(_ -> true);
+  }
+
+  public Row withoutLargeValues(IntPredicate groups) {
     ByteWriter out = null;
     int copied = 0;
     for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags() & Cell.HAS_LARGE_FIELDS) != 0) {
+      if ((at.flags() & Cell.HAS_LARGE_FIELDS) != 0 && groups.test(at.group)) {
         Cell bare = Cell.readWithoutValue(at.group, new ByteReader(bytes, at.body));
         out =
             out != null

@@ -95,7 +95,7 @@ final class ColumnarIndex implements ShardIndex {
         progress = new Progress(description.varint(), description.varint());
       }
       records.open(description);
-      fields.open(description, configuration, records::value);
+      fields.open(description, configuration, records::valuesOf);
       // Up to 0.2.0, the description ends here.
       if (description != null && description.hasMore()) {
         progress = new Progress(progress.oldest(), progress.newest(), description.fixed64());
@@ -166,7 +166,7 @@ final class ColumnarIndex implements ShardIndex {
     fields.upkeep(
         node.nanoTime.getAsLong(),
         node.overlayBudget(columns.bytes() + records.bytes()),
-        records::value);
+        records::valuesOf);
     if (checkpoint != null
         && (checkpoint.isDone()
             || columns.undoBytes() - undoBytesAtCheckpoint

@@ -10,6 +10,7 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.records.RecordStore;
+import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.vector.VectorIndex;
@@ -156,8 +157,8 @@ final class ColumnarView implements SearchView {
   /** The item's ordinal, or -1 if the view has no record of it. */
   int ordinalOf(ItemId id) {
     return read(() -> {
-      RecordStore.Head head = records.find(id, snapshot);
-      return head == null ? -1 : head.ordinal();
+      StoredRecord stored = records.find(id, snapshot);
+      return stored == null ? -1 : stored.ordinal();
     });
   }
 
@@ -169,24 +170,24 @@ final class ColumnarView implements SearchView {
   @Override
   public @Nullable ItemRecord get(ItemId id, IntPredicate groups) {
     return read(() -> {
-      RecordStore.Head head = records.find(id, snapshot);
-      return head == null ? null : records.complete(head, groups, snapshot);
+      StoredRecord stored = records.find(id, snapshot);
+      return stored == null ? null : stored.record(groups);
     });
   }
 
   @Override
   public ItemId id(int ordinal) {
-    return read(() -> records.head(ordinal, snapshot).record().id());
+    return read(() -> records.at(ordinal, snapshot).id());
   }
 
   @Override
   public ItemRecord record(int ordinal) {
-    return read(() -> records.complete(records.head(ordinal, snapshot), _ -> true, snapshot));
+    return read(() -> records.at(ordinal, snapshot).record(_ -> true));
   }
 
   @Override
   public @Nullable Fields value(int ordinal, int group) {
-    return read(() -> records.value(ordinal, group, snapshot));
+    return read(() -> records.at(ordinal, snapshot).value(group));
   }
 
   /** Tells the writer of damage that a query finds, so that the replica is rebuilt. */

@@ -10,10 +10,8 @@ import com.google.common.primitives.Ints;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
-import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
-import io.freshet.model.config.FieldType;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
@@ -27,11 +25,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +48,12 @@ final class FieldIndexes implements Closeable {
       FilterCache.View filters,
       ForeignDocs foreign) {}
 
-  /** Reads the latest value of one group of one item. */
+  /** Reads one item's latest values, by group. */
   interface Values {
-    @Nullable Fields of(int ordinal, int group);
+    IntFunction<@Nullable Fields> of(int ordinal);
   }
 
-  /** Takes a field's new value, which differs from its old one. */
+  /** Takes a field's new value. */
   private interface Setter {
     void set(int ordinal, @Nullable Object value) throws IOException;
   }
@@ -74,15 +71,11 @@ final class FieldIndexes implements Closeable {
     Column[] columns = {};
 
     int slots;
-    boolean hasOnlyNumbers = true;
 
     void writes(Column column) {
       columns = ObjectArrays.concat(columns, column);
     }
   }
-
-  private static final Set<FieldType> NOT_NUMBERS =
-      EnumSet.of(FieldType.TEXT, FieldType.KEYWORD, FieldType.VECTOR);
 
   /** A few milliseconds of work. */
   private static final int STRAGGLERS_AT_A_TIME = 256;
@@ -131,7 +124,7 @@ final class FieldIndexes implements Closeable {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
       for (int ordinal : add(field, saved).stream().toArray()) {
-        Fields value = values.of(ordinal, ref.group());
+        Fields value = values.of(ordinal).apply(ref.group());
         groups
             .get(ref.group())
             .others
@@ -141,7 +134,7 @@ final class FieldIndexes implements Closeable {
       }
     }
     for (int ordinal : lostText.stream().toArray()) {
-      indexText(ordinal, values);
+      indexText(ordinal, values.of(ordinal));
     }
   }
 
@@ -176,7 +169,6 @@ final class FieldIndexes implements Closeable {
     }
     Group group = groups.get(ref.group());
     group.slots = Math.max(group.slots, ref.field() + 1);
-    group.hasOnlyNumbers &= !NOT_NUMBERS.contains(field.type());
     switch (field.type()) {
       case TEXT -> {
         if (group.texts.isEmpty()) {
@@ -216,9 +208,8 @@ final class FieldIndexes implements Closeable {
     return new BitSet();
   }
 
-  /** The groups whose old values a change of this one may need. */
-  int[] groupsReadBy(int group) {
-    return Ints.contains(textGroups, group) ? textGroups : new int[] {group};
+  int[] textGroups() {
+    return textGroups;
   }
 
   /** Reads the columns that a change of a group may write, and returns a sum that means nothing. */
@@ -232,13 +223,12 @@ final class FieldIndexes implements Closeable {
     return sum;
   }
 
-  /** Whether the group indexes no text, keyword or vector. */
-  boolean hasOnlyNumbers(int group) {
-    return group >= groups.size() || groups.get(group).hasOnlyNumbers;
+  boolean hasText(int group) {
+    return group < groups.size() && !groups.get(group).texts.isEmpty();
   }
 
-  /** Indexes the value of a group that {@link #hasOnlyNumbers}, whatever it was before. */
-  void setNumbers(int ordinal, int groupId, @Nullable Fields value) throws IOException {
+  /** Indexes a group's value, except its text, whatever it was before. */
+  void set(int ordinal, int groupId, @Nullable Fields value) throws IOException {
     if (groupId < groups.size()) {
       Group group = groups.get(groupId);
       Fields.Slices now = slices(value, group);
@@ -275,12 +265,12 @@ final class FieldIndexes implements Closeable {
   }
 
   /** Replaces the item's text document, and returns the bytes of its text. */
-  long indexText(int ordinal, Values values) throws IOException {
+  long indexText(int ordinal, IntFunction<@Nullable Fields> values) throws IOException {
     List<Text> held = new ArrayList<>();
     List<ByteBuffer> words = new ArrayList<>();
     long bytes = 0;
     for (int id : textGroups) {
-      Fields value = values.of(ordinal, id);
+      Fields value = values.apply(id);
       if (value == null) {
         continue;
       }
@@ -303,14 +293,22 @@ final class FieldIndexes implements Closeable {
     return bytes;
   }
 
-  /** Shows, hides or removes an item that has a text document. */
-  void setVisibility(int ordinal, ItemRecord.Visibility visibility) {
-    hidden.set(ordinal, visibility == ItemRecord.Visibility.HIDDEN ? 1 : 0);
-    if (visibility == ItemRecord.Visibility.DELETED) {
-      text.remove(ordinal);
-    } else {
-      text.show(ordinal, isVisible(ordinal));
+  /** Hides or shows an item that has a text document. */
+  void setHidden(int ordinal, boolean isHidden) {
+    hidden.set(ordinal, isHidden ? 1 : 0);
+    text.show(ordinal, !isHidden);
+  }
+
+  /** Takes the item out of every index. */
+  void remove(int ordinal) throws IOException {
+    for (Group group : groups) {
+      for (Other field : group.others) {
+        field.setter().set(ordinal, null);
+      }
     }
+    pending.remove(ordinal);
+    hidden.set(ordinal, 0);
+    text.remove(ordinal);
   }
 
   private boolean isVisible(int ordinal) {
@@ -323,7 +321,7 @@ final class FieldIndexes implements Closeable {
   void upkeep(long nowNanos, long overlayBudget, Values values) throws IOException {
     long bytes = 0;
     for (int ordinal : text.stragglers(STRAGGLERS_AT_A_TIME)) {
-      bytes += bytes < STRAGGLERS_BYTES_AT_A_TIME ? indexText(ordinal, values) : 0;
+      bytes += bytes < STRAGGLERS_BYTES_AT_A_TIME ? indexText(ordinal, values.of(ordinal)) : 0;
     }
     vectors.upkeep(nowNanos);
     for (TermIndex index : termIndexes) {

@@ -39,6 +39,10 @@ final class PendingGroups {
     }
   }
 
+  void remove(int ordinal) {
+    marks.forEach(column -> column.set(ordinal, 0));
+  }
+
   /** By group id, the marks of the groups for which some item waits now. */
   ImmutableMap<Integer, Column> view() {
     ImmutableMap.Builder<Integer, Column> some = ImmutableMap.builder();

@@ -3,7 +3,6 @@ package io.freshet.search.index;
 import static com.google.common.base.Verify.verify;
 
 import io.freshet.model.Cell;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.search.index.records.RecordStore;
@@ -77,10 +76,7 @@ final class RecordIndexer {
   private void compare(ItemRecord record, Held held, List<Replacement> into) {
     boolean deleted = record.visibility() == Visibility.DELETED;
     if (held.isNew() ? !deleted : record.row().sequence() > held.sequence()) {
-      List<Cell> changed =
-          deleted
-              ? held.row().cells().stream().map(cell -> Cell.absent(cell.group())).toList()
-              : record.row().cellsChangedAfter(held.sequence());
+      List<Cell> changed = deleted ? List.of() : record.row().cellsChangedAfter(held.sequence());
       into.add(new Replacement(record, held, changed));
       for (int i = 0; !held.isNew() && i < changed.size(); i++) {
         changes.append(held.ordinal());
@@ -95,15 +91,16 @@ final class RecordIndexer {
       sum += fields.touch(pairs[at], pairs[at + 1]);
     }
     for (int at = 0; at < length; at += 2) {
-      for (int group : fields.groupsReadBy(pairs[at + 1])) {
-        sum += records.touch(pairs[at], group);
+      if (fields.hasText(pairs[at + 1])) {
+        for (int group : fields.textGroups()) {
+          sum += records.touch(pairs[at], group);
+        }
       }
     }
     touched = sum;
     for (int at = 0; at < length; at += 2) {
-      int changed = pairs[at + 1];
-      for (int group : fields.groupsReadBy(changed)) {
-        records.willRead(pairs[at], group, group == changed && !fields.hasOnlyNumbers(group));
+      if (fields.hasText(pairs[at + 1])) {
+        records.willRead(pairs[at], fields.textGroups());
       }
     }
     records.prefetch();
@@ -112,24 +109,31 @@ final class RecordIndexer {
   private void replace(Replacement replacement) throws IOException {
     ItemRecord record = replacement.record();
     Held held = replacement.held();
-    int ordinal = held.isNew() ? records.add(record.id()) : held.ordinal();
-    // A new document starts out visible.
+    if (record.visibility() == Visibility.DELETED) {
+      records.remove(held.ordinal());
+      fields.remove(held.ordinal());
+      return;
+    }
+    int ordinal = held.isNew() ? records.add(held, record) : held.ordinal();
     boolean needsText = held.isNew();
     for (Cell cell : replacement.changed()) {
       fields.pending.note(ordinal, cell);
       needsText |= change(ordinal, held, cell);
     }
-    if (record.visibility() == Visibility.DELETED) {
-      records.remove(ordinal);
-      fields.setVisibility(ordinal, Visibility.DELETED);
-      return;
-    }
-    records.putHead(ordinal, held, record);
     if (needsText) {
-      fields.indexText(ordinal, (item, group) -> records.value(item, record.row().cell(group)));
+      // A new document starts out visible.
+      fields.indexText(
+          ordinal,
+          group -> {
+            Cell cell = record.row().cell(group);
+            return cell.isLeftOut() ? held.stored().largeValue(group) : cell.fields();
+          });
+    }
+    if (!held.isNew()) {
+      records.amend(held, record, replacement.changed());
     }
     if (record.visibility() != held.visibility()) {
-      fields.setVisibility(ordinal, record.visibility());
+      fields.setHidden(ordinal, record.visibility() == Visibility.HIDDEN);
     }
   }
 
@@ -138,23 +142,16 @@ final class RecordIndexer {
     int group = after.group();
     if (after.isLeftOut()) {
       verify(
-          Objects.equals(held.row().cell(group).version(), after.version()),
+          !held.isNew() && Objects.equals(held.stored().cell(group).version(), after.version()),
           "a record leaves out a value of group %s that the index does not hold",
           group);
       return false;
     }
-    Fields large = records.largeValue(ordinal, group);
-    if (large == null && fields.hasOnlyNumbers(group)) {
-      // Writing a number costs less than reading the head to see whether it differs.
-      records.putValue(ordinal, after);
-      fields.setNumbers(ordinal, group, after.fields());
+    if (held.isNew() || !fields.hasText(group)) {
+      // Indexing such a value costs less than reading the record to see whether it differs.
+      fields.set(ordinal, group, after.fields());
       return false;
     }
-    Fields old = large != null ? large : held.row().cell(group).fields();
-    if (Objects.equals(old, after.fields())) {
-      return false;
-    }
-    records.putValue(ordinal, after);
-    return fields.change(ordinal, group, old, after.fields());
+    return fields.change(ordinal, group, held.stored().value(group), after.fields());
   }
 }

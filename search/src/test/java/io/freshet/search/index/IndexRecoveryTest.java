@@ -181,15 +181,22 @@ class IndexRecoveryTest {
       try (ShardIndex fresh = node.open(root.resolve("fresh"))) {
         advance(fresh, shard.change(0)).view().release();
       }
-      assertThat(bytes(root.resolve("aged/values")))
-          .isLessThan(bytes(root.resolve("fresh/values")) * 3 / 2);
-      assertThat(bytes(root.resolve("aged/heads")))
-          .isLessThan(bytes(root.resolve("fresh/heads")) * 2);
+      assertThat(recordBytes(root.resolve("aged")))
+          .isLessThan(recordBytes(root.resolve("fresh")) * 3 / 2);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"checkpoint", "text", "keywords-2.0", "heads", "values", "vectors"})
+  @ValueSource(
+      strings = {
+        "checkpoint",
+        "text",
+        "keywords-2.0",
+        "records",
+        "amendments",
+        "values",
+        "vectors"
+      })
   void damageIsReportedAndNeverServed(String part) throws IOException {
     Random random = new Random(14);
     ModelShard shard = new ModelShard(random, 300);
@@ -252,6 +259,12 @@ class IndexRecoveryTest {
     Files.write(root.resolve("checkpoint"), bytes);
     assertThatThrownBy(() -> node.open(root))
         .hasMessageContaining("Format version is not supported");
+  }
+
+  private static long recordBytes(Path index) throws IOException {
+    return bytes(index.resolve("records"))
+        + bytes(index.resolve("amendments"))
+        + bytes(index.resolve("values"));
   }
 
   private static long bytes(Path under) throws IOException {

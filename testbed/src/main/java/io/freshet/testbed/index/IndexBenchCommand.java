@@ -1,5 +1,7 @@
 package io.freshet.testbed.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.Quillmarket;
 import io.freshet.model.InvalidInputException;
@@ -86,6 +88,7 @@ public final class IndexBenchCommand implements Subcommand {
       System.out.printf(
           "heap %d MB, disk %d MB%n", liveHeapBytes() / 1_000_000, size(data) / 1_000_000);
       close();
+      System.out.println("bytes an item on the disk when closed: " + sizesByPart(data));
       long start = System.nanoTime();
       open(node, configuration);
       System.out.printf("reopen %.2f s%n", (System.nanoTime() - start) / 1e9);
@@ -192,6 +195,17 @@ public final class IndexBenchCommand implements Subcommand {
   private static long liveHeapBytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private SortedMap<String, Long> sizesByPart(Path data) {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    for (java.io.File shard : requireNonNull(data.toFile().listFiles())) {
+      for (java.io.File part : requireNonNull(shard.listFiles())) {
+        sizes.merge(part.getName().replaceAll("-.*", ""), size(part.toPath()), Long::sum);
+      }
+    }
+    sizes.replaceAll((_, bytes) -> bytes / items);
+    return sizes;
   }
 
   private static long size(Path folder) {

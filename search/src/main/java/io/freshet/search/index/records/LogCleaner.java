@@ -16,16 +16,34 @@ import org.jspecify.annotations.Nullable;
  * that are mostly garbage, which bounds the log under any traffic.
  */
 final class LogCleaner {
-  /** A file is emptied once less of it than this is live: at the steady pace, and in any case. */
-  record Shares(double tight, double loose) {}
+  /**
+   * A file is emptied at the steady pace once less of it than {@code tight} is live and up to date,
+   * and in any case once less than {@code loose} is live.
+   */
+  record Policy(double tight, double loose, int bytesScannedPerSecond, Mover mover) {}
+
+  /** Takes entries out of the file that is being emptied. */
+  interface Mover {
+    /** Moves the items' entries that are named by the first pairs of a slot and an ordinal. */
+    void move(RecordLog log, int[] slots, int[] ordinals, int count) throws IOException;
+  }
+
+  static final Mover AS_THEY_ARE =
+      (log, slots, ordinals, count) -> {
+        for (int i = 0; i < count; i++) {
+          log.move(slots[i], ordinals[i]);
+        }
+      };
+
+  /** Time that is not used is saved up to this much, so that no turn is long. */
+  private static final int MOST_TIME_CREDIT = 512 << 10;
 
   private static final int BYTES_SCANNED_PER_BYTE_PUT = 4;
-  private static final long BYTES_SCANNED_PER_SECOND = 1 << 20;
   private static final int BATCH_BYTES = 16 << 10;
   private static final int BATCH = BATCH_BYTES / LogFile.HEADER_BYTES;
 
   private final RecordLog log;
-  private final Shares shares;
+  private final Policy policy;
   private final Executor background;
   private final int[] offsets = new int[BATCH + 1];
   private final int[] slots = new int[BATCH];
@@ -41,9 +59,9 @@ final class LogCleaner {
   private long timeCredit;
   private @Nullable Long lastNanos;
 
-  LogCleaner(RecordLog log, Shares shares, Executor background) {
+  LogCleaner(RecordLog log, Policy policy, Executor background) {
     this.log = log;
-    this.shares = shares;
+    this.policy = policy;
     this.background = background;
   }
 
@@ -56,7 +74,7 @@ final class LogCleaner {
     double seconds = lastNanos == null ? 0 : (nowNanos - lastNanos) / 1e9;
     lastNanos = nowNanos;
     timeCredit =
-        (long) Math.min(BYTES_SCANNED_PER_SECOND, timeCredit + seconds * BYTES_SCANNED_PER_SECOND);
+        (long) Math.min(MOST_TIME_CREDIT, timeCredit + seconds * policy.bytesScannedPerSecond);
     while (putCredit > 0 || timeCredit > 0) {
       LogFile file = emptying != null ? emptying : choose();
       if (file == null) {
@@ -68,7 +86,7 @@ final class LogCleaner {
         emptying = null;
       } else if (requireNonNull(loading).isDone() || putCredit > 4L * file.size) {
         loading.await();
-        boolean putsPay = file.liveBytes < shares.loose * file.size;
+        boolean putsPay = file.liveBytes < policy.loose * file.size;
         putCredit = putsPay ? putCredit : 0;
         if (putCredit > 0) {
           putCredit -= moveSome(file);
@@ -82,7 +100,10 @@ final class LogCleaner {
   }
 
   private @Nullable LogFile choose() {
-    LogFile file = log.sparsestFile(shares.tight);
+    LogFile file = log.sparsestFile(policy.loose, each -> each.liveBytes);
+    if (file == null) {
+      file = log.sparsestFile(policy.tight, each -> each.liveBytes - each.outdatedBytes);
+    }
     if (file != null) {
       emptying = file;
       emptiedUpTo = 0;
@@ -109,11 +130,14 @@ final class LogCleaner {
     for (int i = 0; i < count; i++) {
       addresses[i] = log.addressOf(slots[i], ordinals[i]);
     }
+    int live = 0;
     for (int i = 0; i < count; i++) {
-      if (addresses[i] == RecordLog.address(from, offsets[i])) {
-        log.move(slots[i], ordinals[i], offsets[i + 1] - offsets[i]);
+      if (addresses[i] == RecordLog.address(from, offsets[i], offsets[i + 1] - offsets[i])) {
+        slots[live] = slots[i];
+        ordinals[live++] = ordinals[i];
       }
     }
+    policy.mover.move(log, slots, ordinals, live);
     emptiedUpTo = offsets[count];
     return offsets[count] - offsets[0];
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.ByteReader;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.Retired;
@@ -48,6 +49,9 @@ final class LogFile implements Retired.Stored {
 
   int liveBytes;
 
+  /** How much less room its items would take if its entries were written anew. */
+  int outdatedBytes;
+
   private final Path path;
   private volatile MemorySegment content;
   private @Nullable IndexInput mapping;
@@ -84,6 +88,12 @@ final class LogFile implements Retired.Stored {
     BitUtil.VH_LE_INT.set(entry, SLOT, slot);
     BitUtil.VH_LE_INT.set(entry, ORDINAL, ordinal);
     BitUtil.VH_LE_INT.set(entry, 0, checksum(entry, length));
+  }
+
+  static ByteReader payloadOf(byte[] entry) {
+    ByteReader in = new ByteReader(entry);
+    in.skip(HEADER_BYTES);
+    return in;
   }
 
   boolean hasRoomFor(int bytes) {

@@ -21,15 +21,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.util.ArrayUtil;
+import java.util.function.ToIntFunction;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Byte strings by slot and ordinal, in files that a {@link LogCleaner} keeps dense. */
 final class RecordLog implements Closeable {
-  /** An address is a file's id, which starts from 1, followed by an offset of this many bits. */
-  private static final int OFFSET_BITS = 24;
+  /**
+   * An address is a file's id, which starts from 1, an offset, and the entry's length, so that
+   * replacing an entry does not read it. An entry too long for that has its length cut short.
+   */
+  private static final int OFFSET_BITS = 22;
+
+  private static final int LENGTH_BITS = 14;
+  private static final int LONGEST_LENGTH = (1 << LENGTH_BITS) - 1;
+
+  /** Ids then start again, and pass over those in use. */
+  private static final long LAST_ID = -1L >>> (OFFSET_BITS + LENGTH_BITS);
 
   private static final int MAX_UNSAVED_FILES = 3;
   private static final int RECENT_FILES = 1024;
@@ -38,6 +47,7 @@ final class RecordLog implements Closeable {
   private final String name;
   private final Path folder;
   private final LogCleaner cleaner;
+  private final ColdReads coldReads;
 
   /** Retired files stay here until they are removed, since older views still read them. */
   private final Map<Long, LogFile> readable = new ConcurrentHashMap<>();
@@ -51,26 +61,48 @@ final class RecordLog implements Closeable {
   private volatile Column[] addresses = new Column[0];
   private long nextId = 1;
   private @Nullable LogFile last;
-  private byte[] entry = {};
+  private final byte[] shortEntry = new byte[LONGEST_LENGTH];
 
-  RecordLog(Workspace space, String name, LogCleaner.Shares shares) {
+  RecordLog(Workspace space, String name, LogCleaner.Policy policy, ColdReads coldReads) {
     verify(space.logBuffers().bytes() <= 1 << OFFSET_BITS);
     this.space = space;
     this.name = name;
+    this.coldReads = coldReads;
     this.folder = space.folder().resolve(name);
-    cleaner = new LogCleaner(this, shares, space.lanes().files());
+    cleaner = new LogCleaner(this, policy, space.lanes().files());
   }
 
-  /** The latest entry, for the writer. Its payload follows {@link LogFile#HEADER_BYTES}. */
-  byte[] get(int slot, int ordinal) {
-    long address = addresses[slot].get(ordinal);
-    return recentFile(address).read(offset(address), slot, ordinal);
+  /**
+   * The entry, whose payload follows {@link LogFile#HEADER_BYTES}; null if there is none.
+   *
+   * @param snapshot any thread may give one, and the writer gives null for the latest entry
+   */
+  byte @Nullable [] get(int slot, int ordinal, @Nullable Snapshot snapshot) {
+    long address = snapshot == null ? addressOf(slot, ordinal) : addressOf(slot, ordinal, snapshot);
+    if (address == 0) {
+      return null;
+    }
+    if (snapshot == null) {
+      return recentFile(address).read(offset(address), slot, ordinal);
+    }
+    long start = System.nanoTime();
+    byte[] entry = file(address).read(offset(address), slot, ordinal);
+    coldReads.noteReadSince(start);
+    return entry;
   }
 
-  /** The entry at a snapshot, for any thread; null if there was none. */
-  byte @Nullable [] get(int slot, int ordinal, Snapshot snapshot) {
-    long address = slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
-    return address == 0 ? null : file(address).read(offset(address), slot, ordinal);
+  long addressOf(int slot, int ordinal, Snapshot snapshot) {
+    return slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
+  }
+
+  /** Has the kernel start to read all of the item's entries. Any thread may call. */
+  void request(int ordinal, Snapshot snapshot) {
+    for (int slot = 0; slot < addresses.length; slot++) {
+      long address = addressOf(slot, ordinal, snapshot);
+      if (address != 0) {
+        coldReads.request(file(address).content(), offset(address), shortLength(address));
+      }
+    }
   }
 
   /** The item's latest address, or 0. It changes whenever the item's entry does. */
@@ -78,43 +110,49 @@ final class RecordLog implements Closeable {
     return slot < addresses.length ? addresses[slot].get(ordinal) : 0;
   }
 
-  /** Has the start of the item's latest entry brought into the cache. False if it has none. */
+  /** Has the item's latest entry brought into the cache. False if it has none. */
   boolean willRead(int slot, int ordinal, Prefetcher prefetcher) {
     long address = addressOf(slot, ordinal);
     if (address != 0) {
-      prefetcher.add(recentFile(address), offset(address));
+      prefetcher.add(recentFile(address), offset(address), shortLength(address));
     }
     return address != 0;
   }
 
-  /**
-   * Stores a payload that is given in parts, and returns the length of its entry.
-   *
-   * @param oldLength of the entry that it replaces, or 0 to have that looked up
-   */
-  int put(int slot, int ordinal, int oldLength, byte[] start, byte[] rest) throws IOException {
+  void willReadAll(int ordinal, Prefetcher prefetcher) {
+    for (int slot = 0; slot < addresses.length; slot++) {
+      willRead(slot, ordinal, prefetcher);
+    }
+  }
+
+  /** Notes that writing the item's entry anew would save so many bytes, here or elsewhere. */
+  void noteOutdated(int slot, int ordinal, int bytes) {
+    LogFile file = recentFile(addressOf(slot, ordinal));
+    file.outdatedBytes = Math.min(file.size, file.outdatedBytes + bytes);
+  }
+
+  void put(int slot, int ordinal, byte[] payload) throws IOException {
     addSlots(slot + 1);
-    int length = LogFile.HEADER_BYTES + start.length + rest.length;
-    entry = ArrayUtil.growNoCopy(entry, length);
-    System.arraycopy(start, 0, entry, LogFile.HEADER_BYTES, start.length);
-    System.arraycopy(rest, 0, entry, length - rest.length, rest.length);
+    int length = LogFile.HEADER_BYTES + payload.length;
+    byte[] entry = length <= shortEntry.length ? shortEntry : new byte[length];
+    System.arraycopy(payload, 0, entry, LogFile.HEADER_BYTES, payload.length);
     LogFile.writeHeader(entry, length, slot, ordinal);
     cleaner.creditPut(length);
     LogFile to = fileWithRoomFor(length);
-    point(slot, ordinal, oldLength, address(to, to.append(entry, length)));
-    return length;
+    point(slot, ordinal, address(to, to.append(entry, length), length));
   }
 
   /** Copies the item's latest entry to the end of the log. */
-  void move(int slot, int ordinal, int length) throws IOException {
+  void move(int slot, int ordinal) throws IOException {
     long old = addresses[slot].get(ordinal);
+    int length = length(old);
     LogFile to = fileWithRoomFor(length);
-    point(slot, ordinal, length, address(to, to.appendFrom(recentFile(old), offset(old), length)));
+    point(slot, ordinal, address(to, to.appendFrom(recentFile(old), offset(old), length), length));
   }
 
   void remove(int slot, int ordinal) {
     if (addressOf(slot, ordinal) != 0) {
-      point(slot, ordinal, 0, 0);
+      point(slot, ordinal, 0);
     }
   }
 
@@ -124,11 +162,10 @@ final class RecordLog implements Closeable {
     }
   }
 
-  private void point(int slot, int ordinal, int oldLength, long address) {
+  private void point(int slot, int ordinal, long address) {
     long old = addresses[slot].get(ordinal);
     if (old != 0) {
-      LogFile file = recentFile(old);
-      file.liveBytes -= oldLength != 0 ? oldLength : file.length(offset(old));
+      recentFile(old).liveBytes -= length(old);
     }
     addresses[slot].set(ordinal, address);
   }
@@ -141,10 +178,17 @@ final class RecordLog implements Closeable {
         sealing.add(Job.start(space.lanes().files(), () -> full.seal(size, spares)));
         collectSealed();
       }
-      last = LogFile.create(folder, nextId++, space.logBuffers().take(length));
+      last = LogFile.create(folder, takeId(), space.logBuffers().take(length));
       add(last);
     }
     return last;
+  }
+
+  private long takeId() {
+    while (nextId > LAST_ID || readable.containsKey(nextId)) {
+      nextId = nextId > LAST_ID ? 1 : nextId + 1;
+    }
+    return nextId++;
   }
 
   private void collectSealed() throws IOException {
@@ -162,14 +206,15 @@ final class RecordLog implements Closeable {
     }
   }
 
-  /** Of the full files of which less than this share is live; null if there is none. */
-  @Nullable LogFile sparsestFile(double liveShare) {
+  /** Of the full files of which less than this share counts; null if there is none. */
+  @Nullable LogFile sparsestFile(double share, ToIntFunction<LogFile> bytesThatCount) {
     LogFile sparsest = null;
-    double least = liveShare;
+    double least = share;
     for (LogFile file : files) {
-      if (file.liveBytes < least * file.size && !file.equals(last)) {
+      int bytes = bytesThatCount.applyAsInt(file);
+      if (bytes < least * file.size && !file.equals(last)) {
         sparsest = file;
-        least = (double) file.liveBytes / file.size;
+        least = (double) bytes / file.size;
       }
     }
     return sparsest;
@@ -204,7 +249,7 @@ final class RecordLog implements Closeable {
     Map<LogFile, Integer> sizes = new LinkedHashMap<>();
     out.varint(addresses.length).varint(nextId).varint(files.size());
     for (LogFile file : files) {
-      out.varint(file.id).varint(file.size).varint(file.liveBytes);
+      out.varint(file.id).varint(file.size).varint(file.liveBytes).varint(file.outdatedBytes);
       sizes.put(file, file.size);
     }
     return () -> {
@@ -222,6 +267,7 @@ final class RecordLog implements Closeable {
       nextId = saved.varint();
       for (int left = saved.varint32(); left > 0; left--) {
         add(LogFile.open(folder, saved.varint(), saved.varint32(), saved.varint32()));
+        files.getLast().outdatedBytes = saved.varint32();
       }
     }
     Retired.sweep(folder, files);
@@ -245,11 +291,11 @@ final class RecordLog implements Closeable {
   }
 
   private LogFile file(long address) {
-    return requireNonNull(readable.get(address >>> OFFSET_BITS), "an address without a file");
+    return requireNonNull(readable.get(fileId(address)), "an address without a file");
   }
 
   private LogFile recentFile(long address) {
-    long id = address >>> OFFSET_BITS;
+    long id = fileId(address);
     LogFile file = recent[(int) id & (RECENT_FILES - 1)];
     if (file == null || file.id != id) {
       file = file(address);
@@ -258,12 +304,25 @@ final class RecordLog implements Closeable {
     return file;
   }
 
-  static long address(LogFile file, int offset) {
-    return (file.id << OFFSET_BITS) | offset;
+  static long address(LogFile file, int offset, int length) {
+    return (((file.id << OFFSET_BITS) | offset) << LENGTH_BITS) | Math.min(length, LONGEST_LENGTH);
+  }
+
+  private static long fileId(long address) {
+    return address >>> (OFFSET_BITS + LENGTH_BITS);
   }
 
   private static int offset(long address) {
-    return (int) (address & ((1 << OFFSET_BITS) - 1));
+    return (int) (address >>> LENGTH_BITS) & ((1 << OFFSET_BITS) - 1);
+  }
+
+  private static int shortLength(long address) {
+    return (int) address & LONGEST_LENGTH;
+  }
+
+  private int length(long address) {
+    int length = shortLength(address);
+    return length < LONGEST_LENGTH ? length : recentFile(address).length(offset(address));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
@@ -9,15 +10,14 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
-import io.freshet.model.Row;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.records.LogCleaner.Policy;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +27,22 @@ import org.jspecify.annotations.Nullable;
  * take a snapshot are for any thread, and the others for the writer.
  */
 public final class RecordStore implements Closeable {
-  /** A record without its large values. */
-  public record Head(int ordinal, ItemRecord record) {}
-
-  /** What the store holds of an item, for the writer, until the item's head is replaced. */
+  /** What the store holds of an item, for the writer, until the item's record is replaced. */
   public final class Held {
     private final long fingerprint;
     private final int ordinal;
     private final long sequence;
     private final Visibility visibility;
-    private @Nullable Row row;
+    private @Nullable StoredRecord stored;
 
     private Held(long fingerprint, int ordinal) {
       this.fingerprint = fingerprint;
       this.ordinal = ordinal;
       sequence = isNew() ? 0 : notes.sequence(ordinal);
-      visibility = isNew() ? Visibility.DELETED : VISIBILITIES.get(notes.visibility(ordinal));
+      visibility =
+          isNew()
+              ? Visibility.DELETED
+              : notes.isHidden(ordinal) ? Visibility.HIDDEN : Visibility.VISIBLE;
     }
 
     public boolean isNew() {
@@ -62,33 +62,30 @@ public final class RecordStore implements Closeable {
       return visibility;
     }
 
-    /** Without its large values. Only this reads the log. */
-    public Row row() {
-      if (row == null) {
-        row = isNew() ? Row.EMPTY : head(ordinal).record().row();
+    /** Only this reads the logs. The item must not be new. */
+    public StoredRecord stored() {
+      if (stored == null) {
+        stored = latest(ordinal);
       }
-      return row;
+      return stored;
     }
   }
 
-  /** The order is part of the disk format. */
-  private static final List<Visibility> VISIBILITIES =
-      List.of(Visibility.VISIBLE, Visibility.HIDDEN, Visibility.DELETED);
-
-  private static final int HEAD_SLOT = 0;
-  private static final byte[] NO_BYTES = {};
+  /** About what a cell adds to an amendment. */
+  private static final int CELL_BYTES = 16;
 
   private final Workspace space;
   private final Column hashes;
   private final OrdinalTable ordinals = new OrdinalTable();
 
   private final Vacancies vacancies;
-  private final HeadNotes notes = new HeadNotes();
-  private final Prefetcher prefetcher = new Prefetcher();
-
-  // Heads are small and every change rewrites one, so they get more room and less copying.
-  private final RecordLog heads;
+  private final RecordNotes notes = new RecordNotes();
+  private final ColdReads coldReads = new ColdReads();
+  private final Prefetcher prefetcher = new Prefetcher(coldReads);
+  private final RecordLog packed;
+  private final RecordLog amendments;
   private final RecordLog values;
+  private final RecordLogs logs;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -98,14 +95,26 @@ public final class RecordStore implements Closeable {
     this.space = space;
     vacancies = new Vacancies(space.columns());
     hashes = space.columns().column("id hash");
-    heads = new RecordLog(space, "heads", new LogCleaner.Shares(0.5, 0.2));
-    values = new RecordLog(space, "values", new LogCleaner.Shares(0.8, 0.33));
+    packed = log("records", new Policy(0.8, 0.4, 4 << 20, this::repack));
+    // Amendments are small and every change writes one, so they get more room and less copying.
+    amendments = log("amendments", new Policy(0.5, 0.2, 1 << 20, LogCleaner.AS_THEY_ARE));
+    values = log("values", new Policy(0.7, 0.33, 1 << 20, LogCleaner.AS_THEY_ARE));
+    Compressor compressor = new Compressor(space.lanes().urgent(), space.logBuffers().bytes());
+    logs = new RecordLogs(packed, amendments, values, compressor);
+  }
+
+  private RecordLog log(String name, Policy policy) {
+    return new RecordLog(space, name, policy, coldReads);
   }
 
   /** Opens what {@link #checkpoint} described, or an empty store. */
   public void open(@Nullable ByteReader saved) throws IOException {
-    heads.open(saved);
-    values.open(saved);
+    for (RecordLog log : logs.all()) {
+      log.open(saved);
+    }
+    if (saved != null) {
+      logs.compressor().open(saved);
+    }
     for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
       notes.makeRoomFor(ordinal);
       if (isVacant(ordinal)) {
@@ -122,19 +131,68 @@ public final class RecordStore implements Closeable {
     return hashes;
   }
 
-  /** Gives a new item its ordinal. Its head must be put next. */
-  public int add(ItemId id) {
+  /** Stores a new item's record, which has every value, and returns its ordinal. */
+  public int add(Held none, ItemRecord record) throws IOException {
     int ordinal = vacancies.take();
-    hashes.set(ordinal, Integer.toUnsignedLong(id.hash()));
-    ordinals.add(id.hash(), ordinal);
+    hashes.set(ordinal, Integer.toUnsignedLong(record.id().hash()));
+    ordinals.add(record.id().hash(), ordinal);
     notes.makeRoomFor(ordinal);
+    notes.put(ordinal, none.fingerprint, LastChange.of(record), 0);
+    pack(ordinal, record);
     return ordinal;
   }
 
-  /** Drops the item's head and its large values. Older snapshots still have them. */
+  private void pack(int ordinal, ItemRecord whole) throws IOException {
+    packed.put(ONLY_SLOT, ordinal, PackedRecord.pack(whole, logs.compressor()).toByteArray());
+  }
+
+  /** Replaces an item's record by one that differs in these cells. It reads no file. */
+  public void amend(Held held, ItemRecord record, List<Cell> changed) throws IOException {
+    int ordinal = held.ordinal;
+    int marks = notes.marks(ordinal);
+    int addedBytes = 0;
+    for (Cell cell : changed) {
+      addedBytes += (marks & Amendment.markOf(cell.group())) == 0 ? CELL_BYTES : 0;
+      marks |= Amendment.markOf(cell.group());
+      if (cell.carriesLargeValue()) {
+        byte[] value = requireNonNull(cell.fields()).bytes();
+        addedBytes += values.addressOf(cell.group(), ordinal) == 0 ? value.length : 0;
+        values.put(cell.group(), ordinal, value);
+      } else if (!cell.isLeftOut()) {
+        values.remove(cell.group(), ordinal);
+      }
+    }
+    amendments.put(ONLY_SLOT, ordinal, Amendment.encode(record, marks).toByteArray());
+    notes.put(ordinal, held.fingerprint, LastChange.of(record), marks);
+    if (addedBytes > 0) {
+      packed.noteOutdated(ONLY_SLOT, ordinal, addedBytes);
+    }
+  }
+
+  /** Moves records out of a file, and packs into each what has changed in it. */
+  private void repack(RecordLog log, int[] slots, int[] items, int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      if (amendments.willRead(ONLY_SLOT, items[i], prefetcher)) {
+        values.willReadAll(items[i], prefetcher);
+      }
+    }
+    prefetcher.run();
+    for (int i = 0; i < count; i++) {
+      int ordinal = items[i];
+      if (amendments.addressOf(ONLY_SLOT, ordinal) == 0) {
+        log.move(slots[i], ordinal);
+      } else {
+        pack(ordinal, latest(ordinal).record(_ -> true));
+        amendments.removeAll(ordinal);
+        values.removeAll(ordinal);
+        notes.clearMarks(ordinal);
+      }
+    }
+  }
+
+  /** Drops the item's record. Older snapshots still have it. */
   public void remove(int ordinal) {
-    heads.removeAll(ordinal);
-    values.removeAll(ordinal);
+    logs.all().forEach(log -> log.removeAll(ordinal));
     notes.erase(ordinal);
     vacancies.leave(ordinal);
   }
@@ -150,7 +208,7 @@ public final class RecordStore implements Closeable {
   }
 
   private boolean isVacant(int ordinal) {
-    return heads.addressOf(HEAD_SLOT, ordinal) == 0;
+    return packed.addressOf(ONLY_SLOT, ordinal) == 0;
   }
 
   /** The heap that the store takes beside its columns. */
@@ -176,7 +234,7 @@ public final class RecordStore implements Closeable {
     }
     for (int ordinal : guesses) {
       if (ordinal >= 0) {
-        sum += notes.sequence(ordinal) + heads.addressOf(HEAD_SLOT, ordinal);
+        sum += notes.sequence(ordinal) + amendments.addressOf(ONLY_SLOT, ordinal);
         sum += space.columns().touch(ordinal);
       }
     }
@@ -189,7 +247,7 @@ public final class RecordStore implements Closeable {
   }
 
   private Held find(ItemId id, int guess) {
-    long fingerprint = HeadNotes.fingerprint(id);
+    long fingerprint = RecordNotes.fingerprint(id);
     if (guess < 0 || isOf(guess, fingerprint)) {
       return new Held(fingerprint, guess);
     }
@@ -202,31 +260,26 @@ public final class RecordStore implements Closeable {
       if (isVacant(ordinal)) {
         return false;
       }
-      byte[] entry = heads.get(HEAD_SLOT, ordinal);
-      ItemRecord record = decode(ordinal, entry).record();
-      note(ordinal, HeadNotes.fingerprint(record.id()), record, entry.length);
+      StoredRecord stored = latest(ordinal);
+      notes.put(ordinal, RecordNotes.fingerprint(stored.id()), stored.lastChange(), stored.marks());
     }
     return notes.isOf(ordinal, fingerprint);
   }
 
-  private void note(int ordinal, long fingerprint, ItemRecord record, int length) {
-    int visibility = VISIBILITIES.indexOf(record.visibility());
-    notes.put(ordinal, fingerprint, record.row().sequence(), visibility, length);
-  }
-
-  /** Reads the address of a group's large value, and returns a number that means nothing. */
+  /** Reads the addresses that a group's value may have, and returns a number that means nothing. */
   public long touch(int ordinal, int group) {
-    return values.addressOf(group, ordinal);
+    return values.addressOf(group, ordinal) + packed.addressOf(ONLY_SLOT, ordinal);
   }
 
-  /**
-   * Has the next {@link #prefetch} bring a group's value into the cache if it is large.
-   *
-   * @param orHead whether to bring the head otherwise
-   */
-  public void willRead(int ordinal, int group, boolean orHead) {
-    if (!values.willRead(group, ordinal, prefetcher) && orHead) {
-      heads.willRead(HEAD_SLOT, ordinal, prefetcher);
+  /** Has the next {@link #prefetch} bring into the cache what holds these groups' values. */
+  public void willRead(int ordinal, int[] groups) {
+    boolean allApart = true;
+    for (int group : groups) {
+      allApart &= values.willRead(group, ordinal, prefetcher);
+    }
+    if (!allApart) {
+      packed.willRead(ONLY_SLOT, ordinal, prefetcher);
+      amendments.willRead(ONLY_SLOT, ordinal, prefetcher);
     }
   }
 
@@ -234,108 +287,57 @@ public final class RecordStore implements Closeable {
     prefetcher.run();
   }
 
-  public @Nullable Head find(ItemId id, Snapshot snapshot) {
+  /** Null if the snapshot has no such item. */
+  public @Nullable StoredRecord find(ItemId id, Snapshot snapshot) {
     return ordinals.find(
-        id.hash(), ordinal -> ordinal < snapshot.items() ? ifOf(id, ordinal, snapshot) : null);
+        id.hash(),
+        ordinal -> {
+          if (ordinal >= snapshot.items() || packed.addressOf(ONLY_SLOT, ordinal, snapshot) == 0) {
+            return null;
+          }
+          StoredRecord record = at(ordinal, snapshot);
+          return record.id().equals(id) ? record : null;
+        });
   }
 
-  private @Nullable Head ifOf(ItemId id, int ordinal, Snapshot snapshot) {
-    byte[] entry = heads.get(HEAD_SLOT, ordinal, snapshot);
-    Head head = entry == null ? null : decode(ordinal, entry);
-    return head != null && head.record().id().equals(id) ? head : null;
-  }
-
-  public Head head(int ordinal) {
-    return decode(ordinal, heads.get(HEAD_SLOT, ordinal));
-  }
-
-  public Head head(int ordinal, Snapshot snapshot) {
-    return decode(ordinal, heads.get(HEAD_SLOT, ordinal, snapshot));
-  }
-
-  /** The value of one of the item's cells, also if the cell leaves it out. */
-  public @Nullable Fields value(int ordinal, Cell cell) {
-    return cell.isLeftOut() ? decodeValue(values.get(cell.group(), ordinal)) : cell.fields();
-  }
-
-  /** The group's value if it is large, and otherwise null. */
-  public @Nullable Fields largeValue(int ordinal, int group) {
-    return values.addressOf(group, ordinal) == 0 ? null : decodeValue(values.get(group, ordinal));
-  }
-
-  public @Nullable Fields value(int ordinal, int group) {
-    Fields large = largeValue(ordinal, group);
-    return large != null ? large : head(ordinal).record().row().cell(group).fields();
-  }
-
-  public @Nullable Fields value(int ordinal, int group, Snapshot snapshot) {
-    byte[] large = values.get(group, ordinal, snapshot);
-    return large != null
-        ? decodeValue(large)
-        : head(ordinal, snapshot).record().row().cell(group).fields();
-  }
-
-  /** The head's record with the large values of some groups. */
-  public ItemRecord complete(Head head, IntPredicate groups, Snapshot snapshot) {
-    ItemRecord record = head.record();
-    Row row = record.row();
-    for (Cell cell : row.cells()) {
-      if (cell.isLeftOut() && groups.test(cell.group())) {
-        row =
-            row.with(
-                cell.withFields(requireNonNull(value(head.ordinal(), cell.group(), snapshot))));
-      }
+  /** The record of an item that the snapshot has. */
+  public StoredRecord at(int ordinal, Snapshot snapshot) {
+    if (coldReads.areLikely()) {
+      logs.all().forEach(log -> log.request(ordinal, snapshot));
     }
-    return new ItemRecord(record.id(), record.visibility(), row);
+    return new StoredRecord(logs, ordinal, snapshot);
   }
 
-  /** Stores a cell's value if it is large, and otherwise drops any large one that the group had. */
-  public void putValue(int ordinal, Cell cell) throws IOException {
-    if (cell.carriesLargeValue()) {
-      values.put(cell.group(), ordinal, 0, NO_BYTES, requireNonNull(cell.fields()).bytes());
-    } else {
-      values.remove(cell.group(), ordinal);
-    }
+  private StoredRecord latest(int ordinal) {
+    return new StoredRecord(logs, ordinal, null);
   }
 
-  public void putHead(int ordinal, Held held, ItemRecord record) throws IOException {
-    byte[] id = record.id().utf8();
-    byte[] row = record.row().withoutLargeValues().bytes();
-    ByteWriter start = new ByteWriter(id.length + 24);
-    start.varint(VISIBILITIES.indexOf(record.visibility())).sized(id).varint(row.length);
-    int length = heads.put(HEAD_SLOT, ordinal, notes.length(ordinal), start.toByteArray(), row);
-    note(ordinal, held.fingerprint, record, length);
-  }
-
-  private static Fields decodeValue(byte[] entry) {
-    return Fields.wrap(Arrays.copyOfRange(entry, LogFile.HEADER_BYTES, entry.length));
-  }
-
-  private static Head decode(int ordinal, byte @Nullable [] encoded) {
-    ByteReader in = new ByteReader(requireNonNull(encoded, "an item without a head"));
-    in.skip(LogFile.HEADER_BYTES);
-    Visibility visibility = VISIBILITIES.get(in.varint32());
-    return new Head(
-        ordinal, new ItemRecord(ItemId.fromUtf8(in.sized()), visibility, Row.wrap(in.sized())));
+  /** Gives the latest values of an item, by group. */
+  public IntFunction<@Nullable Fields> valuesOf(int ordinal) {
+    return latest(ordinal)::value;
   }
 
   public void upkeep(long nowNanos) throws IOException {
-    heads.upkeep(nowNanos);
-    values.upkeep(nowNanos);
+    logs.compressor().upkeep();
+    for (RecordLog log : logs.all()) {
+      log.upkeep(nowNanos);
+    }
   }
 
   /** Describes the store as it is, and gives a task for any thread that makes it durable. */
   public IORunnable checkpoint(ByteWriter out) {
-    IORunnable saveHeads = heads.checkpoint(out);
-    IORunnable saveValues = values.checkpoint(out);
+    List<IORunnable> saves = logs.all().stream().map(log -> log.checkpoint(out)).toList();
+    logs.compressor().checkpoint(out);
     return () -> {
-      saveHeads.run();
-      saveValues.run();
+      for (IORunnable save : saves) {
+        save.run();
+      }
     };
   }
 
   @Override
   public void close() throws IOException {
-    IOUtils.close(heads, values);
+    logs.compressor().close();
+    IOUtils.close(logs.all());
   }
 }

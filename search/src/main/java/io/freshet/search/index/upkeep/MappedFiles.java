@@ -1,7 +1,16 @@
 package io.freshet.search.index.upkeep;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -9,13 +18,48 @@ import java.util.stream.Stream;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.store.ReadAdvice;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the files that are read at random. */
 public final class MappedFiles {
   /** Each file is read as one segment, and Lucene would cut it at 16 GiB. */
   private static final long MAX_PIECE_BYTES = 1L << 40;
 
+  private static final int MADV_WILLNEED = 3;
+
+  /** Where pages are larger, the advice is refused unless it happens to start one. */
+  private static final int PAGE_BYTES = 4096;
+
+  private static final @Nullable MethodHandle MADVISE = findMadvise();
+
   private MappedFiles() {}
+
+  @SuppressWarnings("restricted") // the launcher enables native access
+  private static @Nullable MethodHandle findMadvise() {
+    Linker linker = Linker.nativeLinker();
+    FunctionDescriptor signature = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+    return linker
+        .defaultLookup()
+        .find("madvise")
+        .map(function -> linker.downcallHandle(function, signature))
+        .orElse(null);
+  }
+
+  /** Has the kernel start to read a range of a mapped file, and does not wait for it. */
+  public static void willNeed(MemorySegment file, int offset, int length) {
+    if (MADVISE != null && file.isMapped()) {
+      int start = offset - offset % PAGE_BYTES;
+      try {
+        int _ =
+            (int)
+                MADVISE.invokeExact(
+                    file.asSlice(start), (long) offset - start + length, MADV_WILLNEED);
+      } catch (Throwable failure) {
+        Throwables.throwIfUnchecked(failure);
+        throw new IllegalStateException(failure);
+      }
+    }
+  }
 
   /**
    * Without the advice, Linux reads up to megabytes around each page that is not in memory, and

@@ -7,19 +7,19 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 
 /**
- * What the writer must know of each item's head to replace it, so that a counter's change reads no
- * file. It is not saved: after a restart a note is blank until its head has been read once.
+ * What the writer must know of each item's record to amend it without reading a file. It is not
+ * saved: after a restart a note is blank until its record has been read once.
  *
- * <p>A note is two longs: the row's sequence, and the id's fingerprint with the head's length and
- * visibility. Two ids are taken for one only if their 32-bit hashes and their 52-bit fingerprints
- * both agree. The fingerprint's key is secret, so nobody can look for such a pair.
+ * <p>A note is two longs: the row's sequence, and the id's fingerprint with the marks of its {@link
+ * Amendment} and whether it is hidden. Two ids are taken for one only if their 32-bit hashes and
+ * their 51-bit fingerprints both agree. The fingerprint's key is secret, so nobody can look for
+ * such a pair.
  */
-final class HeadNotes {
+final class RecordNotes {
   private static final int PAGE_BITS = 12;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
-  private static final int VISIBILITY_BITS = 2;
-  private static final int LENGTH_BITS = 10;
-  private static final long FINGERPRINT_MASK = -1L << (VISIBILITY_BITS + LENGTH_BITS);
+  private static final long HIDDEN = 1 << Amendment.MARK_BITS;
+  private static final long FINGERPRINT_MASK = -2 * HIDDEN;
   private static final HashFunction FINGERPRINT =
       Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
 
@@ -36,15 +36,15 @@ final class HeadNotes {
     }
   }
 
-  /**
-   * @param visibility from 0 to 2
-   */
-  void put(int ordinal, long fingerprint, long sequence, int visibility, int length) {
+  void put(int ordinal, long fingerprint, LastChange last, int marks) {
     long[] page = pages[ordinal >>> PAGE_BITS];
-    int shortLength = length < 1 << LENGTH_BITS ? length : 0;
-    page[2 * (ordinal & PAGE_MASK)] = sequence;
-    page[2 * (ordinal & PAGE_MASK) + 1] =
-        fingerprint | (shortLength << VISIBILITY_BITS) | (visibility + 1);
+    page[2 * (ordinal & PAGE_MASK)] = last.sequence();
+    page[2 * (ordinal & PAGE_MASK) + 1] = fingerprint | (last.hidden() ? HIDDEN : 0) | marks;
+  }
+
+  /** The item's record has been packed anew. */
+  void clearMarks(int ordinal) {
+    pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK) + 1] &= -HIDDEN;
   }
 
   void erase(int ordinal) {
@@ -63,13 +63,12 @@ final class HeadNotes {
     return pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK)];
   }
 
-  int visibility(int ordinal) {
-    return ((int) packed(ordinal) & ((1 << VISIBILITY_BITS) - 1)) - 1;
+  boolean isHidden(int ordinal) {
+    return (packed(ordinal) & HIDDEN) != 0;
   }
 
-  /** The length of the head's entry, or 0 if that is too long to be noted. */
-  int length(int ordinal) {
-    return ((int) packed(ordinal) >>> VISIBILITY_BITS) & ((1 << LENGTH_BITS) - 1);
+  int marks(int ordinal) {
+    return (int) (packed(ordinal) & (HIDDEN - 1));
   }
 
   private long packed(int ordinal) {

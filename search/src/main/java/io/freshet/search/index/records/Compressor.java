@@ -1,0 +1,166 @@
+package io.freshet.search.index.records;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
+import com.github.luben.zstd.ZstdDictDecompress;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.search.index.upkeep.Job;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compresses records one at a time, with dictionaries that it learns from the shard's own. A record
+ * is too short to have much in common with itself. The writer compresses, and any thread expands.
+ *
+ * <p>A new dictionary is learned each time that eight times as much has been written, so they
+ * follow the data and stay few. All are kept, since a record names its own.
+ */
+final class Compressor {
+  private static final int LEVEL = 1;
+  private static final int MOST_DICTIONARY_BYTES = 128 << 10;
+  private static final int SAMPLE_BYTES_PER_DICTIONARY_BYTE = 24;
+  private static final int GROWTH_BETWEEN_DICTIONARIES = 8;
+
+  /** A longer record is its own dictionary. */
+  private static final int MOST_BYTES_OF_A_SAMPLE = 4 << 10;
+
+  /** A shorter one would cost more time than it saves room. */
+  private static final int LEAST_BYTES_WORTH_COMPRESSING = 96;
+
+  private static final int AS_IT_IS = 0;
+
+  private static final ThreadLocal<ZstdDecompressCtx> EXPANDERS =
+      ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
+
+  private record Dictionary(byte[] bytes, ZstdDictDecompress expanding) {}
+
+  private final Executor background;
+  private final int dictionaryBytes;
+  private final List<Dictionary> dictionaries = new CopyOnWriteArrayList<>();
+  private final ZstdCompressCtx context =
+      new ZstdCompressCtx().setMagicless(true).setContentSize(false).setDictID(false);
+  private byte[] compressed = {};
+
+  private List<byte[]> samples = new ArrayList<>();
+  private int sampleBytes;
+  private @Nullable Job<byte[]> learning;
+  private long bytesSeen;
+  private long bytesBeforeSampling;
+
+  /**
+   * @param fileBytes the size of a log file, which the samples stay below
+   */
+  Compressor(Executor background, int fileBytes) {
+    this.background = background;
+    dictionaryBytes = Math.clamp(fileBytes / 32, 1024, MOST_DICTIONARY_BYTES);
+  }
+
+  /** Whether records are compressed yet. */
+  boolean hasLearned() {
+    return !dictionaries.isEmpty();
+  }
+
+  /** Appends what {@link #expand} reads. Nothing may follow it. */
+  void compress(byte[] plain, ByteWriter out) {
+    int length = Integer.MAX_VALUE;
+    if (plain.length >= LEAST_BYTES_WORTH_COMPRESSING) {
+      sample(plain);
+      if (hasLearned()) {
+        compressed = ArrayUtil.growNoCopy(compressed, (int) Zstd.compressBound(plain.length));
+        length =
+            context.compressByteArray(compressed, 0, compressed.length, plain, 0, plain.length);
+      }
+    }
+    if (length < plain.length) {
+      out.varint(dictionaries.size()).varint(plain.length).raw(compressed, 0, length);
+    } else {
+      out.varint(AS_IT_IS).raw(plain, 0, plain.length);
+    }
+    if (compressed.length > 16 * MOST_BYTES_OF_A_SAMPLE) {
+      compressed = new byte[0];
+    }
+  }
+
+  /** What was compressed into an entry, from an offset to its end. */
+  byte[] expand(byte[] entry, int start) {
+    ByteReader in = new ByteReader(entry);
+    in.skip(start);
+    int dictionary = in.varint32();
+    if (dictionary == AS_IT_IS) {
+      return Arrays.copyOfRange(entry, in.position(), entry.length);
+    }
+    byte[] plain = new byte[in.varint32()];
+    EXPANDERS
+        .get()
+        .loadDict(dictionaries.get(dictionary - 1).expanding())
+        .decompressByteArray(
+            plain, 0, plain.length, entry, in.position(), entry.length - in.position());
+    return plain;
+  }
+
+  private void sample(byte[] plain) {
+    bytesSeen += plain.length;
+    if (learning != null || bytesSeen < bytesBeforeSampling) {
+      return;
+    }
+    samples.add(Arrays.copyOf(plain, Math.min(plain.length, MOST_BYTES_OF_A_SAMPLE)));
+    sampleBytes += samples.getLast().length;
+    if (sampleBytes > SAMPLE_BYTES_PER_DICTIONARY_BYTE * dictionaryBytes && samples.size() > 10) {
+      byte[][] taken = samples.toArray(byte[][]::new);
+      samples = new ArrayList<>();
+      sampleBytes = 0;
+      learning = Job.start(background, () -> learn(taken));
+    }
+  }
+
+  /** Empty if the samples teach nothing. */
+  private byte[] learn(byte[][] from) {
+    byte[] dictionary = new byte[dictionaryBytes];
+    long length = Zstd.trainFromBuffer(from, dictionary, /* legacy= */ false, LEVEL);
+    return Arrays.copyOf(dictionary, Zstd.isError(length) ? 0 : (int) length);
+  }
+
+  /** Takes in a dictionary that has been learned. */
+  void upkeep() throws IOException {
+    if (learning != null && learning.isDone()) {
+      byte[] learned = learning.await();
+      learning = null;
+      bytesBeforeSampling = GROWTH_BETWEEN_DICTIONARIES * bytesSeen;
+      if (learned.length > 0) {
+        add(learned);
+      }
+    }
+  }
+
+  private void add(byte[] dictionary) {
+    dictionaries.add(new Dictionary(dictionary, new ZstdDictDecompress(dictionary)));
+    context.loadDict(new ZstdDictCompress(dictionary, LEVEL));
+  }
+
+  void checkpoint(ByteWriter out) {
+    out.varint(bytesSeen).varint(bytesBeforeSampling).varint(dictionaries.size());
+    dictionaries.forEach(dictionary -> out.sized(dictionary.bytes()));
+  }
+
+  void open(ByteReader saved) {
+    bytesSeen = saved.varint();
+    bytesBeforeSampling = saved.varint();
+    for (int left = saved.varint32(); left > 0; left--) {
+      add(saved.sized());
+    }
+  }
+
+  /** The dictionaries stay, for views that are still being read, until they are collected. */
+  void close() {
+    context.close();
+  }
+}

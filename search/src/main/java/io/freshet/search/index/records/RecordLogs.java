@@ -1,0 +1,18 @@
+package io.freshet.search.index.records;
+
+import java.util.List;
+
+/**
+ * Where a shard's records are.
+ *
+ * @param packed every item's {@link PackedRecord}
+ * @param amendments the {@link Amendment} of each item that has changed since
+ * @param values the large values that have changed since, with their group as the slot
+ */
+record RecordLogs(RecordLog packed, RecordLog amendments, RecordLog values, Compressor compressor) {
+  static final int ONLY_SLOT = 0;
+
+  List<RecordLog> all() {
+    return List.of(packed, amendments, values);
+  }
+}
