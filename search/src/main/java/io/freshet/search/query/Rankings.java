@@ -64,6 +64,15 @@ final class Rankings {
     return Math.min(depth, (int) Math.ceil(expected + 4 * Math.sqrt(expected) + 2));
   }
 
+  /**
+   * How many of its neighbours such a node must search for with care. Its others make up about one
+   * in three hundred of the best.
+   */
+  static int neighboursForShare(int depth, double share) {
+    double expected = depth * share;
+    return Math.min(depth, (int) Math.ceil(expected + 2 * Math.sqrt(expected) + 0.5));
+  }
+
   /** Whether no node that was asked for so few hits can have kept back one of the best. */
   static boolean areComplete(List<QueryReply> replies, int asked, int depth) {
     return withOnlyTheBest(replies, depth).stream()

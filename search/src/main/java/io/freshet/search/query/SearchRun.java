@@ -59,18 +59,23 @@ final class SearchRun {
   CompletableFuture<Page> run() {
     int depth = request.search().getDepth();
     boolean asksAll = shards.cardinality() == attempt.map().shards().size();
-    int few = asksAll ? Rankings.depthForShare(depth, replicas.largestShare(attempt.map())) : depth;
-    return rank(few)
+    double share = asksAll ? replicas.largestShare(attempt.map()) : 1;
+    int few = Rankings.depthForShare(depth, share);
+    return rank(few, Rankings.neighboursForShare(depth, share))
         .thenCompose(first ->
             few == depth || Rankings.areComplete(first.replies(), few, depth)
                 ? completedFuture(first)
-                : rank(depth))
+                : rank(depth, depth))
         .whenComplete((_, _) -> lease.end())
         .thenCompose(this::fetchPage);
   }
 
-  private CompletableFuture<Gathered> rank(int depth) {
-    Search search = request.search().toBuilder().setDepth(depth).build();
+  private CompletableFuture<Gathered> rank(int depth, int nearest) {
+    Search.Builder asked = request.search().toBuilder().setDepth(depth);
+    if (asked.hasVector()) {
+      asked.getVectorBuilder().setNeeded(nearest);
+    }
+    Search search = asked.build();
     return new Scatter(replicas, attempt, some -> callFor(search, some), request.partial())
         .askThroughRelays(shards);
   }

@@ -45,13 +45,13 @@ record Block(
   }
 
   @Override
-  public int start(int cluster) {
-    return cluster == 0 ? 0 : size;
+  public Extents extents() {
+    return Extents.unsorted(size);
   }
 
   @Override
-  public float loosest(int cluster) {
-    return -1;
+  public long label(int slot) {
+    return sketches[(slot + 1) * Sketch.words(origin.length) - 1];
   }
 
   @Override

@@ -13,18 +13,19 @@ final class CentreFinder {
   /** A vector's cluster, and its cosine with the centre. */
   record Place(int cluster, float closeness) {}
 
-  private final Centre[] centres;
+  private final Code[] directions;
   private final float[] origin;
   private final long[] firstSigns;
   private final long[] lastSigns;
 
   CentreFinder(Centre origin, Centre[] centres) {
-    this.centres = centres;
+    directions = new Code[centres.length];
     this.origin = origin.point();
     firstSigns = new long[centres.length];
     lastSigns = new long[centres.length];
 
     for (int i = 0; i < centres.length; i++) {
+      directions[i] = centres[i].direction();
       float[] point = centres[i].point();
       firstSigns[i] = signs(point, 0);
       lastSigns[i] = signs(point, point.length - Long.SIZE);
@@ -35,11 +36,11 @@ final class CentreFinder {
     float[] point = code.times(1);
     long first = signs(point, 0);
     long last = signs(point, point.length - Long.SIZE);
-    int stretch = Math.ceilDiv(centres.length, STRETCHES);
+    int stretch = Math.ceilDiv(directions.length, STRETCHES);
     Place best = new Place(0, Float.NEGATIVE_INFINITY);
-    for (int from = 0; from < centres.length; from += stretch) {
-      int cluster = mostAgreeing(first, last, from, Math.min(centres.length, from + stretch));
-      float closeness = code.cosine(centres[cluster].direction());
+    for (int from = 0; from < directions.length; from += stretch) {
+      int cluster = mostAgreeing(first, last, from, Math.min(directions.length, from + stretch));
+      float closeness = code.cosine(directions[cluster]);
       if (closeness > best.closeness()) {
         best = new Place(cluster, closeness);
       }

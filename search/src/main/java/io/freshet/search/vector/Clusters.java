@@ -14,7 +14,17 @@ import org.apache.lucene.store.DataOutput;
  * @param origin the mean of all the vectors
  * @param leeway the largest shortfall that a true neighbour is taken to have
  */
-record Clusters(Centre origin, Centre[] centres, float leeway) {
+record Clusters(
+    Centre origin, Centre[] centres, float leeway, CentreTable table, CentreFinder finder) {
+  Clusters(Centre origin, Centre[] centres, float leeway) {
+    this(
+        origin,
+        centres,
+        leeway,
+        CentreTable.of(origin, centres),
+        new CentreFinder(origin, centres));
+  }
+
   /** One cluster, around this origin. */
   static Clusters only(Centre origin) {
     return new Clusters(origin, new Centre[] {origin}, 1);
@@ -35,18 +45,26 @@ record Clusters(Centre origin, Centre[] centres, float leeway) {
    * @param closeness the lowest cosine of a member with the centre
    */
   boolean mayHold(float centre, float closeness, float wanted) {
-    return closeness <= 0
-        || wanted <= 0
-        || wanted * closeness - centre <= leeway * sines(wanted, closeness);
+    return mayHold(centre, closeness, sine(closeness), wanted, slack(wanted));
+  }
+
+  /** The same without square roots, given the closeness's sine and the {@link #slack}. */
+  static boolean mayHold(float centre, float closeness, float sine, float wanted, float slack) {
+    return wanted <= 0 || closeness <= 0 || wanted * closeness - centre <= slack * sine;
+  }
+
+  float slack(float wanted) {
+    return leeway * sine(wanted);
   }
 
   /** The arguments are those of {@link #mayHold}, for one vector. */
   static float shortfall(float centre, float closeness, float cosine) {
-    return (cosine * closeness - centre) / Math.max(sines(cosine, closeness), Float.MIN_NORMAL);
+    return (cosine * closeness - centre)
+        / Math.max(sine(cosine) * sine(closeness), Float.MIN_NORMAL);
   }
 
-  private static float sines(float cosine, float other) {
-    return (float) Math.sqrt(Math.abs((1 - cosine * cosine) * (1 - other * other)));
+  static float sine(float cosine) {
+    return (float) Math.sqrt(Math.abs(1 - cosine * cosine));
   }
 
   void writeTo(DataOutput out) throws IOException {

@@ -17,6 +17,10 @@ record Code(byte[] components, float scale) {
   private static final long ROTATION_SEED = 0x5EED;
   private static final int ROTATION_ROUNDS = 2;
   private static final float SMALLEST_DIVISOR = 1e-30f;
+
+  /** Adding it leaves a small number, rounded, in the lowest bits of a float. */
+  private static final float ROUNDER = 0x1.8p23f;
+
   private static final float[] SIGNS = new float[ROTATION_ROUNDS * FieldSpec.MAX_DIMENSIONS];
 
   static {
@@ -45,7 +49,7 @@ record Code(byte[] components, float scale) {
       for (int i = 0; i < rotated.length; i++) {
         rotated[i] *= SIGNS[round * rotated.length + i];
       }
-      hadamard(rotated);
+      rotated = hadamard(rotated);
     }
     return along(rotated);
   }
@@ -55,7 +59,7 @@ record Code(byte[] components, float scale) {
     float inverse = Byte.MAX_VALUE / Math.max(largest(rotated), SMALLEST_DIVISOR);
     byte[] components = new byte[rotated.length];
     for (int i = 0; i < rotated.length; i++) {
-      components[i] = (byte) Math.round(rotated[i] * inverse);
+      components[i] = (byte) Float.floatToRawIntBits(rotated[i] * inverse + ROUNDER);
     }
     int squares = VectorUtil.dotProduct(components, components);
     return new Code(components, squares == 0 ? 0 : (float) (1 / Math.sqrt(squares)));
@@ -76,22 +80,28 @@ record Code(byte[] components, float scale) {
   }
 
   static float largest(float[] vector) {
-    float largest = 0;
+    // Without their signs, floats order as their bits do, which are far quicker to compare.
+    int largest = 0;
     for (float component : vector) {
-      largest = Math.max(largest, Math.abs(component));
+      largest = Math.max(largest, Float.floatToRawIntBits(component) & Integer.MAX_VALUE);
     }
-    return largest;
+    return Float.intBitsToFloat(largest);
   }
 
-  private static void hadamard(float[] values) {
-    for (int half = 1; half < values.length; half *= 2) {
-      for (int start = 0; start < values.length; start += 2 * half) {
-        for (int i = start; i < start + half; i++) {
-          float sum = values[i] + values[i + half];
-          values[i + half] = values[i] - values[i + half];
-          values[i] = sum;
-        }
+  /** Every step pairs neighbours, so that none has short loops. It spoils its argument. */
+  private static float[] hadamard(float[] values) {
+    int half = values.length / 2;
+    float[] from = values;
+    float[] to = new float[values.length];
+    for (int step = 1; step <= half; step *= 2) {
+      for (int i = 0; i < half; i++) {
+        to[i] = from[2 * i] + from[2 * i + 1];
+        to[half + i] = from[2 * i] - from[2 * i + 1];
       }
+      float[] spare = from;
+      from = to;
+      to = spare;
     }
+    return from;
   }
 }

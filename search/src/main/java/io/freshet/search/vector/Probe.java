@@ -3,7 +3,10 @@ package io.freshet.search.vector;
 /** A search's target, prepared for the {@link Sketch}es of one set of clusters. */
 final class Probe {
   /** How many deviations an estimate is raised by. A neighbour is lost only past that. */
-  private static final float DEVIATIONS = 1.5f;
+  private static final float DEVIATIONS = 1.75f;
+
+  /** The same for a centre, with which a whole cluster would be lost. */
+  private static final float CENTRE_DEVIATIONS = 3;
 
   /** An estimate's deviation, squared, in factors and for each unit of distance from the centre. */
   private static final float VARIANCE = (float) (1 - 2 / Math.PI);
@@ -11,8 +14,17 @@ final class Probe {
   /** The target's distances from the origin are rounded to three bits and a sign. */
   private static final int LEVELS = 7;
 
-  private final float[] lengths;
+  private final Code target;
+  private final CentreTable centres;
+  private final int count;
+
+  /** With each centre: exact where {@link #agreeing} is known, and otherwise the highest likely. */
   private final float[] cosines;
+
+  /** Both are 0 for a centre whose code has not been compared. */
+  private final float[] bases;
+
+  private final float[] agreeing;
   private final long[] signs;
   private final long[] ones;
   private final long[] twos;
@@ -22,13 +34,9 @@ final class Probe {
   private float roundingVariance;
 
   Probe(Code target, Clusters clusters) {
-    Centre[] centres = clusters.centres();
-    lengths = new float[centres.length];
-    cosines = new float[centres.length];
-    for (int i = 0; i < cosines.length; i++) {
-      cosines[i] = target.cosine(centres[i].direction());
-      lengths[i] = centres[i].length();
-    }
+    this.target = target;
+    centres = clusters.table();
+    count = clusters.count();
     float[] apart = target.times(1);
     float[] origin = clusters.origin().point();
     for (int i = 0; i < apart.length; i++) {
@@ -42,6 +50,34 @@ final class Probe {
     step = Math.max(Code.largest(apart), Float.MIN_NORMAL * LEVELS) / LEVELS;
     for (int i = 0; i < apart.length; i++) {
       round(i, apart[i]);
+    }
+    bases = new float[count];
+    agreeing = new float[count];
+    cosines = highestOf(clusters.origin());
+  }
+
+  private float[] highestOf(Centre origin) {
+    int[] levels = new int[count];
+    for (int word = 0; word < signs.length; word++) {
+      addDisagreeing(
+          centres.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
+    }
+    float base = target.cosine(origin.direction()) * origin.length();
+    float most = agreeing(base, origin.length(), CENTRE_DEVIATIONS);
+    float twoSteps = 2 * step;
+    float[] offsets = centres.offsets();
+    float[] factors = centres.factors();
+    float[] highest = new float[levels.length];
+    for (int i = 0; i < highest.length; i++) {
+      highest[i] = base + offsets[i] + factors[i] * (most - twoSteps * levels[i]);
+    }
+    return highest;
+  }
+
+  private static void addDisagreeing(
+      long[] bits, long signs, long ones, long twos, long fours, int[] levels) {
+    for (int i = 0; i < levels.length; i++) {
+      levels[i] += weigh(bits[i] ^ signs, ones, twos, fours);
     }
   }
 
@@ -58,27 +94,42 @@ final class Probe {
     fours[word] |= (level >> 2 & 1L) << bit;
   }
 
-  /** The target's cosine with a cluster's centre. */
-  float cosine(int cluster) {
-    return cosines[cluster];
+  /** By cluster, what the target's cosine with its centre is very unlikely to exceed. */
+  float[] highestCosines() {
+    return cosines;
   }
 
-  /** The mean cosine of a cluster's members with its centre. */
-  float typicalCloseness(int cluster) {
-    return lengths[cluster];
+  /** The target's cosine with a cluster's centre. */
+  float cosine(int cluster) {
+    compare(cluster);
+    return cosines[cluster];
   }
 
   /** What every estimate in a cluster starts from. */
   float base(int cluster) {
-    return cosines[cluster] * lengths[cluster];
+    compare(cluster);
+    return bases[cluster];
   }
 
   /** The most that the signs of a cluster's member are likely to be worth, if all of them agree. */
   float agreeing(int cluster) {
-    float length = lengths[cluster];
-    float squaredDistance = Math.abs(1 - 2 * base(cluster) + length * length);
+    compare(cluster);
+    return agreeing[cluster];
+  }
+
+  private float agreeing(float base, float length, float deviations) {
+    float squaredDistance = Math.abs(1 - 2 * base + length * length);
     return step * allLevels
-        + DEVIATIONS * (float) Math.sqrt(VARIANCE * squaredDistance + roundingVariance);
+        + deviations * (float) Math.sqrt(VARIANCE * squaredDistance + roundingVariance);
+  }
+
+  private void compare(int cluster) {
+    if (agreeing[cluster] == 0) {
+      float length = centres.lengths()[cluster];
+      cosines[cluster] = centres.cosine(target, cluster);
+      bases[cluster] = cosines[cluster] * length;
+      agreeing[cluster] = agreeing(bases[cluster], length, DEVIATIONS);
+    }
   }
 
   /** A cosine that the true one is unlikely to exceed, for the sketch that starts at an index. */
@@ -96,9 +147,12 @@ final class Probe {
   }
 
   private int disagreeing(long bits, int word) {
-    long differing = bits ^ signs[word];
-    return Long.bitCount(differing & ones[word])
-        + 2 * Long.bitCount(differing & twos[word])
-        + 4 * Long.bitCount(differing & fours[word]);
+    return weigh(bits ^ signs[word], ones[word], twos[word], fours[word]);
+  }
+
+  private static int weigh(long differing, long ones, long twos, long fours) {
+    return Long.bitCount(differing & ones)
+        + 2 * Long.bitCount(differing & twos)
+        + 4 * Long.bitCount(differing & fours);
   }
 }

@@ -43,8 +43,8 @@ final class Run implements Slots, Retired.Stored {
   private final Clusters clusters;
   private final int words;
   private final int codeBytes;
-  private final int[] starts;
-  private final float[] loosest;
+  private final Extents extents;
+  private final int size;
   private final IndexInput file;
   private final MemorySegment sketches;
   private final MemorySegment codes;
@@ -60,19 +60,14 @@ final class Run implements Slots, Retired.Stored {
     end = in.readVLong();
     untilTraining = in.readVInt();
     clusters = Clusters.readFrom(in, width);
-    starts = new int[clusters.count() + 1];
-    loosest = new float[clusters.count()];
-    for (int cluster = 0; cluster < loosest.length; cluster++) {
-      starts[cluster + 1] = starts[cluster] + in.readVInt();
-      loosest[cluster] = Float.intBitsToFloat(in.readInt());
-    }
-    long size = starts[loosest.length];
+    extents = Extents.readFrom(in, clusters.count());
+    size = extents.starts()[clusters.count()];
     long head = in.getFilePointer();
     MemorySegment body =
         ((MemorySegmentAccessInput) in).segmentSliceOrNull(head, in.length() - head);
     verify(body != null, "%s is too large to map in one piece", path);
-    sketches = body.asSlice(0, size * words * Long.BYTES);
-    codes = body.asSlice(sketches.byteSize(), size * codeBytes);
+    sketches = body.asSlice(0, (long) size * words * Long.BYTES);
+    codes = body.asSlice(sketches.byteSize(), (long) size * codeBytes);
     slots = body.asSlice(sketches.byteSize() + codes.byteSize());
   }
 
@@ -95,19 +90,33 @@ final class Run implements Slots, Retired.Stored {
     return slots.getAtIndex(INT, ordinal);
   }
 
+  /** Starts to bring sketches into the cache, and returns a number that means nothing. */
+  long touchSketches(int[] addresses, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += label(Math.min(addresses[i], size - 1));
+    }
+    return sum;
+  }
+
   @Override
   public Clusters clusters() {
     return clusters;
   }
 
   @Override
-  public int start(int cluster) {
-    return starts[cluster];
+  public Extents extents() {
+    return extents;
   }
 
   @Override
-  public float loosest(int cluster) {
-    return loosest[cluster];
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public long label(int slot) {
+    return sketches.getAtIndex(LONG, (slot + 1L) * words - 1);
   }
 
   @Override

@@ -23,30 +23,37 @@ final class Shortlist {
   private final int wanted;
   private final float rounding;
   private final FloatHeap best;
+  private final FloatHeap needed;
   private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(BY_COSINE);
   private float threshold = Float.NEGATIVE_INFINITY;
 
-  Shortlist(Code target, int wanted) {
+  Shortlist(Code target, int wanted, int needed) {
     this.target = target;
     this.wanted = wanted;
     this.rounding = ROUNDING_STEPS * target.scale();
     this.best = new FloatHeap(wanted);
+    this.needed = new FloatHeap(needed);
   }
 
-  /** A cosine that enough candidates are sure to have. It only rises. */
+  /** A cosine that the needed candidates are sure to have, once none is missing. It only rises. */
   float threshold() {
     return threshold;
   }
 
-  /** Whether a vector whose code has this cosine could be among the nearest. */
-  boolean admits(float cosine) {
-    return cosine + rounding >= threshold;
+  /** What a vector's code must have for it to be among the needed. */
+  float leastCosine() {
+    return threshold - rounding;
+  }
+
+  int missing() {
+    return wanted - best.size();
   }
 
   void add(int source, int ordinal, float cosine) {
     best.offer(cosine - rounding);
-    if (best.size() == wanted) {
-      threshold = best.peek();
+    needed.offer(cosine - rounding);
+    if (missing() == 0) {
+      threshold = needed.peek();
     }
     worstFirst.add(new Candidate(source, ordinal, cosine + rounding));
     if (worstFirst.size() > wanted + MOST_EXTRA_CANDIDATES) {
@@ -56,7 +63,7 @@ final class Shortlist {
 
   List<Candidate> bestFirst() {
     return worstFirst.stream()
-        .filter(candidate -> candidate.highestCosine() >= threshold)
+        .filter(candidate -> missing() > 0 || candidate.highestCosine() >= best.peek())
         .sorted(BY_COSINE.reversed())
         .toList();
   }

@@ -4,17 +4,18 @@ package io.freshet.search.vector;
  * Vectors of one width, by cluster, and within a cluster those farthest from the centre first. A
  * slot never changes, and may since have been replaced. Any thread may read.
  */
-sealed interface Slots permits Block, Run {
+sealed interface Slots permits Block, Run, SortedLog {
   Clusters clusters();
 
-  /** A cluster's first slot. The one after the last cluster gives the number of slots. */
-  int start(int cluster);
+  Extents extents();
 
-  /** The lowest cosine of a member with the cluster's centre. */
-  float loosest(int cluster);
+  int size();
 
   /** Copies the {@link Sketch}es of some slots. */
   void sketches(int from, int count, long[] into, int at);
+
+  /** The last word of a slot's sketch. */
+  long label(int slot);
 
   /** The slot's code, in an array of the caller's. */
   Code code(int slot, byte[] into);
@@ -24,8 +25,4 @@ sealed interface Slots permits Block, Run {
 
   /** Whether a slot holds its item's vector, given that vector's position in the log. */
   boolean isCurrent(int slot, long position);
-
-  default int size() {
-    return start(clusters().count());
-  }
 }

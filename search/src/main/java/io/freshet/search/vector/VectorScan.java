@@ -3,13 +3,13 @@ package io.freshet.search.vector;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.config.FieldRef;
-import io.freshet.search.vector.ShardScan.Cluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.hnsw.FloatHeap;
 
 /**
  * One search for the vectors nearest to a target, over any number of views, which share one
@@ -21,17 +21,30 @@ import java.util.function.IntPredicate;
  * accepted.
  */
 public final class VectorScan {
-  /** So many slots wait for the sieve at most. A search of no more compares every code. */
-  private static final int MOST_WAITING = 4096;
+  /** A search of no more slots compares every code. */
+  private static final int FEW_SLOTS = 4096;
 
-  private static final int FIRST_ROUND = 768;
-  private static final int ROUND_GROWTH = 4;
+  /** So does one whose filter can accept no more items. */
+  private static final int FEW_ACCEPTED = 256;
+
+  /** The search begins with about so many centres. */
+  private static final int NEAREST_CENTRES = 48;
+
+  private static final int FIRST_CLUSTERS = 4;
+
+  /** The slots that wait are settled once so many have been read, and then ever more seldom. */
+  private static final int FIRST_ROUND = 2048;
+
+  private static final int LONGEST_ROUND = 1 << 15;
 
   /** Finding every accepted item costs as much for each as scanning so many slots. */
-  private static final int SLOTS_PER_ACCEPTED = 4;
+  private static final int SLOTS_PER_ACCEPTED = 2;
 
-  /** Testing one item in the sieve does. */
-  private static final int SLOTS_PER_TEST = 16;
+  /** Going from an item to its slot does. */
+  private static final int SLOTS_PER_LOOKUP = 24;
+
+  /** Comparing one code and testing its item in the sieve do. */
+  private static final int SLOTS_PER_TEST = 24;
 
   /** Passing over so many rejected items, as bits, costs as much as scanning one slot. */
   private static final int ITEMS_PER_SLOT = 64;
@@ -43,6 +56,9 @@ public final class VectorScan {
 
     /** The ordinals of all items that may be returned. */
     BitSet amongAll() throws IOException;
+
+    /** About how many items may be returned, or more. It decides only how they are found. */
+    long mostAccepted();
   }
 
   /**
@@ -53,18 +69,28 @@ public final class VectorScan {
 
   private final VectorIndex.Kind kind;
   private final int dimensions;
-  private final Shortlist shortlist;
+  private final Code target;
+  private final int wanted;
+  private final int needed;
   private final List<ShardScan> shards = new ArrayList<>();
-  private long tested;
-  private long accepted;
+  private final List<Part> parts = new ArrayList<>();
+  private final long[] sketches;
+  private final Pool clusters = new Pool();
+  private long size;
+  private long mostAccepted;
+  private int round = FIRST_ROUND;
 
   /**
    * @param vector not all zeros; it is compared only with vectors of its own length
+   * @param needed so many of the wanted must be the nearest, and the rest may be merely near
    */
-  public VectorScan(FieldRef field, float[] vector, int wanted) {
+  public VectorScan(FieldRef field, float[] vector, int wanted, int needed) {
     kind = new VectorIndex.Kind(field, Code.widthFor(vector.length));
     dimensions = vector.length;
-    shortlist = new Shortlist(requireNonNull(Code.of(vector)), wanted);
+    target = requireNonNull(Code.of(vector));
+    this.wanted = wanted;
+    this.needed = needed;
+    sketches = new long[Part.LONGEST_READ * Sketch.words(kind.width())];
   }
 
   public void add(int source, VectorIndex.View view, Sieve sieve) {
@@ -77,61 +103,123 @@ public final class VectorScan {
               held.locations().at(view.snapshot),
               dimensions,
               sieve,
-              shortlist));
+              target,
+              parts));
+      size += held.store().size();
+      mostAccepted += sieve.mostAccepted();
     }
   }
 
   /** Ends the search. */
   public List<Candidate> bestFirst() throws IOException {
-    long size = shards.stream().mapToLong(ShardScan::size).sum();
-    if (size > MOST_WAITING && startAndPreferAccepted(size)) {
-      for (ShardScan shard : shards) {
-        shard.finishAmongAccepted();
-      }
+    boolean few = size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
+    Shortlist shortlist = new Shortlist(target, wanted, few ? wanted : needed);
+    Funnel funnel = new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / size), !few);
+    if (size > FEW_SLOTS && !isFilterTooNarrow(funnel, shortlist)) {
+      offerNearest();
+      visitClusters(funnel, () -> isFilterTooNarrow(funnel, shortlist));
+      clusters.clear();
+    }
+    // Without a threshold no cluster can be ruled out, so none is looked at until it must be.
+    boolean rulesOut = funnel.threshold() > 0;
+    long throughClusters = rulesOut ? offerRest(funnel) : size;
+    if (costOfSievingAll(funnel) < throughClusters && sieveAll(funnel) < throughClusters) {
+      visitAccepted(funnel);
     } else {
-      for (ShardScan shard : shards) {
-        shard.visitRest(MOST_WAITING);
+      if (!rulesOut) {
+        offerRest(funnel);
       }
-      settle();
+      visitClusters(funnel, () -> false);
     }
     return shortlist.bestFirst();
   }
 
-  /** Visits the nearest clusters, and says whether the rest is best reached from the filter. */
-  private boolean startAndPreferAccepted(long size) throws IOException {
-    NearestClusters found = new NearestClusters();
-    shards.forEach(shard -> shard.offerClusters(found));
-    Iterator<Cluster> nearest = found.nearestFirst();
-    for (long round = FIRST_ROUND; ; round *= ROUND_GROWTH) {
-      while (nearest.hasNext() && waiting() < round) {
-        Cluster cluster = nearest.next();
-        cluster.shard().visit(cluster.part(), cluster.number());
-      }
-      settle();
-      long throughAccepted =
-          size / ITEMS_PER_SLOT + SLOTS_PER_ACCEPTED * size * (accepted + 1) / (tested + 1);
-      boolean cheaper = throughAccepted < shards.stream().mapToLong(ShardScan::slotsLeft).sum();
-      // Another round is worth its price only while that is small beside what it may save.
-      if (!cheaper
-          || !nearest.hasNext()
-          || round * ROUND_GROWTH * SLOTS_PER_TEST > throughAccepted) {
-        if (!cheaper) {
-          nearest.forEachRemaining(
-              cluster -> cluster.shard().visit(cluster.part(), cluster.number()));
+  /** Blocks have no centre of their own, and are left for later. */
+  private void offerNearest() {
+    FloatHeap nearest = new FloatHeap(NEAREST_CENTRES);
+    float least = Float.NEGATIVE_INFINITY;
+    for (Part part : parts) {
+      if (part.slots instanceof Run) {
+        for (float cosine : part.highestCosines()) {
+          if (cosine > least) {
+            nearest.offer(cosine);
+            least = nearest.size() < NEAREST_CENTRES ? least : nearest.peek();
+          }
         }
-        return cheaper;
+      }
+    }
+    for (Part part : parts) {
+      if (!(part.slots instanceof Block)) {
+        part.offerNear(least, clusters);
       }
     }
   }
 
-  private long waiting() {
-    return shards.stream().mapToLong(ShardScan::waiting).sum();
+  /** Returns about what visiting them costs, in slots. */
+  private long offerRest(Funnel funnel) {
+    long cost = 0;
+    for (Part part : parts) {
+      cost += part.offerRest(funnel.threshold(), clusters);
+    }
+    return cost;
   }
 
-  private void settle() throws IOException {
-    for (ShardScan shard : shards) {
-      tested += shard.waiting();
-      accepted += shard.settle();
+  /** Visits those of the pool, the nearest first, until none is left or it is told to stop. */
+  private void visitClusters(Funnel funnel, BooleanSupplier stop) throws IOException {
+    Pool band = new Pool();
+    int read = 0;
+    for (int count = FIRST_CLUSTERS; clusters.size() > 0; count *= 2) {
+      clusters.moveBest(count, band);
+      for (int i = 0; i < band.size(); i++) {
+        if (read == 0 && stop.getAsBoolean()) {
+          return;
+        }
+        read +=
+            parts
+                .get(band.part(i))
+                .visit(band.number(i), funnel.threshold(), sketches, funnel.hopeful);
+        if (read >= round) {
+          funnel.settle();
+          read = 0;
+          round = Math.min(LONGEST_ROUND, 2 * round);
+        }
+      }
     }
+    funnel.settle();
+  }
+
+  /** Whether filling the shortlist from near slots would cost more than visiting all accepted. */
+  private boolean isFilterTooNarrow(Funnel funnel, Shortlist shortlist) {
+    return SLOTS_PER_TEST * shortlist.missing() / funnel.acceptedShare()
+        > costOfSievingAll(funnel) + SLOTS_PER_LOOKUP * likelyAccepted(funnel);
+  }
+
+  private double likelyAccepted(Funnel funnel) {
+    return Math.min((double) mostAccepted, size * funnel.acceptedShare());
+  }
+
+  private double costOfSievingAll(Funnel funnel) {
+    return (double) size / ITEMS_PER_SLOT + SLOTS_PER_ACCEPTED * likelyAccepted(funnel);
+  }
+
+  /** Returns what visiting the accepted items would cost, in slots. */
+  private long sieveAll(Funnel funnel) throws IOException {
+    long accepted = 0;
+    for (ShardScan shard : shards) {
+      accepted += shard.sieveAll();
+    }
+    funnel.expectOnlyAccepted();
+    return SLOTS_PER_LOOKUP * accepted;
+  }
+
+  private void visitAccepted(Funnel funnel) throws IOException {
+    for (ShardScan shard : shards) {
+      while (shard.visitAccepted(funnel.threshold(), sketches, funnel.hopeful)) {
+        if (funnel.hopeful.size() >= FIRST_ROUND / 2) {
+          funnel.settle();
+        }
+      }
+    }
+    funnel.settle();
   }
 }

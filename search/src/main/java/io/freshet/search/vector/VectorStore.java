@@ -30,28 +30,59 @@ final class VectorStore implements Closeable {
   /** The writer waits for a merge once the log outgrows both the run and this many least logs. */
   private static final int MOST_LEAST_LOGS = 16;
 
+  /** The log is sorted once so many blocks are not, or one in so many if that is more. */
+  private static final int LEAST_UNSORTED_BLOCKS = 4;
+
+  private static final int BLOCKS_PER_UNSORTED = 12;
+
   /**
-   * The store at one moment. An <em>address</em> numbers its slots: the run's, and then the log's
-   * by position.
+   * The store at one moment. An <em>address</em> numbers its slots: the run's, the sorted log's,
+   * and then the other blocks' by position.
    *
-   * @param parts the run, if there is one, and then the blocks
-   * @param logStart the position of the first block
+   * @param parts those three, in that order
+   * @param logStart the position of the first block, sorted or not
    */
-  record View(int width, @Nullable Run run, List<Slots> parts, long logStart) {
+  record View(
+      int width, @Nullable Run run, @Nullable SortedLog sorted, List<Slots> parts, long logStart) {
     int address(int ordinal, long position) {
-      return position < logStart
-          ? requireNonNull(run).slotOf(ordinal)
-          : runSize() + (int) (position - logStart);
+      if (position < logStart) {
+        return requireNonNull(run).slotOf(ordinal);
+      }
+      int offset = (int) (position - logStart);
+      return runSize()
+          + (sorted != null && offset < sorted.size() ? sorted.slotAt(offset) : offset);
     }
 
     int partOf(int address) {
-      int inLog = address - runSize();
-      return inLog < 0 ? 0 : inLog / Block.capacity(width) + (run == null ? 0 : 1);
+      if (address < firstUnsorted()) {
+        return address < runSize() ? 0 : 1;
+      }
+      int sortedParts = sorted != null ? 2 : run != null ? 1 : 0;
+      return sortedParts + (address - firstUnsorted()) / Block.capacity(width);
     }
 
     int slotOf(int address) {
-      int inLog = address - runSize();
-      return inLog < 0 ? address : inLog % Block.capacity(width);
+      if (address < firstUnsorted()) {
+        return address < runSize() ? address : address - runSize();
+      }
+      return (address - firstUnsorted()) % Block.capacity(width);
+    }
+
+    void sketch(int address, long[] into, int at) {
+      parts.get(partOf(address)).sketches(slotOf(address), 1, into, at);
+    }
+
+    Code code(int address, byte[] into) {
+      return parts.get(partOf(address)).code(slotOf(address), into);
+    }
+
+    /** The address that follows the slots that are in the run's clusters. */
+    int firstUnsorted() {
+      return runSize() + (sorted == null ? 0 : sorted.size());
+    }
+
+    long size() {
+      return parts.stream().mapToLong(Slots::size).sum();
     }
 
     private int runSize() {
@@ -69,12 +100,16 @@ final class VectorStore implements Closeable {
 
   private final List<Block> blocks = new ArrayList<>();
   private @Nullable Run run;
+  private @Nullable SortedLog sorted;
   private Clusters ofNewBlocks;
   private long logStart;
   private long next;
   private @Nullable View view;
 
+  /** At most one of the two is under way. */
   private @Nullable Job<Run> merge;
+
+  private @Nullable Job<SortedLog> sorting;
   private int changes;
 
   /** When the first change that no merge has taken up was noticed. */
@@ -128,7 +163,11 @@ final class VectorStore implements Closeable {
       if (run != null) {
         parts.add(run);
       }
-      view = new View(width, run, parts.addAll(blocks).build(), logStart);
+      if (sorted != null) {
+        parts.add(sorted);
+      }
+      parts.addAll(blocks.subList(sortedBlocks(), blocks.size()));
+      view = new View(width, run, sorted, parts.build(), logStart);
     }
     return view;
   }
@@ -138,21 +177,42 @@ final class VectorStore implements Closeable {
     return merges;
   }
 
-  /** Takes in a merge that has ended, and starts one that is due. */
+  /** Takes in a merge or a sorting that has ended, and starts one that is due. */
   void upkeep(long nowNanos) throws IOException {
-    int sorted = run == null ? 0 : run.size();
-    if (merge != null
-        && (merge.isDone() || changes > Math.max(sorted, MOST_LEAST_LOGS * leastLog))) {
+    int inRun = run == null ? 0 : run.size();
+    boolean isBehind = changes > Math.max(inRun, MOST_LEAST_LOGS * leastLog);
+    if (merge != null && (merge.isDone() || isBehind)) {
       Run written = merge.await();
       merge = null;
       install(written, written.end);
-    } else if (merge == null && changes > 0) {
+    } else if (sorting != null && (sorting.isDone() || isBehind)) {
+      sorted = sorting.await();
+      sorting = null;
+      view = null;
+    }
+    if (merge == null && sorting == null && changes > 0) {
       changedAt = changedAt == null ? nowNanos : changedAt;
-      if (changes >= Math.max(leastLog, sorted / RUN_PER_HURRIED_LOG)
-          || (changes > Math.max(leastLog, sorted) / RUN_PER_CALM_CHANGE
+      if (changes >= Math.max(leastLog, inRun / RUN_PER_HURRIED_LOG)
+          || (changes > Math.max(leastLog, inRun) / RUN_PER_CALM_CHANGE
               && nowNanos - changedAt >= CALM_GAP.toNanos())) {
         startMerge();
+      } else if (run != null) {
+        sortIfDue();
       }
+    }
+  }
+
+  private int sortedBlocks() {
+    return sorted == null ? 0 : sorted.blockCount();
+  }
+
+  /** It does not wait for spare time, since every search pays for the blocks that it would sort. */
+  private void sortIfDue() {
+    int full = (int) ((next - logStart) / Block.capacity(width));
+    if (full - sortedBlocks() >= Math.max(LEAST_UNSORTED_BLOCKS, full / BLOCKS_PER_UNSORTED)) {
+      View source = view();
+      List<Block> first = List.copyOf(blocks.subList(0, full));
+      sorting = Job.start(space.lanes().urgent(), () -> new SortedLog(source, first));
     }
   }
 
@@ -188,6 +248,7 @@ final class VectorStore implements Closeable {
       space.retired().add(run);
     }
     run = written;
+    sorted = null;
     logStart = end;
     blocks.removeIf(block -> block.first() < end);
     if (written != null) {
@@ -199,6 +260,9 @@ final class VectorStore implements Closeable {
 
   @Override
   public void close() throws IOException {
+    if (sorting != null) {
+      sorting.abandon();
+    }
     IOUtils.close(merge == null ? null : merge.abandon(), run);
   }
 }

@@ -15,4 +15,9 @@ public record Only(int items, IntPredicate accepted) implements VectorScan.Sieve
   public BitSet amongAll() {
     return IntStream.range(0, items).filter(accepted).collect(BitSet::new, BitSet::set, BitSet::or);
   }
+
+  @Override
+  public long mostAccepted() {
+    return items;
+  }
 }

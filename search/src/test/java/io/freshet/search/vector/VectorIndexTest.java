@@ -114,6 +114,43 @@ class VectorIndexTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CLUSTERED", "UNSTRUCTURED"})
+  void aSearchThatNeedsFewFindsThoseAndStillFillsItsPage(Shape shape) throws IOException {
+    churn(shape, ITEMS, 30_000);
+    int recalled = 0;
+    for (int query = 0; query < 60; query++) {
+      int oneIn = new int[] {1, 20, 700}[query % 3];
+      IntPredicate filter = ordinal -> ordinal % oneIn == 0;
+      float[] target = shape.draw(random);
+      VectorScan scan = new VectorScan(FIELD, target, 8, 3);
+      scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
+      List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
+      assertThat(found)
+          .hasSizeGreaterThanOrEqualTo(8)
+          .doesNotHaveDuplicates()
+          .allMatch(filter::test);
+      List<Integer> truth = nearest(model.keySet().stream().filter(filter::test), target);
+      recalled += (int) truth.stream().limit(3).filter(found::contains).count();
+    }
+    assertThat(recalled / 180.0).isGreaterThanOrEqualTo(0.95);
+  }
+
+  @Test
+  void aViewKeepsExactlyItsVectorsWhileTheLogIsSorted() throws IOException {
+    churn(Shape.CLUSTERED, ITEMS, 40_000);
+    Map<VectorIndex.View, Map<Integer, float[]>> views = new LinkedHashMap<>();
+    for (int round = 0; round < 8; round++) {
+      churn(Shape.UNSTRUCTURED, ITEMS, 1300);
+      views.put(index.view(columns.snapshot()), new HashMap<>(model));
+    }
+    assertThat(views.keySet())
+        .anyMatch(view -> view.kinds.values().iterator().next().store().sorted() != null);
+    for (Map.Entry<VectorIndex.View, Map<Integer, float[]>> view : views.entrySet()) {
+      assertHolds(view.getKey(), view.getValue());
+    }
+  }
+
   @Test
   void aViewKeepsExactlyItsVectorsThroughLaterWritesAndMerges() throws IOException {
     Map<VectorIndex.View, Map<Integer, float[]>> views = new LinkedHashMap<>();
@@ -155,7 +192,7 @@ class VectorIndexTest {
   /** The view lists each item once, and at the angle of the vector that it had then. */
   private void assertHolds(VectorIndex.View view, Map<Integer, float[]> held) throws IOException {
     float[] target = Shape.UNSTRUCTURED.draw(random);
-    VectorScan scan = new VectorScan(FIELD, target, 10_000);
+    VectorScan scan = new VectorScan(FIELD, target, ITEMS, ITEMS);
     scan.add(0, view, new Only(ITEMS, _ -> true));
     List<VectorScan.Candidate> all = scan.bestFirst();
     assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
@@ -179,7 +216,7 @@ class VectorIndexTest {
   }
 
   private int recalled(float[] target, IntPredicate filter) throws IOException {
-    VectorScan scan = new VectorScan(FIELD, target, 20);
+    VectorScan scan = new VectorScan(FIELD, target, 20, 20);
     scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
     List<Integer> found =
         nearest(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal), target);

@@ -23,6 +23,7 @@ final class Neighbours {
   private final FieldRef field;
   private final float[] target;
   private final int depth;
+  private final int needed;
 
   Neighbours(Search search, ShardSet shards, Matcher filter, Deadline deadline) {
     this.filter = filter;
@@ -31,10 +32,12 @@ final class Neighbours {
     this.field = Segment.ref(search.getVector().getField());
     this.target = Floats.toArray(search.getVector().getValuesList());
     this.depth = search.getDepth();
+    int asked = search.getVector().getNeeded();
+    this.needed = asked == 0 ? depth : Math.min(depth, asked);
   }
 
   List<RankedItem> find() throws IOException {
-    VectorScan scan = new VectorScan(field, target, depth);
+    VectorScan scan = new VectorScan(field, target, depth, needed);
     shards
         .views()
         .forEach((shard, view) -> {
@@ -75,6 +78,15 @@ final class Neighbours {
       BitSet accepted = new BitSet();
       filter.search(segments, segment -> Ordinals.into(accepted, segment));
       return accepted;
+    }
+
+    @Override
+    public long mostAccepted() {
+      long most = 0;
+      for (Segment segment : segments) {
+        most += filter.matches(segment).size();
+      }
+      return most;
     }
   }
 
