@@ -8,10 +8,11 @@ import io.freshet.testbed.load.FreshetTarget;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Measurement;
 import io.freshet.testbed.load.Plan;
+import io.freshet.testbed.peer.CondaPackage;
 import io.freshet.testbed.peer.OpenSearchCluster;
-import io.freshet.testbed.peer.OpenSearchPackage;
 import io.freshet.testbed.peer.OpenSearchTarget;
 import io.freshet.testbed.peer.OpenSearchTarget.Replication;
+import io.freshet.testbed.text.Corpus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code freshet bench compare}. */
 @Command(
     name = "compare",
-    header = "Runs Freshet and OpenSearch in turn, on the same cores and workload.",
+    header = "Runs Freshet and its peers in turn, on the same cores and workload.",
     description = "Example: freshet bench compare --quick --json")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class CompareCommand implements Subcommand {
@@ -52,6 +53,11 @@ final class CompareCommand implements Subcommand {
     }
   }
 
+  enum Peer {
+    OPENSEARCH,
+    SOLR
+  }
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -64,6 +70,26 @@ final class CompareCommand implements Subcommand {
       names = "--json",
       description = "Prints one JSON object, and sends the table to standard error.")
   private boolean json;
+
+  @Option(
+      names = "--peer",
+      split = ",",
+      description =
+          "opensearch, solr or both. By default Solr is left out with --quick, --side or --measure,"
+              + " unless there is --text.")
+  private Set<Peer> peers = EnumSet.noneOf(Peer.class);
+
+  @Option(
+      names = "--text",
+      description =
+          "The text of the contest with Solr. Each line is a name, a tab or ' - ', and a summary"
+              + " (default: made-up words).")
+  private @Nullable Path text;
+
+  @Option(
+      names = "--solr-home",
+      description = "A conda environment with Solr (default: micromamba makes one).")
+  private @Nullable Path solrHome;
 
   @Option(
       names = "--side",
@@ -103,26 +129,44 @@ final class CompareCommand implements Subcommand {
         new Plan(
             seed, items != null ? items : quick ? 200_000 : 500_000, 0, 1, LoadOptions.CONNECTIONS);
     Duration length = Duration.ofSeconds(seconds != null ? seconds : quick ? 12 : 300);
+    if (peers.isEmpty()) {
+      boolean isWhole = !quick && sides.isEmpty() && measures.size() == Measure.values().length;
+      peers = isWhole || text != null ? EnumSet.allOf(Peer.class) : EnumSet.of(Peer.OPENSEARCH);
+    }
+    result.put("seed", seed).put("items", plan.items()).put("seconds", length.toSeconds());
+    result.put("nodes", local.nodes).putPOJO("cpus", local.cpus(this::progress));
+    PrintWriter table = json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    if (peers.contains(Peer.SOLR)) {
+      Corpus corpus =
+          text == null ? Corpus.madeUp(seed, plan.items()) : Corpus.read(text, seed, plan.items());
+      new SolrContest(local, length, this::progress)
+          .run(CondaPackage.SOLR.find(solrHome, this::progress), corpus, result, table);
+    }
+    if (peers.contains(Peer.OPENSEARCH)) {
+      runSides(plan, length);
+      summarize(table);
+    }
+    result.put("passed", passed);
+    if (json) {
+      spec.commandLine().getOut().println(result);
+    }
+    return passed ? 0 : 1;
+  }
+
+  private void runSides(Plan plan, Duration length) throws IOException {
     if (sides.isEmpty()) {
       sides = quick ? EnumSet.of(Side.FRESHET, Side.SEGMENT) : EnumSet.allOf(Side.class);
     }
     Path peer =
         sides.equals(Set.of(Side.FRESHET))
             ? null
-            : OpenSearchPackage.find(peerHome, this::progress);
-    result.put("seed", seed).put("items", plan.items()).put("seconds", length.toSeconds());
-    result.put("nodes", local.nodes).putPOJO("cpus", local.cpus(this::progress));
+            : CondaPackage.OPENSEARCH.find(peerHome, this::progress);
     if (sides.contains(Side.FRESHET)) {
       runFreshet(plan, length);
     }
     if (peer != null) {
       runPeer(peer, plan, length);
     }
-    summarize(json ? spec.commandLine().getErr() : spec.commandLine().getOut());
-    if (json) {
-      spec.commandLine().getOut().println(result);
-    }
-    return passed ? 0 : 1;
   }
 
   private void runFreshet(Plan plan, Duration length) throws IOException {
@@ -194,7 +238,7 @@ final class CompareCommand implements Subcommand {
 
   /** For each measure, the peer gets the better figure of its two kinds of replication. */
   private void summarize(PrintWriter table) {
-    ObjectNode headline = JsonMapper.shared().createObjectNode().put("passed", passed);
+    ObjectNode headline = JsonMapper.shared().createObjectNode();
     table.printf(
         "%n%-26s %12s %12s %12s %9s%n", "", "Freshet", "OpenSearch", "OpenSearch", "times");
     table.printf("%-26s %12s %12s %12s %9s%n", "", "", "document", "segment", "better");

@@ -37,9 +37,6 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   /** It makes fewer changes in a second, and takes longer to compile its code. */
   private static final Duration PEERS_SHORTEST_CHURN = Duration.ofMinutes(2);
 
-  private static final Duration WARM_UP_SLICE = Duration.ofSeconds(6);
-  private static final int MOST_WARM_UP_SLICES = 30;
-  private static final double STILL_RISING = 1.04;
   private static final Duration SHORT_WARM_UP = Duration.ofSeconds(3);
 
   /** In the order in which they are taken, so that the later ones meet an index that has aged. */
@@ -104,25 +101,19 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
     };
   }
 
-  /** Runs queries until two slices in a row have not beaten the best one so far. */
   private void warmUpQueries() {
-    Phase phase = Phase.of(Mix.QUILLMARKET, 0, Duration.ZERO, WARM_UP_SLICE).withQueries(FLAT_OUT);
+    Phase phase = Phase.of(Mix.QUILLMARKET, 0, Duration.ZERO, Plateau.SLICE).withQueries(FLAT_OUT);
     List<Long> rates = new ArrayList<>();
     driver.run(
         phase,
-        window -> {
-          long best = 0;
-          for (int flat = 0; flat < 2 && rates.size() < MOST_WARM_UP_SLICES; ) {
-            long before = window.measurement().count(Measurement.QUERIES);
-            Tasks.sleep(WARM_UP_SLICE);
-            long rate =
-                (window.measurement().count(Measurement.QUERIES) - before)
-                    / WARM_UP_SLICE.toSeconds();
-            flat = rate == 0 || rate > STILL_RISING * best ? 0 : flat + 1;
-            best = Math.max(best, rate);
-            rates.add(rate);
-          }
-        });
+        window ->
+            rates.addAll(
+                Plateau.reach(slice -> {
+                  long before = window.measurement().count(Measurement.QUERIES);
+                  Tasks.sleep(slice);
+                  return (window.measurement().count(Measurement.QUERIES) - before)
+                      / slice.toSeconds();
+                })));
     progress.accept("warmed up through " + rates + " queries/s");
   }
 

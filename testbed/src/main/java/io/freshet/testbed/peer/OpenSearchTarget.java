@@ -49,11 +49,11 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
     script
         .putObject("script")
         .put("lang", "painless")
-        .put("source", OpenSearchCluster.resource("guard.painless"));
+        .put("source", PeerProcesses.resource("guard.painless"));
     put("/_scripts/guard", script.toString());
-    put("/_cluster/settings", OpenSearchCluster.resource("cluster.json"));
+    put("/_cluster/settings", PeerProcesses.resource("cluster.json"));
     ObjectNode index =
-        (ObjectNode) JsonMapper.shared().readTree(OpenSearchCluster.resource("index.json"));
+        (ObjectNode) JsonMapper.shared().readTree(PeerProcesses.resource("index.json"));
     index
         .withObjectProperty("settings")
         .put("number_of_shards", http.nodes())
@@ -73,7 +73,7 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
    * gives it the few large ones that a merge policy for reads would have kept.
    */
   public void tuneForReads() {
-    put("/items/_settings", OpenSearchCluster.resource("for-reads.json"));
+    put("/items/_settings", PeerProcesses.resource("for-reads.json"));
     post("/items/_flush");
     // With no target size, this only wakes the merge policy.
     post("/items/_forcemerge");

@@ -1,6 +1,6 @@
 /**
- * The peer of {@code bench compare}: OpenSearch, taking version-guarded partial updates straight
- * into one index. Its settings are in this package's resources.
+ * The peers of {@code bench compare}: OpenSearch, taking version-guarded partial updates straight
+ * into one index, and Solr, for searches alone. Their settings are in this package's resources.
  *
  * <p>Calls block, and come from the same threads that load Freshet.
  */

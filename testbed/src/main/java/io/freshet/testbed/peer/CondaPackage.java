@@ -11,34 +11,43 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The conda environment that holds OpenSearch and its JDK. */
-public final class OpenSearchPackage {
-  private static final String VERSION = "3.5.0";
+/** The peers that conda-forge has. Each gets an environment of its own, with its JDK. */
+public enum CondaPackage {
+  OPENSEARCH("OpenSearch", "opensearch", "3.5.0", "--peer-home"),
+  SOLR("Solr", "apache-solr", "10.0.0", "--solr-home");
 
-  private OpenSearchPackage() {}
+  private final String title;
+  private final String name;
+  private final String version;
+  private final String flag;
+
+  CondaPackage(String title, String name, String version, String flag) {
+    this.title = title;
+    this.name = name;
+    this.version = version;
+    this.flag = flag;
+  }
 
   /** The given environment, or else one in the user's cache, which is installed if need be. */
-  public static Path find(@Nullable Path given, Consumer<String> progress) throws IOException {
+  public Path find(@Nullable Path given, Consumer<String> progress) {
     Path environment =
-        given != null ? given.toAbsolutePath() : cache().resolve("opensearch-" + VERSION);
+        given != null ? given.toAbsolutePath() : cache().resolve(name + "-" + version);
     if (!Files.isDirectory(home(environment))) {
       if (given != null) {
-        throw new InvalidInputException(given + " is no conda environment with OpenSearch in it");
+        throw new InvalidInputException(
+            given + " is no conda environment with " + title + " in it");
       }
-      progress.accept("installing OpenSearch " + VERSION + " from conda-forge in " + environment);
+      progress.accept(
+          "installing " + title + " " + version + " from conda-forge in " + environment);
       install(environment);
     }
-    // The package ships neither, and OpenSearch needs both.
-    Files.createDirectories(home(environment).resolve("plugins"));
-    Files.createDirectories(home(environment).resolve("extensions"));
     return environment;
   }
 
-  static Path home(Path environment) {
-    return environment.resolve("libexec/opensearch");
+  Path home(Path environment) {
+    return environment.resolve("libexec").resolve(name);
   }
 
-  /** OpenSearch refuses to run as root, so root runs it as nobody. */
   static boolean isRoot() {
     return new UnixSystem().getUid() == 0;
   }
@@ -49,7 +58,7 @@ public final class OpenSearchPackage {
         : Path.of(System.getProperty("user.home"), ".cache", "freshet");
   }
 
-  private static void install(Path environment) {
+  private void install(Path environment) {
     List<String> command =
         List.of(
             "micromamba",
@@ -60,8 +69,8 @@ public final class OpenSearchPackage {
             environment.toString(),
             "-c",
             "conda-forge",
-            "opensearch=" + VERSION);
-    String advice = "; run '" + String.join(" ", command) + "', or give --peer-home";
+            name + "=" + version);
+    String advice = "; run '" + String.join(" ", command) + "', or give " + flag;
     try {
       Process micromamba =
           new ProcessBuilder(command)
@@ -69,10 +78,10 @@ public final class OpenSearchPackage {
               .redirectError(Redirect.INHERIT)
               .start();
       if (micromamba.onExit().join().exitValue() != 0) {
-        throw new CommandException("OpenSearch could not be installed" + advice);
+        throw new CommandException(title + " could not be installed" + advice);
       }
     } catch (IOException e) {
-      throw new CommandException("micromamba is needed to install OpenSearch" + advice, e);
+      throw new CommandException("micromamba is needed to install " + title + advice, e);
     }
   }
 }
