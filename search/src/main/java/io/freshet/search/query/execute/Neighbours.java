@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.apache.lucene.internal.hppc.IntHashSet;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
 final class Neighbours {
@@ -68,14 +69,23 @@ final class Neighbours {
       implements VectorScan.Sieve {
     @Override
     public IntPredicate among(int[] ordinals) throws IOException {
-      BitSet accepted = new BitSet();
-      filter.searchAmong(view, segments, ordinals, segment -> Ordinals.into(accepted, segment));
-      return accepted::get;
+      IntHashSet accepted = new IntHashSet();
+      filter.searchAmong(
+          view,
+          segments,
+          ordinals,
+          segment ->
+              (docs, count) -> {
+                for (int i = 0; i < count; i++) {
+                  accepted.add(segment.ordinal(docs[i]));
+                }
+              });
+      return accepted::contains;
     }
 
     @Override
     public BitSet amongAll() throws IOException {
-      BitSet accepted = new BitSet();
+      BitSet accepted = new BitSet(view.ordinalLimit());
       filter.search(segments, segment -> Ordinals.into(accepted, segment));
       return accepted;
     }
