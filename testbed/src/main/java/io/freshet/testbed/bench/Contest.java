@@ -108,12 +108,14 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
         phase,
         window ->
             rates.addAll(
-                Plateau.reach(slice -> {
-                  long before = window.measurement().count(Measurement.QUERIES);
-                  Tasks.sleep(slice);
-                  return (window.measurement().count(Measurement.QUERIES) - before)
-                      / slice.toSeconds();
-                })));
+                Plateau.reach(
+                    0,
+                    slice -> {
+                      long before = window.measurement().count(Measurement.QUERIES);
+                      Tasks.sleep(slice);
+                      return (window.measurement().count(Measurement.QUERIES) - before)
+                          / slice.toSeconds();
+                    })));
     progress.accept("warmed up through " + rates + " queries/s");
   }
 

@@ -15,10 +15,10 @@ final class Plateau {
   private Plateau() {}
 
   /** Runs slices until two in a row have not beaten the best rate so far, and gives all rates. */
-  static List<Long> reach(ToLongFunction<Duration> slice) {
+  static List<Long> reach(int leastSlices, ToLongFunction<Duration> slice) {
     List<Long> rates = new ArrayList<>();
     long best = 0;
-    for (int flat = 0; flat < 2 && rates.size() < MOST_SLICES; ) {
+    for (int flat = 0; (flat < 2 || rates.size() < leastSlices) && rates.size() < MOST_SLICES; ) {
       long rate = slice.applyAsLong(SLICE);
       flat = rate == 0 || rate > STILL_RISING * best ? 0 : flat + 1;
       best = Math.max(best, rate);

@@ -27,6 +27,10 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record SolrContest(LocalOptions local, Duration length, Consumer<String> progress) {
   private static final int ROUNDS = 3;
+
+  /** Solr's rate rests on a shelf or two while its code is compiled. */
+  private static final int LEAST_WARM_UP_SLICES = 10;
+
   private static final String FRESHET = "freshet";
   private static final String SOLR = "solr";
 
@@ -85,7 +89,9 @@ record SolrContest(LocalOptions local, Duration length, Consumer<String> progres
 
   private void warmUp(String side, Contestant contestant, boolean withUpdates) {
     List<Long> rates =
-        Plateau.reach(slice -> Math.round(contestant.run(slice, withUpdates).searchesPerSecond()));
+        Plateau.reach(
+            withUpdates ? LEAST_WARM_UP_SLICES / 2 : LEAST_WARM_UP_SLICES,
+            slice -> Math.round(contestant.run(slice, withUpdates).searchesPerSecond()));
     progress.accept(side + " warmed up through " + rates + " searches/s");
   }
 
