@@ -12,9 +12,10 @@ import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.VectorScan;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import org.apache.lucene.internal.hppc.IntHashSet;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
 final class Neighbours {
@@ -69,7 +70,7 @@ final class Neighbours {
       implements VectorScan.Sieve {
     @Override
     public IntPredicate among(int[] ordinals) throws IOException {
-      IntHashSet accepted = new IntHashSet();
+      Set<Integer> accepted = new HashSet<>();
       filter.searchAmong(
           view,
           segments,
