@@ -58,4 +58,9 @@ public record ClusterMap(
     NodeInfo info = nodes.get(node);
     return info != null && info.alive();
   }
+
+  public boolean isReady(NodeId node) {
+    NodeInfo info = nodes.get(node);
+    return info != null && info.isReady();
+  }
 }

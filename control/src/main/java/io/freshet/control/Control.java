@@ -116,6 +116,11 @@ public final class Control {
     return new ShardHost<>(env, consensus, local, heartbeats, machines);
   }
 
+  /** Tells the cluster how warm this node is. One that never says counts as ready. */
+  public void publish(Warmth warmth) {
+    heartbeats.publish(warmth);
+  }
+
   /** Says whether this node's search replica of a shard has caught up, so that another may go. */
   public void searchReady(int shard, boolean ready) {
     heartbeats.searchReady(shard, ready);

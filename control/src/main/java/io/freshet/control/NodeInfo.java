@@ -20,10 +20,16 @@ public record NodeInfo(
     boolean alive,
     boolean draining,
     int speed,
-    boolean slow) {
-  /** A node of unknown speed. */
+    boolean slow,
+    Warmth warmth) {
+  /** A warm node of unknown speed. */
   public NodeInfo(
       NodeId id, Set<Role> roles, String zone, String url, boolean alive, boolean draining) {
-    this(id, roles, zone, url, alive, draining, 0, false);
+    this(id, roles, zone, url, alive, draining, 0, false, Warmth.READY);
+  }
+
+  /** Whether it may be given its full share of searches and of leadership. */
+  public boolean isReady() {
+    return alive && warmth == Warmth.READY;
   }
 }

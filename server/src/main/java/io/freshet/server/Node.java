@@ -16,8 +16,9 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.QueryServer;
-import io.freshet.search.query.Rehearsal;
 import io.freshet.search.replica.SearchReplicas;
+import io.freshet.server.routes.Backend;
+import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
 import java.util.concurrent.CompletableFuture;
@@ -61,9 +62,8 @@ public final class Node {
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
-    QueryServer server = new QueryServer(env, search);
+    new QueryServer(env, search);
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
-    new Rehearsal(loop, server, queries, search::items).start();
   }
 
   public Consensus consensus() {
@@ -92,6 +92,26 @@ public final class Node {
 
   public QueryCoordinator queries() {
     return queries;
+  }
+
+  /** About how many items its search replicas hold. Any thread may call. */
+  public long indexedItems() {
+    return search.items();
+  }
+
+  /** The parts that routes call, with sources that are not started yet. */
+  public Backend backend(Environment env) {
+    return new Backend(
+        env,
+        consensus,
+        control.view(),
+        control.admin(),
+        rebuilds,
+        control.metadata(),
+        staging,
+        shards.backups(),
+        queries,
+        new Sources(env, staging, control.metadata(), control.view()));
   }
 
   /** Hands leadership over, then closes the log and the indexes. Any thread may call. */

@@ -2,7 +2,7 @@ package io.freshet.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.freshet.control.Control;
+import io.freshet.control.Warmth;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -17,9 +17,9 @@ import io.freshet.server.http.Route;
 import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
-import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
+import io.freshet.server.warm.Warming;
 import io.freshet.sources.Sources;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -100,64 +100,56 @@ public final class Server implements AutoCloseable {
     String adminDigest = credentials == null ? null : credentials.readAdminDigest();
     measureProcess(credentials);
 
-    PeerTls tls =
-        credentials == null
-            ? null
-            : PeerTls.fromPem(
-                credentials.authority(), credentials.certificate(), credentials.privateKey());
+    PeerTls tls = credentials == null ? null : credentials.peerTls();
     RuntimeSettings where =
         new RuntimeSettings(settings.self(), settings.peerBind(), settings.data(), tls);
     Environment environment =
         own(SystemRuntime.start(where, meters, defences, stopped::completeExceptionally))
             .environment();
-    Backend backend = startNode(settings, environment);
+    Node node = startNode(settings, environment);
+    Backend backend = node.backend(environment);
+    own(backend.sources());
 
     Keys keys = adminDigest == null ? null : new Keys(environment, backend.metadata(), adminDigest);
-    WarmUp warmUp = new WarmUp(backend);
-    warmUp.start();
+    Warming warmUp = own(new Warming(backend));
     List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
     own(new HttpListener(routes, door, environment.memory(), meters))
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
+    warmUp.start(
+        Warming.Plan.usual(settings.data(), credentials),
+        node::indexedItems,
+        node.control()::publish);
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());
   }
 
-  private Backend startNode(ServerSettings settings, Environment environment) {
+  private Node startNode(ServerSettings settings, Environment environment) {
     Loop loop = environment.loop();
     ShardIndexes indexes = own(new ShardIndexes(environment));
     Node node =
         unlessStopped(
             Futures.onLoop(
                 loop,
-                () ->
-                    completedFuture(
-                        new Node(
-                            environment,
-                            settings.node(),
-                            settings.cluster(),
-                            Sources::validate,
-                            indexes))));
+                () -> {
+                  Node made =
+                      new Node(
+                          environment,
+                          settings.node(),
+                          settings.cluster(),
+                          Sources::validate,
+                          indexes);
+                  // In the same task, so that no heartbeat says otherwise.
+                  made.control().publish(Warmth.COLD);
+                  return completedFuture(made);
+                }));
     started.push(() -> {
       if (!stopped.isDone()) {
         unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
       }
     });
     own(new ResourceWatch(environment, settings.data(), node.shards().room(), indexes::heldBytes));
-    Control control = node.control();
-    Sources sources =
-        own(new Sources(environment, node.staging(), control.metadata(), control.view()));
-    return new Backend(
-        environment,
-        node.consensus(),
-        control.view(),
-        control.admin(),
-        node.rebuilds(),
-        control.metadata(),
-        node.staging(),
-        node.shards().backups(),
-        node.queries(),
-        sources);
+    return node;
   }
 
   private void measureProcess(@Nullable NodeCredentials credentials) {

@@ -161,6 +161,12 @@ public record Layout(
     return member != null && member.getAlive();
   }
 
+  /** Whether the node is alive and warm. */
+  public boolean isReady(String node) {
+    Member member = members.get(node);
+    return member != null && member.getAlive() && !member.getCold() && !member.getWarming();
+  }
+
   /** Whether a node has been drained, be it a member or forgotten since. */
   public boolean isDrained(String node) {
     Member member = members.get(node);

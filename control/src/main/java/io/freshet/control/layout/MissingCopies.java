@@ -32,6 +32,9 @@ public final class MissingCopies {
     new TreeMap<>(heartbeats).values().forEach(beat -> led.putAll(beat.getLedMap()));
     List<String> missing = new ArrayList<>();
     new TreeMap<>(heartbeats).values().forEach(beat -> missing.addAll(beat.getProblemsList()));
+    layout.members().keySet().stream()
+        .filter(node -> layout.isAlive(node) && !layout.isReady(node))
+        .forEach(node -> missing.add("node " + node + " is still warming up"));
     for (String node : layout.controllers().getWantedList()) {
       if (layout.isAlive(node) && !controllers.getVotersList().contains(node)) {
         missing.add("the control group's copy on " + node + " has not caught up");
@@ -53,7 +56,7 @@ public final class MissingCopies {
         }
       }
       for (String node : shard.getSearch().getWantedList()) {
-        if (layout.isAlive(node)
+        if (layout.isReady(node)
             && !layout.configuration().isEmpty()
             && !last(heartbeats, node).getSearchReadyList().contains(number)) {
           missing.add("shard " + number + "'s search copy on " + node + " has not caught up");

@@ -6,6 +6,7 @@ import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
 import io.freshet.control.Sharding;
+import io.freshet.control.Warmth;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Delta;
@@ -68,7 +69,10 @@ final class ClusterMaps {
               member.getAlive(),
               member.getDraining(),
               member.getSpeed(),
-              member.getSlow()));
+              member.getSlow(),
+              member.getCold()
+                  ? Warmth.COLD
+                  : member.getWarming() ? Warmth.WARMING : Warmth.READY));
     }
     Layout.nodeIds(delta.getForgottenList()).forEach(nodes::remove);
     return Collections.unmodifiableNavigableMap(nodes);

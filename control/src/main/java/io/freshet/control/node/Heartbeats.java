@@ -3,6 +3,7 @@ package io.freshet.control.node;
 import com.google.protobuf.ByteString;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
+import io.freshet.control.Warmth;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Speeds;
@@ -44,6 +45,7 @@ public final class Heartbeats {
   private final Set<Integer> stagingReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
   private int speed;
+  private Warmth warmth = Warmth.READY;
   private boolean beatQueued;
 
   public Heartbeats(
@@ -78,6 +80,11 @@ public final class Heartbeats {
     if (ready ? searchReady.add(shard) : searchReady.remove(shard)) {
       beatSoon();
     }
+  }
+
+  public void publish(Warmth now) {
+    warmth = now;
+    beatSoon();
   }
 
   void stagingReady(int shard, boolean ready) {
@@ -142,11 +149,16 @@ public final class Heartbeats {
     return Request.newBuilder()
         .setHeartbeat(
             Heartbeat.newBuilder()
-                .setSelf(self.toBuilder().setSpeed(speed))
+                .setSelf(
+                    self.toBuilder()
+                        .setSpeed(speed)
+                        .setCold(warmth == Warmth.COLD)
+                        .setWarming(warmth == Warmth.WARMING))
                 .setVersion(layout.version())
                 .putAllLed(led)
                 .putAllShardReports(reports)
-                .addAllSearchReady(searchReady)
+                // No warm copy may go for one that could not bear its searches.
+                .addAllSearchReady(warmth == Warmth.READY ? searchReady : Set.of())
                 .addAllStagingReady(stagingReady)
                 .addAllProblems(problems.get())
                 .setLeaving(local.hasLeft())

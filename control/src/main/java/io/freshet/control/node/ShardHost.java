@@ -148,13 +148,17 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
             && replica.members().voters().contains(env.self()));
   }
 
-  /** A transfer holds up writes, so it waits for a returning node, and is seldom tried again. */
+  /**
+   * A transfer holds up writes, so it waits for a returning node, and is seldom tried again. A
+   * ready node yields only to another. Nodes that warm up together sort their shards out meanwhile.
+   */
   private void yieldToPreferred(int shard, Replica<M, R> replica) {
     Layout layout = local.latest();
     NodeId preferred = new NodeId(layout.shards().get(shard).getStaging().getWanted(0));
     if (!replica.isLeader()
         || preferred.equals(env.self())
         || !layout.isAlive(preferred.address())
+        || (layout.isReady(env.self().address()) && !layout.isReady(preferred.address()))
         || !replica.members().voters().contains(preferred)) {
       checksLeadingForAnother.remove(shard);
     } else if (checksLeadingForAnother.merge(shard, 1, Integer::sum) % CHECKS_BETWEEN_TRANSFERS

@@ -116,7 +116,7 @@ public final class QueryCoordinator {
   }
 
   /** For a rehearsal, which should cost other nodes next to nothing. */
-  CompletableFuture<SearchResult> searchOwnShards(JsonNode body) {
+  public CompletableFuture<SearchResult> searchOwnShards(JsonNode body) {
     return briefly(memory -> search(body, memory, (_, map) -> ShardsInPlay.on(self, map)));
   }
 

@@ -50,7 +50,6 @@ public final class QueryServer {
   private final SegmentCache cache;
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
-  private long searches;
 
   /** Starts to serve. */
   public QueryServer(Environment environment, Views views) {
@@ -73,11 +72,6 @@ public final class QueryServer {
     return held == null || request.hasSearch() || request.hasFetch()
         ? admit(caller, request)
         : completedFuture(held);
-  }
-
-  /** How many searches it has taken, not counting reads by id. On the loop only. */
-  long searches() {
-    return searches;
   }
 
   private QueryReply hold(QueryRequest request) {
@@ -144,7 +138,6 @@ public final class QueryServer {
           open.decrementAndGet();
         };
     if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
-      searches++;
       queue.addSearch(deadline, request.getLot(), work);
     } else {
       queue.addRead(deadline, work);

@@ -56,7 +56,7 @@ public final class Api {
       gateway.addAll(new SourceRoutes(backend.sources()).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
       gateway.addAll(new KeyRoutes(keys).routes());
-      gateway.forEach(route -> routes.add(route.provided(warmUp::requireOver)));
+      gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));
       routes.addAll(BundledFiles.routes());
     }
     return routes;

@@ -1,6 +1,7 @@
 package io.freshet.server.security;
 
 import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.network.PeerTls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,6 +31,10 @@ public record NodeCredentials(Path folder) {
   /** Holds the digest of the cluster's first admin key. */
   public Path adminDigest() {
     return folder.resolve("admin.sha256");
+  }
+
+  public PeerTls peerTls() {
+    return PeerTls.fromPem(authority(), certificate(), privateKey());
   }
 
   /** When the node's certificate stops being valid. */

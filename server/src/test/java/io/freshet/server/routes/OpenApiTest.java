@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
+import io.freshet.server.warm.Warming;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ class OpenApiTest {
     List<String> served =
         Api.routes(
                 unused,
-                new WarmUp(unused),
+                new Warming(unused),
                 null,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 EnumSet.allOf(Role.class))

@@ -108,7 +108,7 @@ public final class Hub {
     int first = Math.max(0, place) / GATEWAYS_A_HUB * GATEWAYS_A_HUB;
     NodeId hub =
         gateways.subList(first, Math.min(gateways.size(), first + GATEWAYS_A_HUB)).stream()
-            .filter(each -> each.alive() && !each.draining())
+            .filter(each -> each.isReady() && !each.draining())
             .max(Comparator.comparingInt(NodeInfo::speed))
             .map(NodeInfo::id)
             .orElse(environment.self());

@@ -21,6 +21,12 @@ public final class ReplicaChooser {
   /** A local call costs no encoding and no network, so it is kept until it is this much slower. */
   private static final double LOCAL_ADVANTAGE = 3;
 
+  /**
+   * Puts a node that is warming up behind those that are ready. It keeps its own searches, though:
+   * they are its rehearsal, or else no gateway is ready.
+   */
+  private static final double NOT_READY = 1e3;
+
   /** Puts a node behind all that are not known to be in trouble. */
   private static final double LAST_RESORT = 1e6;
 
@@ -156,6 +162,9 @@ public final class ReplicaChooser {
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
     double price = node.expectedNanos(now) / (node.isLocal() ? LOCAL_ADVANTAGE : 1);
+    if (!map.isReady(id)) {
+      price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
+    }
     boolean gone = node.isDown() || !(node.isLocal() || map.isAlive(id));
     if (node.isDown()) {
       node.probeIfQuietFor(REVIVAL_PERIOD);

@@ -1,10 +1,10 @@
-package io.freshet.search.query;
+package io.freshet.server.warm;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import io.freshet.model.Fields;
-import io.freshet.model.ItemRecord;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
@@ -15,45 +15,57 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Makes up searches of the usual kinds from the values of some real records. */
+/** Makes up searches of the usual kinds from the values of a sample. */
 final class SampleSearches {
   private static final int MOST_WORDS = 3;
+
+  private static final int TIMES_SHARED = 4;
 
   private record Value(String field, Object value) {}
 
   private final ListMultimap<FieldType, Value> values = ArrayListMultimap.create();
+  private final List<String> groups;
   private final List<Value> sharedKeywords;
   private final RandomGenerator random;
 
-  SampleSearches(Configuration configuration, List<ItemRecord> records, RandomGenerator random) {
+  SampleSearches(Sample sample, RandomGenerator random) {
     this.random = random;
-    for (ItemRecord record : records) {
-      for (GroupSpec group : configuration.groups()) {
-        Fields fields = record.row().cell(group.id()).fields();
+    groups = sample.configuration().groups().stream().map(GroupSpec::name).toList();
+    for (GroupSpec group : sample.configuration().groups()) {
+      for (Fields fields : sample.valuesOf(group)) {
         for (FieldSpec field : group.fields()) {
-          Object value = fields == null || !field.indexed() ? null : fields.get(field.id());
+          Object value = field.indexed() ? fields.get(field.id()) : null;
           if (value != null) {
             values.put(field.type(), new Value(group.name() + "." + field.name(), value));
           }
         }
       }
     }
-    List<Value> keywords = values.get(FieldType.KEYWORD);
+    Multiset<Value> keywords = ImmutableMultiset.copyOf(values.get(FieldType.KEYWORD));
     sharedKeywords =
-        keywords.stream()
-            .distinct()
-            .filter(keyword -> Collections.frequency(keywords, keyword) > 1)
+        keywords.elementSet().stream()
+            .filter(keyword -> keywords.count(keyword) >= TIMES_SHARED)
             .toList();
   }
 
   /**
-   * Words or a vector, with filters, and ranked by a boost or sorted, as far as the fields allow.
+   * Ids, or else words or a vector, with filters, and ranked by a boost or sorted, as far as the
+   * fields allow.
    */
   JsonNode next() {
     ObjectNode search = Json.MAPPER.createObjectNode();
     ObjectNode filter = search.putObject("filter");
+    if (!oneIn(4)) {
+      search.putArray("fields").add(groups.get(oneIn(3) ? random.nextInt(groups.size()) : 0));
+    }
+    if (oneIn(8)) {
+      ArrayNode ids = filter.putArray("id");
+      random.ints(1 + random.nextInt(20), 0, 1000).forEach(item -> ids.add(SampleChanges.id(item)));
+      return search;
+    }
     keyword().ifPresent(keyword -> filter.set(keyword.field(), json(keyword)));
     any(FieldType.LONG)
         .filter(_ -> oneIn(3))

@@ -1,0 +1,130 @@
+package io.freshet.server.warm;
+
+import io.freshet.model.json.Json;
+import io.freshet.search.query.QueryCoordinator;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.security.NodeCredentials;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs made-up traffic until the compiler has little left to do. Changes and searches go to an
+ * {@link Understudy}. More searches go to the node's own shards, which also fills their caches.
+ * Nothing is written to the real cluster.
+ */
+final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(50);
+
+  /** It ends once the compiler has worked for under a quarter of this long. */
+  private static final Duration WINDOW = Duration.ofSeconds(2);
+
+  /** The JVM compiles a method fully once it has run about so often. */
+  private static final int LEAST_SEARCHES = 5000;
+
+  /** The requests that succeeded. */
+  record Tally(long writes, long searches, long ownSearches) {}
+
+  private final Sample sample;
+  private final QueryCoordinator own;
+  private final AtomicLong writes = new AtomicLong();
+  private final AtomicLong searches = new AtomicLong();
+  private final AtomicLong ownSearches = new AtomicLong();
+  private volatile boolean over;
+
+  Rehearsal(Sample sample, Backend real) {
+    this.sample = sample;
+    own = real.queries();
+  }
+
+  /** Returns when the code is warm, or when told to. */
+  Tally run(Path folder, @Nullable NodeCredentials credentials, BooleanSupplier mustEnd)
+      throws IOException, InterruptedException {
+    try (Understudy understudy = Understudy.start(folder, sample.configuration(), credentials);
+        StageDoor door = new StageDoor(understudy.gateway(), credentials);
+        ExecutorService actors =
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("freshet-rehearsal").daemon().factory())) {
+      try {
+        startWrites(actors, door);
+        startSearches(actors, door);
+        awaitQuietCompiler(mustEnd);
+      } finally {
+        over = true;
+      }
+    }
+    return new Tally(writes.get(), searches.get(), ownSearches.get());
+  }
+
+  private void startWrites(ExecutorService actors, StageDoor door) {
+    RandomGenerator random = new SplittableRandom();
+    SampleChanges changes = new SampleChanges(sample, random);
+    // Most requests are small, since code that runs once a request is the last to become hot.
+    repeat(
+        actors,
+        writes,
+        () ->
+            door.post(
+                random.nextInt(16) == 0 ? "/v1/changes?bulk=rehearsal" : "/v1/changes",
+                changes.next(1 + random.nextInt(random.nextInt(8) == 0 ? 400 : 40))));
+  }
+
+  private void startSearches(ExecutorService actors, StageDoor door) {
+    SampleSearches forStage = new SampleSearches(sample, new SplittableRandom());
+    repeat(
+        actors,
+        searches,
+        () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
+    SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
+    repeat(actors, ownSearches, () -> own.searchOwnShards(forOwn.next()).get());
+  }
+
+  /** Sends one request after another. They fail while either cluster is still starting. */
+  private void repeat(ExecutorService actors, AtomicLong successes, Callable<?> request) {
+    var _ =
+        actors.submit(() -> {
+          while (!over) {
+            try {
+              request.call();
+              successes.incrementAndGet();
+            } catch (Exception e) {
+              LOG.debug("A made-up request failed", e);
+              Thread.sleep(AFTER_FAILURE);
+            }
+          }
+          return true;
+        });
+  }
+
+  private void awaitQuietCompiler(BooleanSupplier mustEnd) throws InterruptedException {
+    long compiledBefore = compiledMillis();
+    for (long looks = 1; !mustEnd.getAsBoolean(); looks++) {
+      Thread.sleep(LOOK_PERIOD);
+      if (looks % WINDOW.dividedBy(LOOK_PERIOD) == 0) {
+        long compiled = compiledMillis();
+        if (compiled - compiledBefore < WINDOW.toMillis() / 4 && searches.get() >= LEAST_SEARCHES) {
+          return;
+        }
+        compiledBefore = compiled;
+      }
+    }
+  }
+
+  private static long compiledMillis() {
+    var compiler = ManagementFactory.getCompilationMXBean();
+    return compiler == null ? 0 : compiler.getTotalCompilationTime();
+  }
+}

@@ -1,0 +1,123 @@
+package io.freshet.server.warm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.runtime.Environment;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.HttpListener;
+import io.freshet.server.http.Refusal;
+import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.read.QueryRoutes;
+import io.freshet.server.routes.write.ChangeRoutes;
+import io.freshet.server.routes.write.OutcomeCounters;
+import io.freshet.server.security.Grant;
+import io.freshet.server.security.NodeCredentials;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.MessageDigest;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Understudy}'s HTTP port, and the one client that knows its key. */
+final class StageDoor implements Closeable {
+  private static final int TIMEOUT_MILLIS = 5000;
+
+  private final String key = "Bearer " + UUID.randomUUID();
+  private final HttpListener listener;
+  private final String url;
+  private final @Nullable SSLSocketFactory tls;
+
+  StageDoor(Backend gateway, @Nullable NodeCredentials credentials) throws IOException {
+    tls = credentials == null ? null : trusting(credentials);
+    InetSocketAddress address = Understudy.freePort();
+    url =
+        (tls == null ? "http://" : "https://") + address.getHostString() + ":" + address.getPort();
+    Environment env = gateway.environment();
+    List<Route> routes = new ArrayList<>(new QueryRoutes(gateway).routes());
+    routes.addAll(new ChangeRoutes(gateway, new OutcomeCounters(env.meters())).routes());
+    listener =
+        new HttpListener(
+            routes,
+            request ->
+                isKey(String.valueOf(request.getHeader("Authorization")))
+                    ? completedFuture(Grant.LOOPBACK)
+                    : failedFuture(
+                        new Refusal(
+                            ErrorCode.UNAUTHENTICATED, "this port is for a node's own use")),
+            env.memory(),
+            env.meters());
+    try {
+      listener.listen(address, credentials);
+    } catch (RuntimeException failure) {
+      listener.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Gives the reply's body.
+   *
+   * @throws IOException unless the request succeeds
+   */
+  byte[] post(String path, byte[] body) throws IOException {
+    var request = (HttpURLConnection) URI.create(url + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (request instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls);
+      // The certificate names the machine, and the port is one that this process holds.
+      secure.setHostnameVerifier((host, _) -> host.equals("127.0.0.1"));
+    }
+    request.setReadTimeout(TIMEOUT_MILLIS);
+    request.setRequestProperty("Authorization", key);
+    request.setDoOutput(true);
+    try (OutputStream out = request.getOutputStream()) {
+      out.write(body);
+    }
+    try (InputStream in = request.getInputStream()) {
+      return in.readAllBytes();
+    }
+  }
+
+  private boolean isKey(String header) {
+    return MessageDigest.isEqual(header.getBytes(UTF_8), key.getBytes(UTF_8));
+  }
+
+  private static SSLSocketFactory trusting(NodeCredentials credentials) throws IOException {
+    try (InputStream pem = Files.newInputStream(credentials.certificate())) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "self", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+}

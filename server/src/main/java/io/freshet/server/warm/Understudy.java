@@ -1,0 +1,170 @@
+package io.freshet.server.warm;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.memory.MemoryBudget;
+import io.freshet.runtime.system.RuntimeSettings;
+import io.freshet.runtime.system.SystemRuntime;
+import io.freshet.search.index.ShardIndexes;
+import io.freshet.server.Node;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.security.NodeCredentials;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/**
+ * A throwaway cluster of three small nodes inside this process. It runs the code of a real one,
+ * down to the sockets and the disk, and shares nothing else with it. It has the real groups, but
+ * contacts no source, and listens only on loopback, under the node's credentials if there are any.
+ */
+final class Understudy implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
+  private static final int NODES = 3;
+
+  /** No node then holds every shard, so a search goes to several. */
+  private static final int SEARCH_COPIES = 2;
+
+  /** Each of its nodes sizes its caches and queues as if it had this part of the heap. */
+  private static final int HEAP_DIVISOR = 32;
+
+  private static final int PATIENCE_SECONDS = 20;
+
+  private final Closer parts = Closer.create();
+  private final List<Backend> backends = new ArrayList<>();
+
+  private Understudy() {}
+
+  static Understudy start(Path folder, Configuration real, @Nullable NodeCredentials credentials)
+      throws IOException {
+    Understudy understudy = new Understudy();
+    try {
+      understudy.startNodes(folder, withoutSources(real), credentials);
+      return understudy;
+    } catch (IOException | RuntimeException failure) {
+      understudy.close();
+      throw failure;
+    }
+  }
+
+  /** Removes its files, which a crash may have left. */
+  static void remove(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  static InetSocketAddress freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      return new InetSocketAddress(socket.getInetAddress(), socket.getLocalPort());
+    }
+  }
+
+  Backend gateway() {
+    return backends.getFirst();
+  }
+
+  @Override
+  public void close() throws IOException {
+    parts.close();
+  }
+
+  private void startNodes(
+      Path folder, Configuration configuration, @Nullable NodeCredentials credentials)
+      throws IOException {
+    parts.register(() -> remove(folder));
+    // All listen before any speaks, so that none can reach another program's port.
+    List<Environment> environments = new ArrayList<>();
+    for (int node = 0; node < NODES; node++) {
+      environments.add(startRuntime(folder.resolve("node-" + node), credentials));
+    }
+    List<NodeId> seeds = environments.stream().map(Environment::self).toList();
+    LOG.info(
+        "This node rehearses on a throwaway cluster of its own. Lines that name {} are its", seeds);
+    NodeSettings settings = new NodeSettings(EnumSet.allOf(Role.class), "", "", seeds);
+    ClusterSettings cluster =
+        ClusterSettings.of(NODES)
+            .withShards(NODES)
+            .withCopies(NODES, SEARCH_COPIES)
+            .withConfiguration(configuration);
+    List<Node> nodes = new ArrayList<>();
+    List<ShardIndexes> indexes = environments.stream().map(ShardIndexes::new).toList();
+    indexes.forEach(each -> parts.register(each::close));
+    parts.register(() ->
+        await(Futures.all(nodes.stream().map(node -> node.stop().thenApply(_ -> true)).toList())));
+    for (int i = 0; i < NODES; i++) {
+      Environment env = environments.get(i);
+      ShardIndexes own = indexes.get(i);
+      Node node =
+          await(
+              Futures.onLoop(
+                  env.loop(),
+                  () -> completedFuture(new Node(env, settings, cluster, _ -> {}, own))));
+      nodes.add(node);
+      backends.add(node.backend(env));
+    }
+  }
+
+  private Environment startRuntime(Path folder, @Nullable NodeCredentials credentials)
+      throws IOException {
+    InetSocketAddress address = freePort();
+    NodeId id = new NodeId(address.getHostString() + ":" + address.getPort());
+    SystemRuntime runtime =
+        SystemRuntime.start(
+            new RuntimeSettings(
+                id, address, folder, credentials == null ? null : credentials.peerTls()),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            EnumSet.allOf(Defence.class),
+            failure -> LOG.warn("The throwaway node {} has stopped: {}", id, failure.toString()));
+    parts.register(runtime::close);
+    Environment whole = runtime.environment();
+    return new Environment(
+        whole.loop(),
+        whole.workers(),
+        whole.rpc(),
+        whole.disk(),
+        new MemoryBudget(whole.heapBytes() / HEAP_DIVISOR, whole.loop()::nanoTime),
+        whole.meters(),
+        whole.defences());
+  }
+
+  /** Every group becomes one that is written to directly. */
+  private static Configuration withoutSources(Configuration real) {
+    ObjectNode root = (ObjectNode) YAMLMapper.shared().readTree(real.yaml());
+    root.remove("sources");
+    root.get("groups")
+        .forEach(group -> ((ObjectNode) group).remove(List.of("lookup", "derive", "link")));
+    return Configuration.parse(YAMLMapper.shared().writeValueAsString(root));
+  }
+
+  private static <T> T await(CompletableFuture<T> work) {
+    return work.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+  }
+}

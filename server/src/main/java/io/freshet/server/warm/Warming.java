@@ -1,0 +1,212 @@
+package io.freshet.server.warm;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.Role;
+import io.freshet.control.Warmth;
+import io.freshet.model.Row;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.WarmUp;
+import io.freshet.server.security.NodeCredentials;
+import io.freshet.staging.Staging;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how warm a node is. It is cold while it is {@link Connecting}, warming during its {@link
+ * Rehearsal}, and then ready for good. A node with few items is ready at once, and rehearses beside
+ * its work if it comes to hold many, as in a first load.
+ */
+public final class Warming implements WarmUp, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
+  private static final String STARTING =
+      "this node is still starting; use another gateway, or try again";
+  private static final int SAMPLE_ROWS = 400;
+  private static final long LEAST_FREE_BYTES = 2L << 30;
+  private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
+
+  /** Clients that have sent so many requests did not wait, and warm the node by themselves. */
+  private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
+
+  /**
+   * When a node rehearses, and with what.
+   *
+   * @param leastItems a node that holds fewer does not rehearse
+   * @param folder for the files of the rehearsal, which it removes
+   */
+  public record Plan(
+      long leastItems, Duration longest, Path folder, @Nullable NodeCredentials credentials) {
+    public static Plan usual(Path data, @Nullable NodeCredentials credentials) {
+      return new Plan(100_000, Duration.ofSeconds(25), data.resolve("rehearsal"), credentials);
+    }
+  }
+
+  private final Backend backend;
+  private final AtomicInteger requests = new AtomicInteger();
+  private volatile Warmth warmth = Warmth.COLD;
+  private volatile boolean open;
+  private volatile @Nullable Thread thread;
+
+  public Warming(Backend backend) {
+    this.backend = backend;
+  }
+
+  /**
+   * @param indexedItems how many this node's search replicas hold
+   * @param publish tells the cluster, on the loop
+   */
+  public void start(Plan plan, LongSupplier indexedItems, Consumer<Warmth> publish) {
+    Consumer<Warmth> enter =
+        next -> {
+          warmth = next;
+          backend.environment().loop().execute(() -> publish.accept(next));
+        };
+    thread =
+        Thread.ofPlatform()
+            .name("freshet-warm-up")
+            .daemon()
+            .start(() -> {
+              try {
+                run(plan, indexedItems, enter);
+              } catch (InterruptedException e) {
+                // The node is stopping.
+              }
+            });
+  }
+
+  private boolean isReady() {
+    return warmth == Warmth.READY;
+  }
+
+  @Override
+  public List<String> problems() {
+    return isReady() ? List.of() : List.of(STARTING);
+  }
+
+  /**
+   * Turns a client away while this node is not ready, unless it is warming and no other gateway is
+   * ready either. Once it has let one in, it stays open.
+   */
+  @Override
+  public void admit() {
+    if (isReady()) {
+      return;
+    }
+    if (!open && (warmth == Warmth.COLD || anotherGatewayIsReady())) {
+      throw new UnavailableException(STARTING);
+    }
+    open = true;
+    requests.incrementAndGet();
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    Thread running = thread;
+    if (running != null) {
+      running.interrupt();
+      running.join();
+    }
+  }
+
+  private void run(Plan plan, LongSupplier indexedItems, Consumer<Warmth> enter)
+      throws InterruptedException {
+    boolean whole;
+    boolean large;
+    try {
+      removeLeftovers(plan);
+      whole = Connecting.await(backend);
+      large =
+          Math.max(indexedItems.getAsLong(), whole ? fairShareOfItems() : 0) >= plan.leastItems();
+      if (large) {
+        enter.accept(Warmth.WARMING);
+        rehearse(plan);
+      }
+    } finally {
+      enter.accept(Warmth.READY);
+    }
+    LOG.info(
+        "This node takes requests now, {}",
+        whole ? "and the cluster answers" : "although a part of the cluster does not answer");
+    if (!large) {
+      while (indexedItems.getAsLong() < plan.leastItems()) {
+        Thread.sleep(LOOK_PERIOD);
+      }
+      rehearse(plan);
+    }
+  }
+
+  private static void removeLeftovers(Plan plan) {
+    try {
+      Understudy.remove(plan.folder());
+    } catch (IOException e) {
+      LOG.warn("The files of an earlier rehearsal were not removed: {}", e.toString());
+    }
+  }
+
+  /** About how many items a node of this cluster holds, which a new one is soon to. */
+  private long fairShareOfItems() {
+    ClusterMap map = backend.map();
+    double share = Math.min(1.0, (double) ClusterSettings.DEFAULT_COPIES / map.nodes().size());
+    return backend
+        .attempt(backend.staging().status(anyShard(map)))
+        .join()
+        .map(shard -> (long) (shard.items() * map.shards().size() * share))
+        .orElse(0L);
+  }
+
+  /** A rehearsal that fails costs only speed. */
+  private void rehearse(Plan plan) throws InterruptedException {
+    long started = System.nanoTime();
+    try {
+      if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
+        throw new IOException("the disk has too little room");
+      }
+      Rehearsal.Tally tally =
+          new Rehearsal(sample(), backend)
+              .run(
+                  plan.folder(),
+                  plan.credentials(),
+                  () ->
+                      System.nanoTime() - started > plan.longest().toNanos()
+                          || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
+      LOG.info(
+          "This node has rehearsed for {} s: {} writes and {} searches, and {} searches of its own shards",
+          Duration.ofNanos(System.nanoTime() - started).toSeconds(),
+          tally.writes(),
+          tally.searches(),
+          tally.ownSearches());
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      LOG.warn("This node could not rehearse, so it will be slow at first: {}", e.toString());
+    }
+  }
+
+  private Sample sample() throws ExecutionException, InterruptedException {
+    Staging.Page page = backend.staging().scan(anyShard(backend.map()), 0, null, SAMPLE_ROWS).get();
+    List<Row> rows =
+        page.items().stream().map(Staging.Item::row).filter(row -> !row.isDeleted()).toList();
+    return new Sample(backend.configuration(), rows);
+  }
+
+  /** Nodes that start together ask different ones. */
+  private int anyShard(ClusterMap map) {
+    return Math.floorMod(backend.environment().self().address().hashCode(), map.shards().size());
+  }
+
+  private boolean anotherGatewayIsReady() {
+    return backend.map().nodes().values().stream()
+        .anyMatch(node ->
+            node.isReady()
+                && node.roles().contains(Role.GATEWAY)
+                && !node.id().equals(backend.environment().self()));
+  }
+}

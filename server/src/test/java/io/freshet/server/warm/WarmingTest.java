@@ -1,0 +1,160 @@
+package io.freshet.server.warm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.control.Warmth;
+import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.json.Json;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.server.routes.Backend;
+import io.freshet.staging.Staging;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** An understudy plays the real cluster too. */
+class WarmingTest {
+  private static final Configuration CONFIGURATION =
+      Configuration.parse(
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text, kind: keyword, note: {type: text, index: false}}}
+            counts: {versions: staging, fields: {views: long, quality: double}}
+            moderation:
+              fields: {state: keyword}
+              hide_when: {state: [down]}
+              lookup: {url: 'http://127.0.0.1:1/{id}'}
+            embedding: {fields: {vector: {type: vector, dimensions: 2}}}
+          """);
+
+  private static final String ITEM =
+      """
+      {"id":"i%1$d","group":"catalog","version":1,"fields":{"title":"green \\"tea\\" -cup %1$d","kind":["hot"],"note":"x"}}
+      {"id":"i%1$d","group":"counts","patch":{"views":%1$d,"quality":0.5},"writer":"w","seq":%1$d}
+      {"id":"i%1$d","group":"moderation","version":1,"fields":{"state":"ok"}}
+      {"id":"i%1$d","group":"embedding","version":1,"fields":{"vector":[1,%1$d]}}
+      """;
+
+  @TempDir static Path folder;
+  private static Understudy real;
+  private static Backend backend;
+  private final BlockingQueue<Warmth> published = new LinkedBlockingQueue<>();
+
+  @BeforeAll
+  static void start() throws Exception {
+    real = Understudy.start(folder.resolve("real"), CONFIGURATION, null);
+    backend = real.gateway();
+    awaitServing(backend);
+    try (StageDoor door = new StageDoor(backend, null)) {
+      String items =
+          IntStream.rangeClosed(1, 90).mapToObj(ITEM::formatted).collect(Collectors.joining());
+      assertThat(outcomes(door.post("/v1/changes", items.getBytes(UTF_8)))).containsOnly("applied");
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    real.close();
+  }
+
+  @Test
+  void madeUpTrafficIsValidAndOfEveryKind() throws Exception {
+    Sample sample =
+        new Sample(
+            backend.configuration(),
+            backend.staging().scan(0, 0, null, 100).get().items().stream()
+                .map(Staging.Item::row)
+                .toList());
+    try (Understudy stage = Understudy.start(folder.resolve("stage"), CONFIGURATION, null);
+        StageDoor door = new StageDoor(stage.gateway(), null)) {
+      awaitServing(stage.gateway());
+      assertThat(stage.gateway().configuration().groups()).allMatch(g -> g.lookup() == null);
+      byte[] changes = new SampleChanges(sample, new Random(1)).next(3000);
+      assertThat(outcomes(door.post("/v1/changes", changes)))
+          .contains("applied", "superseded", "deleted")
+          .doesNotContain("invalid");
+      stage
+          .gateway()
+          .queries()
+          .await(stage.gateway().staging().fence().get(), Duration.ofSeconds(20))
+          .get();
+
+      SampleSearches searches = new SampleSearches(sample, new Random(1));
+      Set<String> keys = new TreeSet<>();
+      int withHits = 0;
+      for (int i = 0; i < 100; i++) {
+        JsonNode search = searches.next();
+        keys.addAll(search.propertyNames());
+        JsonNode page =
+            Json.readTree(door.post("/v1/search", Json.MAPPER.writeValueAsBytes(search)));
+        withHits += page.get("hits").isEmpty() ? 0 : 1;
+      }
+      assertThat(keys).containsExactly("boost", "fields", "filter", "q", "sort", "vector");
+      assertThat(withHits).isGreaterThan(50);
+    }
+  }
+
+  @Test
+  void largeNodeRehearsesBeforeItIsReadyAndLeavesNoTrace() throws Exception {
+    Fence before = backend.staging().fence().get();
+    Path files = folder.resolve("large");
+    try (Warming warming = new Warming(backend)) {
+      assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
+      warming.start(
+          new Warming.Plan(10, Duration.ofSeconds(3), files, null), () -> 0, published::add);
+
+      assertThat(next()).isEqualTo(Warmth.WARMING);
+      // The other gateways are ready.
+      assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
+      assertThat(warming.problems()).isNotEmpty();
+      assertThat(next()).isEqualTo(Warmth.READY);
+      warming.admit();
+    }
+    assertThat(files).doesNotExist();
+    assertThat(backend.staging().fence().get()).isEqualTo(before);
+  }
+
+  @Test
+  void smallNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
+    Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
+    try (Warming warming = new Warming(backend)) {
+      warming.start(
+          new Warming.Plan(1000, Duration.ofHours(1), files, null), () -> 90, published::add);
+      assertThat(next()).isEqualTo(Warmth.READY);
+      assertThat(files).doesNotExist();
+    }
+  }
+
+  private Warmth next() throws InterruptedException {
+    return published.poll(60, TimeUnit.SECONDS);
+  }
+
+  private static void awaitServing(Backend node) throws InterruptedException {
+    assertThat(Connecting.await(node)).isTrue();
+  }
+
+  private static Set<String> outcomes(byte[] reply) {
+    return new String(reply, UTF_8)
+        .lines()
+        .map(line -> Json.MAPPER.readTree(line).path("outcome").asString())
+        .collect(Collectors.toSet());
+  }
+}
