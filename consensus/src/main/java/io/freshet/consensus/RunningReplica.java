@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -37,6 +38,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   private final Runnable onChange;
   private final Consumer<StoreException> onFailedApply;
   private final RaftDriver raft;
+  private final CommittedEntries committed;
 
   /** The machine may be ahead of Raft, which starts again from the checkpoint. */
   private long machineIndex;
@@ -74,6 +76,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
         applyToMachine(entry.getIndex(), entry.getData());
       }
     }
+    this.committed = new CommittedEntries(services.loop(), this::applyNow);
     this.raft = new RaftDriver(services, stored, this);
   }
 
@@ -91,6 +94,16 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   @Override
   public void apply(long index, ByteString entry) {
+    // Raft answers an open request right after this call, also on a leader that was deposed.
+    if (openRequests > 0 || raft.isServing()) {
+      verify(committed.isEmpty(), "a leader has entries left to apply");
+      applyNow(index, entry);
+    } else if (index > machineIndex) {
+      committed.add(index, entry, machine.readAhead(entry));
+    }
+  }
+
+  private void applyNow(long index, ByteString entry) {
     try {
       applyToMachine(index, entry);
     } catch (StoreException e) {
@@ -120,11 +133,14 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   @Override
   public boolean isFull() {
-    return machine.isFull();
+    return machine.isFull() || committed.bytes() > services.limits().pendingBytes();
   }
 
   @Override
   public void changed() {
+    if (raft.isServing()) {
+      committed.applyAll();
+    }
     onChange.run();
   }
 
@@ -226,7 +242,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   /** Completes with a manifest that the store reflects, though not yet durably. */
   CompletableFuture<Checkpoint> writeBack() {
     Checkpoint checkpoint = raft.checkpoint();
-    return machine.writeBack().thenApply(_ -> checkpoint);
+    return committed.whenApplied().thenCompose(_ -> machine.writeBack()).thenApply(_ -> checkpoint);
   }
 
   /** Syncs the store, and so frees the log of the entries applied so far. It never fails. */
@@ -255,6 +271,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   void halt() {
     halted = true;
     raft.stop();
+    committed.drop();
     services.loop().execute(() -> failRequests(Long.MAX_VALUE, "was stopped on this node"));
   }
 

@@ -26,6 +26,14 @@ public interface StateMachine<R> {
   R apply(long index, ByteString entry);
 
   /**
+   * Reads on workers what applying an entry will need. A follower applies it only once this has
+   * completed on the loop. A leader applies at once, so whoever proposes should read first.
+   */
+  default CompletableFuture<?> readAhead(ByteString entry) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /**
    * Whether it holds as much as it can that its store has yet to take. Its replica then takes no
    * entries, and gives up leading. That must end without another entry, once the store keeps up.
    */

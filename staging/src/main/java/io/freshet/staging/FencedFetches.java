@@ -80,6 +80,6 @@ final class FencedFetches {
             request.getFrom(),
             Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
             RowFetcher.Extent.CHANGED_VALUES)
-        : completedFuture(fetcher.noticedAfter(shard, request.getAfter(), limit));
+        : fetcher.fetch(shard, request.getAfter(), limit);
   }
 }

@@ -109,9 +109,7 @@ public final class StagingService {
     serveRead(
         StagingMethods.SCAN,
         (leader, request) -> LeaderReads.scan(fetcher, leader.shard(), request));
-    serveRead(
-        StagingMethods.DEBTS,
-        (leader, request) -> completedFuture(LeaderReads.debts(leader, request)));
+    serveRead(StagingMethods.DEBTS, LeaderReads::debts);
     serveRead(
         StagingMethods.NOTICES,
         (leader, request) -> completedFuture(LeaderReads.notices(leader.shard(), request)));
@@ -255,7 +253,7 @@ public final class StagingService {
       return completedFuture(
           WriteReply.newBuilder().setRedirect(redirect(request.getShard())).build());
     }
-    return room.write(leader, request);
+    return leader.afterReading(request, () -> room.write(leader, request));
   }
 
   private CompletableFuture<ReadReply> read(

@@ -70,7 +70,7 @@ final class Admission {
 
   CompletableFuture<WriteReply> offer(WriteRequest request, long nowNanos) {
     Batch batch = request.getBatch();
-    boolean allUrgent = request.getUrgent() == batch.getCount();
+    boolean allUrgent = isAllUrgent(request);
     Lane lane =
         batch.getBulk()
             ? (batch.hasLinks() ? fanOut : bulk)
@@ -177,7 +177,11 @@ final class Admission {
     return to.getLast().bytes();
   }
 
-  private static WriteReply throttled(String why) {
+  static boolean isAllUrgent(WriteRequest request) {
+    return request.getUrgent() == request.getBatch().getCount();
+  }
+
+  static WriteReply throttled(String why) {
     return WriteReply.newBuilder().setThrottled(why).build();
   }
 }

@@ -1,6 +1,7 @@
 package io.freshet.staging.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemId;
@@ -9,11 +10,13 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.client.ReadReplies;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.ChangeLog;
+import io.freshet.staging.shard.Need;
 import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,13 +31,17 @@ public final class LeaderReads {
 
   /** The rows asked for, or as many of the first as fit in a reply. */
   public static CompletableFuture<ReadReply> rows(ShardLeader leader, ReadRequest request) {
+    List<ItemId> ids =
+        request.getIdsList().stream().map(id -> ItemId.fromUtf8(id.toByteArray())).toList();
     return leader
-        .readBarrier()
+        .shard()
+        .readAhead(ids.stream().map(Need::wholeRow).toList())
+        .thenCompose(_ -> leader.readBarrier())
         .thenApply(_ -> {
           ByteWriter out = new ByteWriter(1024);
           int bytes = Math.min(request.getLimit(), MAX_REPLY_BYTES);
-          for (int i = 0; i < request.getIdsCount() && out.size() < bytes; i++) {
-            ItemId id = ItemId.fromUtf8(request.getIds(i).toByteArray());
+          for (int i = 0; i < ids.size() && out.size() < bytes; i++) {
+            ItemId id = ids.get(i);
             out.sized(id.utf8()).sized(leader.shard().wholeRow(id).bytes());
           }
           return reply(leader.shard()).setPayload(out.toByteString()).build();
@@ -91,10 +98,16 @@ public final class LeaderReads {
   }
 
   /** The items of a linked group wait for their parents, so its source owes only those. */
-  public static ReadReply debts(ShardLeader leader, ReadRequest request) {
+  public static CompletableFuture<ReadReply> debts(ShardLeader leader, ReadRequest request) {
     Shard shard = leader.shard();
     if (shard.linkedGroups().stream().noneMatch(group -> group.id() == request.getGroup())) {
-      return debts(shard, request);
+      int input = inputOf(shard, request.getGroup());
+      List<ItemId> owing = owing(shard, request);
+      CompletableFuture<Void> read =
+          shard.readAhead(
+              owing.stream().map(id -> input < 0 ? Need.row(id) : Need.value(id, input)).toList());
+      boolean isCurrent = read.isDone();
+      return read.thenApply(_ -> debts(shard, request, isCurrent ? owing : owing(shard, request)));
     }
     NavigableMap<ItemId, Version> due = leader.links().owedParents().due(request.getGroup());
     ItemId after = ReadReplies.optionalId(request.getId());
@@ -106,27 +119,34 @@ public final class LeaderReads {
               debt.getValue().writeTo(out.sized(debt.getKey().utf8()));
               out.varint(0);
             });
-    return reply(shard).setPayload(out.toByteString()).build();
+    return completedFuture(reply(shard).setPayload(out.toByteString()).build());
   }
 
-  static ReadReply debts(Shard shard, ReadRequest request) {
-    int input =
-        shard.groups().stream()
-            .filter(group -> group.id() == request.getGroup())
-            .map(GroupSpec::derive)
-            .filter(Objects::nonNull)
-            .mapToInt(GroupSpec.Derivation::inputGroup)
-            .findAny()
-            .orElse(-1);
+  /** The group that one is derived from; -1 if it is not derived. */
+  private static int inputOf(Shard shard, int derived) {
+    return shard.groups().stream()
+        .filter(group -> group.id() == derived)
+        .map(GroupSpec::derive)
+        .filter(Objects::nonNull)
+        .mapToInt(GroupSpec.Derivation::inputGroup)
+        .findAny()
+        .orElse(-1);
+  }
+
+  private static List<ItemId> owing(Shard shard, ReadRequest request) {
+    return shard
+        .debts()
+        .owing(
+            request.getGroup(),
+            request.getBulk(),
+            ReadReplies.optionalId(request.getId()),
+            request.getLimit());
+  }
+
+  private static ReadReply debts(Shard shard, ReadRequest request, List<ItemId> owing) {
+    int input = inputOf(shard, request.getGroup());
     ByteWriter out = new ByteWriter(256);
-    for (ItemId id :
-        shard
-            .debts()
-            .owing(
-                request.getGroup(),
-                request.getBulk(),
-                ReadReplies.optionalId(request.getId()),
-                request.getLimit())) {
+    for (ItemId id : owing) {
       if (!shard.splits().owns(id)) {
         break;
       }

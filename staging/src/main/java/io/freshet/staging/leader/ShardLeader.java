@@ -1,5 +1,7 @@
 package io.freshet.staging.leader;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.NotLeaderException;
 import io.freshet.consensus.Replica;
@@ -34,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,7 @@ public final class ShardLeader {
   private final int number;
   private final Replica<Shard, List<ByteString>> replica;
   private final Shard shard;
+  private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
   private final LargeBacklog largeBacklog = new LargeBacklog();
@@ -76,7 +80,9 @@ public final class ShardLeader {
     this.number = number;
     this.replica = replica;
     this.shard = shard;
-    this.admission = new Admission(Math.max(1 << 16, env.bytesFor(HeapShare.ADMISSION_LANE)));
+    long laneBytes = Math.max(1 << 16, env.bytesFor(HeapShare.ADMISSION_LANE));
+    this.unread = new UnreadWrites(shard, laneBytes);
+    this.admission = new Admission(laneBytes);
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
@@ -94,6 +100,13 @@ public final class ShardLeader {
 
   public boolean leads(Replica<Shard, List<ByteString>> current) {
     return replica.equals(current) && replica.isLeader() && shard.equals(replica.machine());
+  }
+
+  /** Goes on with a write once its rows are in memory. */
+  public CompletableFuture<WriteReply> afterReading(
+      WriteRequest request, Supplier<CompletableFuture<WriteReply>> next) {
+    return unread.afterReading(
+        request, () -> resigned || !leads(replica) ? completedFuture(redirect()) : next.get());
   }
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {

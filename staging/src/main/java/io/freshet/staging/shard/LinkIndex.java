@@ -8,6 +8,7 @@ import io.freshet.model.RowKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,19 @@ public final class LinkIndex {
   }
 
   List<ItemId> items(ItemId parent, @Nullable ItemId after, int limit) {
+    return items(parent, after, (from, to) -> keys.keys(from, to, limit));
+  }
+
+  /** The same, of the store alone. Any thread may call. */
+  List<ItemId> storedItems(ItemId parent, @Nullable ItemId after, int limit) {
+    return items(parent, after, (from, to) -> keys.storedKeys(from, to, limit));
+  }
+
+  private static List<ItemId> items(
+      ItemId parent, @Nullable ItemId after, BiFunction<byte[], byte[], List<byte[]>> range) {
     byte[] prefix = prefix(parent);
     byte[] from = after == null ? prefix : RowKeys.withId(prefix, after, 1);
-    return keys.keys(from, past(prefix), limit).stream()
+    return range.apply(from, past(prefix)).stream()
         .map(key -> RowKeys.idAfter(prefix.length, key))
         .toList();
   }

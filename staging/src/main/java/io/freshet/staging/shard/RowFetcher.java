@@ -1,6 +1,7 @@
 package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteWriter;
@@ -17,9 +18,13 @@ import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.ShardState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that changed after a sequence, as one fenced snapshot. */
 public final class RowFetcher {
@@ -50,11 +55,23 @@ public final class RowFetcher {
 
   /** Follows the notices. It runs in one task of the loop, so every row is as of one sequence. */
   public FetchReply noticedAfter(Shard shard, long after) {
-    return noticedAfter(shard, after, Integer.MAX_VALUE);
+    return noticedAfter(shard, after, Integer.MAX_VALUE, null);
   }
 
-  /** The same, through at most this many sequences. */
-  public FetchReply noticedAfter(Shard shard, long after, int limit) {
+  /** The same, through at most this many sequences, once what it lacks has been read ahead. */
+  public CompletableFuture<FetchReply> fetch(Shard shard, long after, int limit) {
+    List<Need> lacking = new ArrayList<>();
+    FetchReply reply = noticedAfter(shard, after, limit, lacking);
+    return lacking.isEmpty()
+        ? completedFuture(reply)
+        : shard.readAhead(lacking).thenApply(_ -> noticedAfter(shard, after, limit, null));
+  }
+
+  /**
+   * @param lacking if given, it takes what would have to be read, and the reply is then of no use
+   */
+  private FetchReply noticedAfter(
+      Shard shard, long after, int limit, @Nullable List<Need> lacking) {
     FetchReply.Builder reply =
         FetchReply.newBuilder()
             .setAsOf(shard.sequence())
@@ -72,9 +89,23 @@ public final class RowFetcher {
       // An item goes once, with the first of its changes.
       ItemId id = change.previous() <= after ? change.id() : null;
       if (id != null && !Parents.isParent(id)) {
-        Rows.Held held = shard.rows.get(id);
-        storeReads += held.isCached() ? 0 : 1;
-        write(out, id, held.row, after, sentWhole, held);
+        Row row = shard.rows.cached(id);
+        storeReads += row == null ? 1 : 0;
+        if (row != null && !lacksAny(shard, row, sentWhole)) {
+          write(
+              out,
+              id,
+              row,
+              after,
+              sentWhole,
+              group -> requireNonNull(shard.rows.valueAtHand(row.cell(group))));
+        } else if (lacking != null) {
+          lacking.add(Need.row(id));
+          Arrays.stream(sentWhole).forEach(group -> lacking.add(Need.value(id, group)));
+        } else {
+          Rows.Held held = shard.rows.get(id);
+          write(out, id, held.row, after, sentWhole, held);
+        }
       }
     }
     return reply.setThrough(through).setRows(out.toByteString()).build();
@@ -128,6 +159,16 @@ public final class RowFetcher {
     Page page = new Page(after, extent, groupsSentWhole(shard), limit);
     return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from))
         .thenApply(read -> read.setConfiguration(shard.configurationVersion()).build());
+  }
+
+  private static boolean lacksAny(Shard shard, Row row, int[] groups) {
+    for (int group : groups) {
+      Cell cell = row.cell(group);
+      if (cell.isLeftOut() && shard.rows.valueAtHand(cell) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int[] groupsSentWhole(Shard shard) {

@@ -3,16 +3,17 @@ package io.freshet.staging.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
-import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
 import io.freshet.runtime.KeyValueStore;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,27 +44,26 @@ public final class Rows {
     /** A group's large value. */
     @Override
     public Fields apply(int group) {
-      long changedAt = row.cell(group).changedAt();
-      return changedAt > log.tail()
-          ? log.entry(changedAt).largeValue(group)
+      Cell cell = row.cell(group);
+      Fields value = valueAtHand(cell);
+      return value != null
+          ? value
           : Fields.wrap(
               requireNonNull(
-                  store.get(RowKeys.largeValue(id, group)),
+                  readOnLoop(RowKeys.largeValue(id, group)),
                   "a row names a value that is not stored"));
     }
 
     Row whole() {
       return row.withValuesAfter(-1, this);
     }
-
-    boolean isCached() {
-      return place != RowCache.ABSENT;
-    }
   }
 
   private final KeyValueStore store;
   private final ChangeLog log;
   private final RowCache cache;
+  private final LargeValues values = new LargeValues();
+  private final Counter readsOnLoop;
 
   // What has changed since the last write-back took its rows.
   private long takenThrough;
@@ -75,7 +75,8 @@ public final class Rows {
   private @Nullable OutgoingRows outgoing;
   private long outgoingRowBytes;
 
-  Rows(KeyValueStore store, ChangeLog log, RowCache cache) {
+  Rows(KeyValueStore store, ChangeLog log, RowCache cache, Counter readsOnLoop) {
+    this.readsOnLoop = readsOnLoop;
     this.store = store;
     this.log = log;
     this.cache = cache;
@@ -88,14 +89,71 @@ public final class Rows {
     if (place != RowCache.ABSENT) {
       return new Held(id, cache.row(place), place);
     }
-    byte[] stored = store.get(RowKeys.row(id));
+    byte[] stored = readOnLoop(RowKeys.row(id));
     return new Held(id, stored == null ? Row.EMPTY : Row.wrap(stored), place);
   }
 
-  /** Readies the processor's cache for changes that are about to be applied. */
-  void warm(List<Change> changes) {
-    int[] hashes = new int[changes.size()];
-    Arrays.setAll(hashes, i -> changes.get(i).id().hash());
+  private byte @Nullable [] readOnLoop(byte[] key) {
+    readsOnLoop.increment();
+    return store.get(key);
+  }
+
+  /** The item's row, if that takes no read. */
+  @Nullable Row cached(ItemId id) {
+    int place = cache.find(id);
+    return place == RowCache.ABSENT ? null : cache.row(place);
+  }
+
+  /** A cell's large value, if that takes no read. */
+  @Nullable Fields valueAtHand(Cell cell) {
+    return cell.changedAt() > log.tail()
+        ? log.entry(cell.changedAt()).largeValue(cell.group())
+        : values.get(cell);
+  }
+
+  /** Whether any of it would have to be read. */
+  boolean lacks(Need need) {
+    int place = cache.find(need.id());
+    if (place == RowCache.ABSENT || need.isRowAlone() || log.tail() == 0) {
+      return place == RowCache.ABSENT;
+    }
+    for (Cell cell : need.leftOutOf(cache.row(place))) {
+      if (cell.changedAt() <= log.tail() && values.get(cell) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long head() {
+    return log.head();
+  }
+
+  /**
+   * Takes a row that was not cached at a sequence, and has since been read from the store. If it
+   * has changed meanwhile it is cached, unless the store has taken a later sequence.
+   */
+  void keepStored(ItemId id, Row row, long uncachedAt) {
+    if (storedThrough <= uncachedAt && cache.find(id) == RowCache.ABSENT) {
+      cache.put(RowCache.ABSENT, id, row);
+    }
+  }
+
+  /** Takes what the store held for a cell. For one that is still in the log, it may be older. */
+  void keepStored(Cell cell, Fields value, long storedThroughWhenAsked) {
+    if (cell.changedAt() <= storedThroughWhenAsked) {
+      values.put(cell, value);
+    }
+  }
+
+  long storedThrough() {
+    return storedThrough;
+  }
+
+  /** Readies the processor's cache for rows that are about to be used. */
+  <T> void warm(List<T> uses, Function<T, ItemId> id) {
+    int[] hashes = new int[uses.size()];
+    Arrays.setAll(hashes, i -> id.apply(uses.get(i)).hash());
     cache.warm(hashes);
   }
 
@@ -159,5 +217,11 @@ public final class Rows {
   void shrinkTo(long budgetBytes) {
     log.shrinkTo(budgetBytes / 4, storedThrough);
     cache.shrink(budgetBytes * 3 / 4, storedThrough, changedRowBytes + outgoingRowBytes);
+    values.shrinkTo(valuesShareOf(budgetBytes));
+  }
+
+  /** Values that were read ahead are held only briefly, on top of the budget. */
+  static long valuesShareOf(long budgetBytes) {
+    return budgetBytes / 16;
   }
 }

@@ -19,6 +19,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.Parents;
@@ -56,6 +57,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private final Environment env;
   private final WriteBack writeBack;
+  private final ReadAhead reader;
+
+  /** Bulk rows are read before they are paced, so live writes must not queue behind them. */
+  private final ReadAhead bulkReader;
+
   private final LogHash logHash;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
@@ -89,7 +95,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes());
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
-    this.rows = new Rows(store, changes, cache);
+    this.rows = new Rows(store, changes, cache, env.meters().counter("freshet.staging.loop.reads"));
+    this.reader = new ReadAhead(env, store, rows, this.cacheBytes);
+    this.bulkReader = new ReadAhead(env, store, rows, this.cacheBytes);
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys);
     this.links = new LinkIndex(sideKeys);
@@ -187,6 +195,27 @@ public final class Shard implements StateMachine<List<ByteString>> {
     return rows.changedBytes() + letters.changedBytes();
   }
 
+  @Override
+  public CompletableFuture<?> readAhead(ByteString entry) {
+    return new BatchNeeds(this, reader).read(ShardFormat.entryOf(entry).getBatchesList());
+  }
+
+  /** Reads what a batch needs, before it is proposed. */
+  public CompletableFuture<?> readAhead(Batch batch) {
+    return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader).read(List.of(batch));
+  }
+
+  /** Reads what an answer needs. It fails if the replica has closed meanwhile. */
+  public CompletableFuture<Void> readAhead(List<Need> needs) {
+    return reader
+        .read(needs)
+        .thenRun(() -> {
+          if (closed) {
+            throw new UnavailableException("the replica is closed");
+          }
+        });
+  }
+
   /** Gives each batch's decisions, encoded. */
   @Override
   public List<ByteString> apply(long index, ByteString encoded) {
@@ -215,7 +244,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         while (in.hasMore() && next.size() < Rows.WARMED_AT_ONCE) {
           next.add(ChangeCodec.read(in));
         }
-        rows.warm(next);
+        rows.warm(next, Change::id);
         for (Change change : next) {
           ChangeCodec.write(out, conflicts.bounded(apply(change, batch.getBulk(), edition, now)));
         }

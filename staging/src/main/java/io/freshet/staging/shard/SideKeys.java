@@ -78,6 +78,13 @@ final class SideKeys {
     return found.stream().limit(limit).toList();
   }
 
+  /** The same, of the store alone. Any thread may call. */
+  List<byte[]> storedKeys(byte[] from, byte[] to, int limit) {
+    List<byte[]> found = new ArrayList<>();
+    store.scan(from, to, (key, _) -> found.add(key) && found.size() < limit);
+    return found;
+  }
+
   List<KeyValueStore.Write> takeChanged() {
     outgoing = changed;
     changed = sortedMap();

@@ -105,6 +105,8 @@ class ShardTest {
       Row before = model.getOrDefault(id, Row.EMPTY);
       Change change = randomChange(random, id, before, step);
       boolean bulk = random.nextInt(4) == 0;
+      // These reads end at any time, with changes, write-backs and evictions in between.
+      shard.readAhead(List.of(Need.wholeRow(ItemId.of("item-" + (step / 100 + step % 40)))));
       WriteRules.Decision expected =
           new WriteRules(
                   CONFIGURATION,
@@ -141,6 +143,18 @@ class ShardTest {
             model.values().stream()
                 .mapToInt(row -> (int) row.cells().stream().filter(Cell::carriesLargeValue).count())
                 .sum());
+  }
+
+  @Test
+  void aRowThatWasReadAheadIsNotKeptIfItMayHaveChangedAndBeenForgottenSince() {
+    apply(put(CATALOG, 1, "old"), false);
+    Row old = shard.wholeRow(A);
+    long askedAt = shard.sequence();
+    apply(put(CATALOG, 2, "new"), false);
+    reopen();
+
+    shard.rows.keepStored(A, old, askedAt);
+    assertThat(shard.wholeRow(A).cell(CATALOG).version()).isEqualTo(Version.of(2));
   }
 
   @Test

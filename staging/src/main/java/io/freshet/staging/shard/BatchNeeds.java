@@ -1,0 +1,98 @@
+package io.freshet.staging.shard;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.ByteReader;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.MovedRows;
+import io.freshet.staging.wire.Spread;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Works out what applying some batches will read, and has it read ahead. */
+final class BatchNeeds {
+  private final Shard shard;
+  private final ReadAhead reader;
+  private final List<Need> needs = new ArrayList<>();
+  private final List<CompletableFuture<?>> reads = new ArrayList<>();
+
+  /** The groups whose old value every change is compared with. */
+  private final BitSet inputs = new BitSet();
+
+  BatchNeeds(Shard shard, ReadAhead reader) {
+    this.shard = shard;
+    this.reader = reader;
+    for (GroupSpec group : shard.groups()) {
+      if (group.derive() != null) {
+        inputs.set(group.derive().inputGroup());
+      }
+      if (group.link() != null) {
+        inputs.set(group.link().group());
+      }
+    }
+  }
+
+  CompletableFuture<?> read(List<Batch> batches) {
+    batches.forEach(this::add);
+    reads.add(reader.read(needs));
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
+  }
+
+  private void add(Batch batch) {
+    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
+      needs.add(needOf(ChangeCodec.read(in)));
+    }
+    batch
+        .getLinks()
+        .getInheritancesList()
+        .forEach(answer -> needs.add(Need.row(id(answer.getItem()))));
+    batch.getLinks().getSpreadsList().forEach(this::add);
+    batch.getSplit().getDrop().getIdsList().forEach(id -> needs.add(Need.row(id(id))));
+    for (MovedRows moved : batch.getSplit().getFill().getRowsList()) {
+      for (ByteReader in = new ByteReader(moved.getRows()); in.hasMore(); in.skip(in.varint32())) {
+        needs.add(Need.row(ItemId.fromUtf8(in.sized())));
+      }
+    }
+  }
+
+  private Need needOf(Change change) {
+    return switch (change) {
+      // Only a resend is compared with the stored value.
+      case Change.Put put when !inputs.get(put.group()) ->
+          new Need(put.id(), put.group(), put.version());
+      case Change.Rederive _ -> Need.wholeRow(change.id());
+      case Change _ when change.deletes() && !shard.linkedGroups().isEmpty() ->
+          Need.wholeRow(change.id());
+      default -> Need.value(change.id(), change.group());
+    };
+  }
+
+  /** Its items are not named, so the index of links is read first. */
+  private void add(Spread spread) {
+    GroupSpec group =
+        shard.groups().stream()
+            .filter(g -> g.id() == spread.getValue().getGroup())
+            .findAny()
+            .orElse(null);
+    if (group == null || group.link() == null) {
+      return;
+    }
+    int linking = group.link().group();
+    ItemId after = spread.getAfter().isEmpty() ? null : id(spread.getAfter());
+    reads.add(
+        reader
+            .onWorker(
+                () -> shard.links.storedItems(id(spread.getParent()), after, spread.getLimit()))
+            .thenCompose(items ->
+                reader.read(items.stream().map(item -> Need.value(item, linking)).toList())));
+  }
+
+  private static ItemId id(ByteString utf8) {
+    return ItemId.fromUtf8(utf8.toByteArray());
+  }
+}

@@ -1,0 +1,71 @@
+package io.freshet.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.staging.shard.RowFetcher;
+import io.freshet.staging.shard.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadAheadTest {
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text, state: keyword}, hide_when: {state: [draft]}}
+        notes: {versions: staging, fields: {note: text, views: long}}
+      """;
+  private static final int ITEMS = 12_000;
+  private static final String LARGE = "x".repeat(200);
+
+  @Test
+  void noNodeReadsOnItsLoopThoughMostRowsAreNotInMemory() {
+    StagingCluster cluster = new StagingCluster(1, YAML, 4 << 20);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    long seq = 0;
+    for (int first = 0; first < ITEMS; first += 100) {
+      cluster.write(IntStream.range(first, first + 100).mapToObj(i -> title(item(i))).toList());
+    }
+    RowFetcher fetcher = new RowFetcher(cluster.node(0).environment());
+    Random random = new Random(1);
+    for (int step = 0; step < 1500; step++) {
+      ItemId id = item(random.nextInt(ITEMS / 4));
+      Shard shard = cluster.machine(cluster.map().shardOf(id));
+      long after = shard.sequence();
+      cluster.write(
+          List.of(
+              title(item(random.nextInt(ITEMS))),
+              new Change.Patch(id, 1, Fields.of(LARGE, seq), Fixtures.once(++seq))));
+      cluster.world.await(fetcher.fetch(shard, after, Integer.MAX_VALUE));
+      assertThat(cluster.world.await(cluster.staging().read(id)).cell(0).fields())
+          .isEqualTo(Fields.of(LARGE));
+    }
+
+    for (int node = 0; node < 3; node++) {
+      assertThat(
+              cluster
+                  .node(node)
+                  .environment()
+                  .meters()
+                  .get("freshet.staging.loop.reads")
+                  .counter()
+                  .count())
+          .isZero();
+    }
+  }
+
+  private static ItemId item(int number) {
+    return ItemId.of("item-" + number);
+  }
+
+  private static Change title(ItemId id) {
+    return new Change.Put(id, 0, Version.of(1), Fields.of(LARGE));
+  }
+}
