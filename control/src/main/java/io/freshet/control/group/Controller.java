@@ -130,10 +130,12 @@ final class Controller {
     }
     for (Member member : delta.getMembersList()) {
       LOG.info(
-          "node {} is {}{}",
+          "node {} is {}{}, at speed {}{}",
           member.getAddress(),
           member.getAlive() ? "alive" : "not alive",
-          member.getDraining() ? ", and draining" : "");
+          member.getDraining() ? " and draining" : "",
+          member.getSpeed(),
+          member.getSlow() ? " (slow)" : "");
     }
   }
 

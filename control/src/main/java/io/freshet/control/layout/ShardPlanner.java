@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardPlanner {
   private static final int SEPARATE_ASSEMBLERS = 2;
 
+  /** How much faster a machine must be to take a leadership for its speed alone. */
+  private static final double WORTH_A_TRANSFER = 1.5;
+
   private final Layout layout;
   private final Observations seen;
   private final List<Shard> shards;
@@ -167,10 +170,17 @@ final class ShardPlanner {
     List<String> wanted = new ArrayList<>(copies.getWantedList());
     if (shards.isEmpty() || (Layout.isSettled(copies) && seen.steady().containsAll(wanted))) {
       String leader = Collections.min(wanted, Comparator.comparingDouble(this::burdenOfLeading));
-      Collections.swap(wanted, 0, wanted.indexOf(leader));
+      if (shards.isEmpty() || isWorthATransfer(wanted.getFirst(), leader)) {
+        Collections.swap(wanted, 0, wanted.indexOf(leader));
+      }
     }
     leads.merge(wanted.getFirst(), 1, Integer::sum);
     return copies.toBuilder().clearWanted().addAllWanted(wanted).build();
+  }
+
+  private boolean isWorthATransfer(String from, String to) {
+    return leads.getOrDefault(to, 0) < leads.getOrDefault(from, 0)
+        || burdenOfLeading(to) * WORTH_A_TRANSFER < burdenOfLeading(from);
   }
 
   private double burdenOfLeading(String node) {

@@ -1,37 +1,37 @@
 package io.freshet.runtime.system;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.Random;
 import java.util.zip.Deflater;
 
 /**
- * Measures how fast one core of this machine works, by timing a fixed task now and then.
+ * Measures how fast one core of this machine works: the best time for a fixed task, less the share
+ * that the machine's host takes away.
  *
- * <p>The task is native code, so it is as fast before the JIT has run as after. It is timed by the
- * thread's CPU clock, so waiting behind the node's own work does not count.
+ * <p>The task is native code, so it is as fast before the JIT has run as after. Only its best time
+ * counts, because a node's own load slows the other thread of the same core. If that counted, work
+ * would chase the idle machines round the fleet.
  */
 final class Speedometer {
-  private static final int TASK_BYTES = 32 << 10;
-  private static final int SAMPLES = 32;
+  static final Duration PERIOD = Duration.ofSeconds(15);
 
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private static final int TASK_BYTES = 32 << 10;
+  private static final int FIRST_TASKS = 100;
+  private static final int TASKS_A_PERIOD = 5;
+
   private final byte[] text = new byte[TASK_BYTES];
   private final byte[] packed = new byte[TASK_BYTES];
-  private final long[] nanos = new long[SAMPLES];
-  private int next;
+  private final StolenTime stolen = new StolenTime();
+  private long bestNanos = Long.MAX_VALUE;
   private volatile int speed;
 
-  /** Takes a full set of samples, in some tens of milliseconds. */
+  /** Measures for some tens of milliseconds. */
   Speedometer() {
     Random letters = new Random(0);
     for (int i = 0; i < text.length; i++) {
       text[i] = (byte) ('a' + letters.nextInt(16));
     }
-    for (int i = 0; i < SAMPLES; i++) {
-      sample();
-    }
+    sample(FIRST_TASKS);
   }
 
   /** Tasks a second. */
@@ -39,18 +39,26 @@ final class Speedometer {
     return speed;
   }
 
-  /** Replaces the oldest sample. One thread at a time may call. */
+  /** One thread calls it, once a {@link #PERIOD}. */
   void sample() {
+    sample(TASKS_A_PERIOD);
+  }
+
+  private void sample(int tasks) {
+    for (int i = 0; i < tasks; i++) {
+      bestNanos = Math.min(bestNanos, timeTask());
+    }
+    stolen.sample();
+    speed = (int) Math.max(1, stolen.shareGiven() * 1e9 / bestNanos);
+  }
+
+  private long timeTask() {
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
       deflater.setInput(text);
       deflater.finish();
-      long began = threads.getCurrentThreadCpuTime();
+      long began = System.nanoTime();
       deflater.deflate(packed);
-      nanos[next] = threads.getCurrentThreadCpuTime() - began;
+      return System.nanoTime() - began;
     }
-    next = (next + 1) % SAMPLES;
-    // A good sample stands for all, since a node's own load slows the other thread of its core.
-    long good = Arrays.stream(nanos).sorted().toArray()[SAMPLES / 4];
-    speed = good <= 0 ? 0 : Math.clamp(1_000_000_000 / good, 1, Integer.MAX_VALUE);
   }
 }

@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 final class ThreadWorkers implements Workers, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadWorkers.class);
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(20);
-  private static final Duration SPEED_SAMPLE_PERIOD = Duration.ofSeconds(2);
 
   private final Loop loop;
   private final Speedometer speedometer = new Speedometer();
@@ -27,8 +26,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   ThreadWorkers(Loop loop) {
     this.loop = loop;
     Executor sampler = serial("speedometer");
-    loop.execute(
-        () -> loop.repeat(SPEED_SAMPLE_PERIOD, () -> sampler.execute(speedometer::sample)));
+    loop.execute(() -> loop.repeat(Speedometer.PERIOD, () -> sampler.execute(speedometer::sample)));
   }
 
   @Override

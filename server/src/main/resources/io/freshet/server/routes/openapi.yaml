@@ -1054,6 +1054,8 @@ components:
               zone: {type: string}
               alive: {type: boolean}
               draining: {type: boolean}
+              speed: {type: integer, description: "How fast one of its cores is, to compare with other nodes."}
+              slow: {type: boolean, description: "It is much slower than most nodes, and is given less."}
         shards:
           type: array
           items:

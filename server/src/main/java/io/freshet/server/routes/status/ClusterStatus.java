@@ -53,7 +53,14 @@ record ClusterStatus(
   record Control(@Nullable String leader, int stagingCopies, int searchCopies, int moving) {}
 
   record Node(
-      String id, String url, List<String> roles, String zone, boolean alive, boolean draining) {}
+      String id,
+      String url,
+      List<String> roles,
+      String zone,
+      boolean alive,
+      boolean draining,
+      int speed,
+      boolean slow) {}
 
   /** The leader and the numbers are absent for a shard that did not answer. */
   record Shard(
@@ -164,7 +171,14 @@ record ClusterStatus(
     List<String> roles =
         info.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
     return new Node(
-        info.id().address(), info.url(), roles, info.zone(), info.alive(), info.draining());
+        info.id().address(),
+        info.url(),
+        roles,
+        info.zone(),
+        info.alive(),
+        info.draining(),
+        info.speed(),
+        info.slow());
   }
 
   private static Shard shard(Placement placement, Staging.@Nullable ShardStatus status) {
