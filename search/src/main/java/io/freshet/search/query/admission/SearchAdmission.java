@@ -55,7 +55,7 @@ public final class SearchAdmission {
      */
     public void answered(long waitedNanos) {
       synchronized (SearchAdmission.this) {
-        limit.answered(waitedNanos, limitAtStart, !line.isEmpty());
+        limit.answered(waitedNanos, limitAtStart, !line.isEmpty(), loop.nanoTime());
       }
     }
 

@@ -9,10 +9,11 @@ import java.time.Duration;
  */
 final class SearchLimit {
   /** Long enough to keep the nodes busy, and short beside a viewer's patience. */
-  private static final long TARGET_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long TARGET_NANOS = Duration.ofMillis(40).toNanos();
 
-  /** Fewer long waits in a row are a pause of one node, and no queue. */
+  // Fewer long waits in a row, or within a shorter time, are a pause of one node and no queue.
   private static final int LONG_WAITS_OF_A_QUEUE = 3;
+  private static final long TIME_OF_A_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final double FIRST = 32;
   private static final double LEAST = 0.125;
@@ -20,6 +21,8 @@ final class SearchLimit {
 
   private double limit = FIRST;
   private int longWaits;
+  private long firstLongWaitNanos;
+  private long lastLongWaitNanos;
 
   /** Below 1, the share of the time in which one search may be open. */
   double value() {
@@ -28,7 +31,8 @@ final class SearchLimit {
 
   /** Whether the nodes seem to have a queue. */
   boolean isQueueing() {
-    return longWaits >= LONG_WAITS_OF_A_QUEUE;
+    return longWaits >= LONG_WAITS_OF_A_QUEUE
+        && lastLongWaitNanos - firstLongWaitNanos >= TIME_OF_A_QUEUE_NANOS;
   }
 
   /**
@@ -36,16 +40,19 @@ final class SearchLimit {
    *     that met one queue cut only once.
    * @param wanted whether other searches are waiting for the limit
    */
-  void answered(long waitedNanos, double limitThen, boolean wanted) {
+  void answered(long waitedNanos, double limitThen, boolean wanted, long nowNanos) {
     double round = Math.max(1, limit);
     if (waitedNanos > TARGET_NANOS) {
-      longWaits++;
+      if (longWaits++ == 0) {
+        firstLongWaitNanos = nowNanos;
+      }
+      lastLongWaitNanos = nowNanos;
       if (isQueueing()) {
         limit = Math.min(limit, limitThen * Math.sqrt((double) TARGET_NANOS / waitedNanos));
       }
     } else {
       longWaits = 0;
-      if (waitedNanos < TARGET_NANOS / 4 && (wanted || limit < FIRST)) {
+      if (waitedNanos < TARGET_NANOS / 2 && (wanted || limit < FIRST)) {
         limit += wanted ? Math.min(1, limit) / 2 : 0.25 / round;
       } else if (wanted) {
         limit += Math.min(1, limit) / 4 / round;

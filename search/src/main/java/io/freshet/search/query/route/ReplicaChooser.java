@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which node answers for which shard, and when a call is worth hedging. */
 public final class ReplicaChooser {
-  /** A local call costs no encoding and no network, so it is kept until it is this much slower. */
+  /**
+   * A local call costs no encoding and no network, so it is kept until it is this much slower. That
+   * does not hold for a wide search, whose coordinator is busier than the other nodes.
+   */
   private static final double LOCAL_ADVANTAGE = 3;
 
   /**
@@ -161,7 +164,7 @@ public final class ReplicaChooser {
     SearchNode node = nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
-    double price = node.expectedNanos(now) / (node.isLocal() ? LOCAL_ADVANTAGE : 1);
+    double price = node.expectedNanos(now) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
     }
