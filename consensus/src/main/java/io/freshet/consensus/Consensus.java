@@ -86,6 +86,7 @@ public final class Consensus {
   }
 
   private void serve() {
+    env.rpc().watchBreaks(peer -> replicas().forEach(replica -> replica.probeIfLeader(peer)));
     env.rpc()
         .serve(
             Enrolment.STANDING,

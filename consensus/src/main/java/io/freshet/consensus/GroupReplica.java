@@ -37,7 +37,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   /**
    * After this many ticks without a heartbeat, a follower checks that the leader's process lives.
    */
-  private static final int PROBE_TICKS = 2;
+  private static final int PROBE_TICKS = 3;
 
   private final Services services;
   private final StoredGroup stored;
@@ -55,6 +55,10 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   private CompletableFuture<Void> steps = completedFuture(null);
 
   private boolean leading;
+
+  /** A probe that fails is itself reported as a break. */
+  private boolean probedThisTick;
+
   private boolean closed;
 
   GroupReplica(
@@ -158,6 +162,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   void tick(long tick, long heapBudget) {
+    probedThisTick = false;
     if (running == null) {
       advance();
       return;
@@ -179,28 +184,32 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (tick % 10 == 0 && isLeader() && (services.log().isNearlyFull() || running.isFull())) {
       handOver(_ -> true);
     }
-    probeSilentLeader();
+    NodeId leader = leader();
+    if (running != null && leader != null && running.raft().silentTicks() == PROBE_TICKS) {
+      probeIfLeader(leader);
+    }
   }
 
   /** A call to a process that has ended fails at once, long before the heartbeats time out. */
-  private void probeSilentLeader() {
-    NodeId leader = leader();
-    if (running == null || leader == null || leader.equals(services.env().self())) {
+  void probeIfLeader(NodeId peer) {
+    if (probedThisTick
+        || running == null
+        || !peer.equals(leader())
+        || peer.equals(services.env().self())) {
       return;
     }
-    RaftDriver raft = running.raft();
-    if (raft.silentTicks() == PROBE_TICKS) {
-      StandingRequest nothing = StandingRequest.getDefaultInstance();
-      Outcomes.handle(
-          services.loop(),
-          services.env().rpc().call(leader, Enrolment.STANDING, nothing, Duration.ofSeconds(1)),
-          _ -> {},
-          _ -> {
-            if (raft.silentTicks() >= PROBE_TICKS) {
-              peerGone(leader);
-            }
-          });
-    }
+    probedThisTick = true;
+    long sentAt = services.loop().nanoTime();
+    StandingRequest nothing = StandingRequest.getDefaultInstance();
+    Outcomes.handle(
+        services.loop(),
+        services.env().rpc().call(peer, Enrolment.STANDING, nothing, Duration.ofSeconds(1)),
+        _ -> {},
+        _ -> {
+          if (services.loop().nanoTime() - sentAt < Limits.TICK.toNanos()) {
+            peerGone(peer);
+          }
+        });
   }
 
   void peerGone(NodeId peer) {

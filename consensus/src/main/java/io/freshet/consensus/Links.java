@@ -3,10 +3,12 @@ package io.freshet.consensus;
 import com.google.common.collect.Maps;
 import io.freshet.consensus.wire.Envelope;
 import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.consensus.wire.Stamp;
 import io.freshet.consensus.wire.Verdict;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +54,10 @@ final class Links {
   private final Set<NodeId> full = new HashSet<>();
   private final Set<NodeId> confirming = new HashSet<>();
   private final Map<NodeId, Wait> waits = new TreeMap<>();
+
+  /** The stamp in the last envelope that carried messages to each peer. */
+  private final Map<NodeId, Stamp> shown = new HashMap<>();
+
   private boolean flushDue;
 
   Links(Environment env, SharedLog log, DiskCheck check) {
@@ -146,12 +152,19 @@ final class Links {
   }
 
   /**
-   * Sends each peer an envelope, even an empty one.
+   * Sends each peer an envelope, even an empty one, unless the last one said all that it would.
    *
    * @param awaited the peers that keep this node from running
    */
   void showStamp(Set<NodeId> peers, List<NodeId> awaited) {
+    shown.keySet().retainAll(peers);
     for (NodeId peer : peers) {
+      if (!check.wantsVerdicts()
+          && awaited.isEmpty()
+          && check.mayShowStamp()
+          && check.stamp().equals(shown.remove(peer))) {
+        continue;
+      }
       due(peer)
           .envelope
           .setChecking(check.wantsVerdicts())
@@ -176,6 +189,9 @@ final class Links {
     outgoing.forEach((to, next) -> {
       if (next.due && check.mayShowStamp()) {
         next.envelope.setStamp(check.stamp()).setDiskFull(log.isNearlyFull());
+        if (next.envelope.getMessagesCount() > 0) {
+          shown.put(to, next.envelope.getStamp());
+        }
         env.rpc().send(to, ENVELOPE, next.envelope.build());
       }
     });

@@ -143,7 +143,7 @@ final class RaftDriver {
     scheduler.advance(1);
     transport.tick();
     if (state.role() == RaftRole.LEADER) {
-      scheduler.heartbeat();
+      transport.beat();
     } else if (node.isLeaderHeartbeatTimeoutElapsed()) {
       standInTurn();
     }

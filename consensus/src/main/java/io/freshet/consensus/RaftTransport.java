@@ -8,6 +8,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The library sends a follower nothing while a reply is due. Pings fill that gap and are
  * answered without the disk, so a slow fsync causes neither an election nor a resend.
+ *
+ * <p>A commit has no message of its own: followers learn of it with the next append or heartbeat.
+ * Nor does a follower get a heartbeat right after an append. So an entry costs two messages a
+ * follower, and a busy group nothing besides.
  */
 final class RaftTransport implements Transport {
   /** A reply counts for this long, on top of the timeout, before a leader steps down. */
@@ -33,6 +38,11 @@ final class RaftTransport implements Transport {
 
   private static final int MAX_HELD_MESSAGES = 256;
   private static final long NO_FLOW = -1;
+
+  /** For so long an append stands in for a heartbeat. It is longer than staging's tick. */
+  private static final long JUST_SENT_NANOS = Limits.TICK.toNanos() * 6 / 10;
+
+  private record LastAppend(long atNanos, int term, long commit) {}
 
   private final Services services;
   private final StoredGroup stored;
@@ -45,6 +55,9 @@ final class RaftTransport implements Transport {
   /** On a leader: the flow number of the last append to each follower that wants a reply. */
   private final Map<RaftEndpoint, Long> awaited = new HashMap<>();
 
+  private final Map<RaftEndpoint, LastAppend> lastAppends = new HashMap<>();
+
+  private boolean beating;
   private int held;
   private long leaderSaysEveryoneHas;
   private long acceptedThisTick = -1;
@@ -85,10 +98,14 @@ final class RaftTransport implements Transport {
     long batch = storage.lastWrite();
     switch (out.getKindCase()) {
       case APPEND -> {
-        long flow = out.getAppendBuilder().setEveryoneHas(everyoneHas()).getFlow();
-        if (flow != 0) {
-          awaited.put(target, flow);
+        Append.Builder append = out.getAppendBuilder().setEveryoneHas(everyoneHas());
+        if (append.getFlow() != 0) {
+          awaited.put(target, append.getFlow());
+        } else if (canDoWithout(target)) {
+          return;
         }
+        lastAppends.put(
+            target, new LastAppend(services.loop().nanoTime(), out.getTerm(), append.getCommit()));
         batch = storage.lastTermWrite();
       }
       case TAKE_OVER -> batch = storage.lastTermWrite();
@@ -117,6 +134,21 @@ final class RaftTransport implements Transport {
     if (!isBarredCandidacy(built)) {
       sendAfter(batch, target, built);
     }
+  }
+
+  /** Whether an append without entries can be left out. News of the members never waits. */
+  private boolean canDoWithout(RaftEndpoint follower) {
+    LastAppend last = lastAppends.get(follower);
+    RaftState state = node.get().state();
+    return last != null
+        && last.term() == state.term()
+        && last.commit() >= state.committedGroupMembers().getLogIndex()
+        && (!beating || wasJustSentTo(follower));
+  }
+
+  private boolean wasJustSentTo(RaftEndpoint follower) {
+    LastAppend last = lastAppends.get(follower);
+    return last != null && services.loop().nanoTime() - last.atNanos() < JUST_SENT_NANOS;
   }
 
   private boolean isBarredCandidacy(GroupMessage message) {
@@ -291,14 +323,22 @@ final class RaftTransport implements Transport {
     silentTicks++;
     RaftNodeImpl raft = node.get();
     awaited.keySet().retainAll(raft.state().remoteMembers());
+    lastAppends.keySet().retainAll(raft.state().remoteMembers());
     for (RaftEndpoint member : raft.state().remoteMembers()) {
       FollowerState follower = follower(member);
-      if (follower != null && follower.isRequestBackoffSet()) {
+      if (follower != null && follower.isRequestBackoffSet() && !wasJustSentTo(member)) {
         GroupMessage.Builder ping =
             addressed(member, raft.state().term()).setPing(awaited.getOrDefault(member, 0L));
         sendAfter(storage.lastTermWrite(), member, ping.build());
       }
     }
+  }
+
+  /** Has a leader send its heartbeats. */
+  void beat() {
+    scheduler.execute(() -> beating = true);
+    scheduler.heartbeat();
+    scheduler.execute(() -> beating = false);
   }
 
   /** The ticks since a leader was last heard. */

@@ -23,12 +23,36 @@ class ReplicationTest {
   private final World world = cluster.world;
 
   @Test
-  void followersApplyAnEntryWithinARoundTripOfItsAcknowledgement() {
+  void followersApplyAnEntryWithTheNextOneOrTheNextHeartbeat() {
     cluster.write(5);
     world.runFor(ofMillis(5));
     for (NodeId follower : cluster.followers()) {
+      assertThat(cluster.replica(follower).machine().head().count()).isGreaterThanOrEqualTo(5);
+    }
+    world.runFor(ofMillis(160));
+    for (NodeId follower : cluster.followers()) {
       assertThat(cluster.replica(follower).machine().head().count()).isEqualTo(6);
     }
+  }
+
+  @Test
+  void aBusyLeaderSendsEachFollowerOneMessageAnEntryAndGetsOneBack() {
+    cluster.write(1);
+    NodeId leader = cluster.leader();
+    AtomicInteger messages = new AtomicInteger();
+    world
+        .network()
+        .observe(message -> {
+          if (message.from().equals(leader) || message.to().equals(leader)) {
+            messages.incrementAndGet();
+          }
+        });
+    for (int entry = 0; entry < 100; entry++) {
+      cluster.propose(leader, GROUP, 1);
+      world.runFor(ofMillis(40));
+    }
+    // Five times a second, each follower is also shown how far the leader has fsynced since.
+    assertThat(messages.get()).isBetween(400, 400 + 4 * 5 * 2);
   }
 
   @Test
@@ -80,7 +104,7 @@ class ReplicationTest {
   @Test
   void anotherNodeLeadsSoonerStillAfterTheLeadersProcessEnds() {
     cluster.node(cluster.leader()).kill();
-    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofMillis(300));
+    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofMillis(100));
   }
 
   @Test

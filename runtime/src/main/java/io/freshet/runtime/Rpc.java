@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * Calls between nodes, over one batched connection for each pair.
@@ -51,4 +52,10 @@ public interface Rpc {
   <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler);
 
   <M extends MessageLite> void send(NodeId to, Signal<M> signal, M message);
+
+  /**
+   * Tells of each peer whose connection for live traffic broke or could not be made. It is a hint
+   * that the peer's process has ended, and no proof.
+   */
+  void watchBreaks(Consumer<NodeId> watcher);
 }

@@ -26,6 +26,10 @@ final class Connection extends ByteToMessageDecoder {
   // Limits count ticks, not time, so that a pause of this node is not held against its peers.
   private static final int HANDSHAKE_TICKS = 20;
   private static final int SILENT_TICKS = 8;
+
+  /** On a connection in use, some message of this node's own nearly always goes by then. */
+  private static final int OWING_TICKS = 3;
+
   private static final int IDLE_TICKS = 600;
   private static final int MAX_HELLO_BYTES = 2048;
   private static final Header HELLO = new Header(Header.Kind.SIGNAL, 0, "hello");
@@ -51,6 +55,7 @@ final class Connection extends ByteToMessageDecoder {
   private boolean owesSignOfLife;
   private boolean awaitsSignOfLife;
   private int silentTicks;
+  private int owingTicks;
   private int idleTicks;
 
   Connection(Channel channel, Loop loop, Owner owner) {
@@ -85,6 +90,7 @@ final class Connection extends ByteToMessageDecoder {
   void send(ByteBuf frame) {
     channel.write(frame, channel.voidPromise());
     owesSignOfLife = false;
+    owingTicks = 0;
     awaitsSignOfLife = true;
     idleTicks = 0;
     if (!flushQueued) {
@@ -98,7 +104,7 @@ final class Connection extends ByteToMessageDecoder {
     channel.flush();
   }
 
-  /** Whatever is sent gets a sign of life within a tick, so silence means a dead peer or path. */
+  /** Whatever is sent soon gets a sign of life, so silence means a dead peer or path. */
   void tick() {
     idleTicks++;
     if (!established) {
@@ -109,7 +115,8 @@ final class Connection extends ByteToMessageDecoder {
       close("it was silent for " + TICK.multipliedBy(SILENT_TICKS).toSeconds() + " s", false);
     } else if (idleTicks > IDLE_TICKS) {
       close("the connection was idle", false);
-    } else if (owesSignOfLife || actualReadableBytes() > 0) {
+    } else if ((owesSignOfLife || actualReadableBytes() > 0) && ++owingTicks >= OWING_TICKS) {
+      owingTicks = 0;
       owesSignOfLife = false;
       channel.writeAndFlush(Frames.signOfLife());
     }

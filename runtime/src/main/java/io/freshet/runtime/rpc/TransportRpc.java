@@ -20,13 +20,16 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   private final Multimap<Caller, CompletableFuture<?>> unanswered = ArrayListMultimap.create(64, 1);
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
+  private final List<Consumer<NodeId>> breakWatchers = new CopyOnWriteArrayList<>();
 
   private TransportRpc(Loop loop, Transport transport, MeterRegistry meters) {
     this.loop = loop;
@@ -125,6 +129,14 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     pending.failAll(
         call -> call.lane() == lane && call.to().equals(peer),
         "no connection to " + peer + ": " + reason);
+    if (lane == Lane.LIVE) {
+      breakWatchers.forEach(watcher -> watcher.accept(peer));
+    }
+  }
+
+  @Override
+  public void watchBreaks(Consumer<NodeId> watcher) {
+    breakWatchers.add(watcher);
   }
 
   /** Tells a lost request or reply from a slow one, so that a long timeout is not waited out. */
