@@ -73,6 +73,12 @@ final class IndexLinks {
     return Math.clamp(prompt, serves ? 1 : 0, COPIES_BEFORE_RELEASE);
   }
 
+  /** Whether a replica that takes searches is still at work on the generation up to the front. */
+  boolean isAboutToServe(long front) {
+    return index == configuration().index()
+        && stream().anyMatch(link -> link.keepsUp(front) && !link.hasApplied(front));
+  }
+
   /** Whether the staging replica knew of this index, and so sent and checked what it needs. */
   boolean isKnownTo(FetchReply reply) {
     return reply.getConfiguration() >= index;

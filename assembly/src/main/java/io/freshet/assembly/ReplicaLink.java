@@ -32,6 +32,9 @@ final class ReplicaLink {
 
   private static final long BYTES_PER_EXTRA_MILLISECOND = 300;
 
+  /** A replica with a publication this old is frozen or far behind, and serves no searches. */
+  private static final Duration TRAILING = Duration.ofMillis(250);
+
   private static final Duration OVERDUE = Duration.ofMillis(800);
   private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
@@ -107,9 +110,17 @@ final class ReplicaLink {
 
   /** Whether it follows and answers in good time, so that it is worth waiting for. */
   boolean isPrompt(long front) {
-    return follows(front)
-        && (inFlight.isEmpty()
-            || env.loop().nanoTime() - inFlight.element().atNanos() < OVERDUE.toNanos());
+    return follows(front) && answersWithin(OVERDUE);
+  }
+
+  /** Whether it is so close behind that a short wait would keep it at the cut. */
+  boolean keepsUp(long front) {
+    return follows(front) && answersWithin(TRAILING);
+  }
+
+  private boolean answersWithin(Duration time) {
+    return inFlight.isEmpty()
+        || env.loop().nanoTime() - inFlight.element().atNanos() < time.toNanos();
   }
 
   boolean hasApplied(long sequence) {

@@ -29,12 +29,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles one shard. The replicas that are in step all get the same generations, so they open the
- * same views and any of them can serve the cut. The next generation closes once two have applied
- * the last: under load generations grow, and their fixed costs are shared by more changes.
+ * same views and any of them can serve the cut. A generation follows its commit at once, and its
+ * release follows the replicas' answers. The next one closes when the last is settled: under load
+ * generations grow, and their fixed costs are shared by more changes.
  */
 final class ShardAssembler {
-  private static final Duration PERIOD = Duration.ofMillis(50);
-  private static final Duration HURRIED_PERIOD = Duration.ofMillis(20);
+  /**
+   * How long the other replicas get for a generation that two have applied. A replica that is left
+   * behind the cut takes no searches, and its share falls on the rest.
+   */
+  private static final Duration WAIT_FOR_THE_REST = Duration.ofMillis(50);
+
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
 
   /** Without notices for this long, it stops as soon as it sees another assembler's work. */
@@ -50,15 +55,18 @@ final class ShardAssembler {
   private final List<IndexLinks> indexes = new ArrayList<>();
   private final Deque<Long> unreleased = new ArrayDeque<>();
   private final BuildPace pace = new BuildPace();
+  private final GenerationPace generations;
   private NodeId leader;
   private long noticed;
   private long noticedAtNanos;
-  private boolean hurried;
 
   /** Where the next shared generation starts. */
   private long front;
 
-  private long closedAtNanos;
+  /** The last front that enough replicas have applied, and when the wait for the rest ends. */
+  private long applied = -1;
+
+  private long settledAtNanos;
   private long cut;
   private long waitingSinceNanos;
   private boolean fetching;
@@ -83,7 +91,7 @@ final class ShardAssembler {
     this.leader = leader;
     this.source = new GenerationSource(env, cluster, shard, leader);
     this.front = first.getSequence();
-    this.closedAtNanos = env.loop().nanoTime() - PERIOD.toNanos();
+    this.generations = new GenerationPace(env.loop().nanoTime());
     followPlacement();
   }
 
@@ -97,7 +105,9 @@ final class ShardAssembler {
       noticed = notices.getSequence();
       leader = from;
       source.prefer(from);
-      hurried |= notices.getHurry();
+      if (notices.getHurry()) {
+        generations.hurry();
+      }
       if (repeated) {
         tellLeader();
       }
@@ -168,8 +178,12 @@ final class ShardAssembler {
               .min()
               .orElse(front);
     }
-    release();
-    closeGeneration();
+    boolean frontIsApplied = inEveryIndex(link -> link.follows(front) && link.hasApplied(front));
+    boolean awaitsTheRest = frontIsApplied && awaitsTheRest();
+    release(awaitsTheRest ? front - 1 : Long.MAX_VALUE);
+    if (frontIsApplied && !awaitsTheRest) {
+      closeGeneration();
+    }
 
     for (IndexLinks index : indexes) {
       index.stream().forEach(link -> link.step(front, index.isBulkWork(link, front) ? pace : null));
@@ -190,21 +204,37 @@ final class ShardAssembler {
     return true;
   }
 
+  /** Call it once enough replicas have applied the front. */
+  private boolean awaitsTheRest() {
+    long now = env.loop().nanoTime();
+    if (applied != front) {
+      applied = front;
+      settledAtNanos = now + WAIT_FOR_THE_REST.toNanos();
+    }
+    boolean awaits =
+        settledAtNanos - now > 0 && indexes.stream().anyMatch(index -> index.isAboutToServe(front));
+    if (awaits) {
+      wakeAt(settledAtNanos);
+    } else if (wake != null && wakeAtNanos == settledAtNanos) {
+      wake.cancel();
+      wake = null;
+    }
+    return awaits;
+  }
+
   private void closeGeneration() {
     if (fetching
         || noticed <= front
-        || (releasing && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)
-        || !inEveryIndex(link -> link.follows(front) && link.hasApplied(front))) {
+        || (releasing && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)) {
       return;
     }
     long now = env.loop().nanoTime();
-    long due = closedAtNanos + (hurried ? HURRIED_PERIOD : PERIOD).toNanos();
+    long due = generations.dueNanos();
     if (due - now > 0) {
       wakeAt(due);
       return;
     }
-    closedAtNanos = now;
-    hurried = false;
+    generations.closed(now);
     fetching = true;
     Futures.guard(
         env.loop(),
@@ -258,15 +288,16 @@ final class ShardAssembler {
                 });
   }
 
-  /** Releases the highest view that enough replicas hold. */
-  private void release() {
+  /** Releases the highest view that enough replicas hold, up to a limit. */
+  private void release(long limit) {
     if (releasing) {
       return;
     }
     long highest =
         links()
             .flatMap(link -> link.views().stream())
-            .filter(view -> view > cut && inEveryIndex(link -> link.views().contains(view)))
+            .filter(view -> view > cut && view <= limit)
+            .filter(view -> inEveryIndex(link -> link.views().contains(view)))
             .reduce(cut, Math::max);
     if (highest == cut) {
       return;

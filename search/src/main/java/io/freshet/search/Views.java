@@ -1,5 +1,6 @@
 package io.freshet.search;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The views that this node's search replicas hold. Any thread may call. */
@@ -9,4 +10,13 @@ public interface Views {
    * not held.
    */
   @Nullable IndexView acquire(int shard, long index, long sequence);
+
+  /**
+   * Null unless the view is not held yet but about to open. Then the future completes on the loop,
+   * never with a failure, when it is worth trying {@link #acquire} again. A busy disk can delay
+   * that for long. Call it on the loop.
+   */
+  default @Nullable CompletableFuture<Void> opening(int shard, long index, long sequence) {
+    return null;
+  }
 }

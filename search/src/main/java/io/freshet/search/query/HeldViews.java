@@ -2,12 +2,17 @@ package io.freshet.search.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
+import io.freshet.search.query.wire.QueryRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class HeldViews implements Views {
   /** Past this a view is not kept, and its search starts over. */
   private static final int MOST_HELD = 1024;
+
+  /** Past this another replica would answer sooner. */
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(50);
 
   private record Key(int shard, long index, long sequence) {}
 
@@ -36,6 +44,26 @@ final class HeldViews implements Views {
     IndexView view = current.acquire(shard, index, sequence);
     Hold hold = view == null ? held.get(new Key(shard, index, sequence)) : null;
     return hold != null && hold.view().tryRetain() ? hold.view() : view;
+  }
+
+  /** Answers a call, but first gives those of its views that are about to open a short time. */
+  <T> CompletableFuture<T> onceOpen(QueryRequest call, Supplier<CompletableFuture<T>> answer) {
+    CompletableFuture<?>[] opening =
+        call.getShardsList().stream()
+            .map(cut -> current.opening(cut.getShard(), call.getIndex(), cut.getSequence()))
+            .filter(Objects::nonNull)
+            .toArray(CompletableFuture<?>[]::new);
+    if (opening.length == 0) {
+      return answer.get();
+    }
+    CompletableFuture<Void> open = CompletableFuture.allOf(opening);
+    Loop.Timer limit = loop.schedule(LONGEST_WAIT, () -> open.complete(null));
+    // If the caller has cancelled the result by then, the answer is never begun.
+    CompletableFuture<CompletableFuture<T>> begun = open.thenApply(_ -> answer.get());
+    open.thenRun(limit::cancel);
+    CompletableFuture<T> result = Futures.cancelling(begun, begun.thenCompose(reply -> reply));
+    begun.thenAccept(reply -> Futures.cancelling(reply, result));
+    return result;
   }
 
   /** Keeps a view for at least so long, and says whether it could. */

@@ -13,9 +13,10 @@ import io.freshet.search.replica.wire.ReplicaState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,20 @@ final class SearchReplica {
   private static final Logger LOG = LoggerFactory.getLogger(SearchReplica.class);
   private static final Duration REOPEN_PAUSE = Duration.ofSeconds(1);
 
+  /** A replica with more generations than this still to apply has fallen behind the cut. */
+  private static final int CLOSE_BEHIND = 2;
+
+  /** A generation from its arrival until it has been applied. */
+  private static final class Arrival {
+    final long through;
+    final CompletableFuture<Void> applied = new CompletableFuture<>();
+    volatile boolean awaited;
+
+    Arrival(long through) {
+      this.through = through;
+    }
+  }
+
   final ViewShelf views = new ViewShelf();
 
   private final Loop loop;
@@ -32,7 +47,7 @@ final class SearchReplica {
   private final long indexNumber;
   private final ShardIndex.Factory indexes;
   private final Executor worker;
-  private final AtomicInteger waitingGenerations = new AtomicInteger();
+  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
   // Only the worker touches these.
   private @Nullable ShardIndex index;
@@ -56,10 +71,34 @@ final class SearchReplica {
 
   CompletableFuture<ReplicaState> receive(Publication publication, Configuration configuration) {
     views.moveCut(publication.getCut(), loop.nanoTime());
-    if (publication.hasGeneration()) {
-      waitingGenerations.incrementAndGet();
+    if (!publication.hasGeneration()) {
+      return Futures.supply(loop, worker, () -> process(publication, configuration, null));
     }
-    return Futures.supply(loop, worker, () -> process(publication, configuration));
+    Arrival arrival = new Arrival(publication.getGeneration().getThrough());
+    arrivals.add(arrival);
+    return Futures.supply(loop, worker, () -> process(publication, configuration, arrival))
+        .whenComplete((_, _) -> {
+          arrivals.remove(arrival);
+          arrival.applied.complete(null);
+        });
+  }
+
+  /** See {@link io.freshet.search.Views#opening}. */
+  @Nullable CompletableFuture<Void> opening(long sequence) {
+    if (views.holds(sequence)) {
+      return null;
+    }
+    Arrival arrival =
+        arrivals.stream()
+            .limit(CLOSE_BEHIND)
+            .filter(next -> next.through == sequence)
+            .findFirst()
+            .orElse(null);
+    if (arrival == null) {
+      return null;
+    }
+    arrival.awaited = true;
+    return arrival.applied;
   }
 
   /** Keeps the index on disk. */
@@ -76,10 +115,8 @@ final class SearchReplica {
     worker.execute(this::dropIndex);
   }
 
-  private ReplicaState process(Publication publication, Configuration configuration) {
-    if (publication.hasGeneration()) {
-      waitingGenerations.decrementAndGet();
-    }
+  private ReplicaState process(
+      Publication publication, Configuration configuration, @Nullable Arrival arrival) {
     if (loop.nanoTime() - closedUntilNanos < 0) {
       throw new UnavailableException("the search replica of shard " + shard + " is being rebuilt");
     }
@@ -89,11 +126,9 @@ final class SearchReplica {
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
       boolean gotFaster = !publication.hasGeneration() && open.tidy();
       Progress progress = open.progress();
-      // With a generation waiting, the cut has moved on without this replica, and a view would be
-      // wasted.
       if (progress.isExact()
           && !forked
-          && waitingGenerations.get() == 0
+          && isWorthAView(progress.oldest(), arrival)
           && progress.oldest() >= publication.getCut()
           && (gotFaster || !views.holds(progress.oldest()))) {
         views.add(open.openView());
@@ -111,6 +146,12 @@ final class SearchReplica {
       dropIndex();
       throw new UnavailableException("the search replica of shard " + shard + " failed");
     }
+  }
+
+  /** Far behind, the cut has moved on without this replica, and a view would be wasted. */
+  private boolean isWorthAView(long sequence, @Nullable Arrival arrival) {
+    return (arrival != null && arrival.awaited)
+        || arrivals.stream().filter(next -> next.through > sequence).count() < CLOSE_BEHIND;
   }
 
   private ShardIndex openIndex(Configuration configuration) {

@@ -83,6 +83,12 @@ public final class SearchReplicas implements Views {
         env.has(Defence.EXACT_CUT) ? sequence : Math.max(sequence, replica.views.newest()));
   }
 
+  @Override
+  public @Nullable CompletableFuture<Void> opening(int shard, long index, long sequence) {
+    SearchReplica replica = replicas.get(new Key(shard, index));
+    return replica == null ? null : replica.opening(sequence);
+  }
+
   /** As {@link #acquire}, for the newest view, if it is at or past the fence. */
   public @Nullable IndexView acquireNewest(int shard, long index, long fence) {
     SearchReplica replica = replicas.get(new Key(shard, index));
