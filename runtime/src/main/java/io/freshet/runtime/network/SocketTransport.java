@@ -24,6 +24,11 @@ import org.slf4j.LoggerFactory;
 
 /** The transport over TCP. Closing the event loop closes it. */
 public final class SocketTransport implements Transport {
+  public static final String SENT_BYTES = "freshet.peer.sent.bytes";
+
+  /** Counts messages by their tag {@code method}. A reply counts under its call's. */
+  public static final String SENT_BY_METHOD = "freshet.peer.sent.by.method";
+
   private static final Logger LOG = LoggerFactory.getLogger(SocketTransport.class);
   private static final long NANOS_BETWEEN_WARNINGS = Duration.ofSeconds(5).toNanos();
 
@@ -34,6 +39,8 @@ public final class SocketTransport implements Transport {
   private final Sockets sockets;
   private final Counter sentBytes;
   private final Counter sentMessages;
+  private final MeterRegistry meters;
+  private final Map<String, Counter> sentByMethod = new HashMap<>();
   private final Map<Key, Link> links = new HashMap<>();
   private final long run = new SecureRandom().nextLong();
   private long dials;
@@ -46,7 +53,8 @@ public final class SocketTransport implements Transport {
     this.self = self;
     this.loop = loop;
     this.sockets = new Sockets(loop, eventLoop, tls);
-    this.sentBytes = meters.counter("freshet.peer.sent.bytes");
+    this.meters = meters;
+    this.sentBytes = meters.counter(SENT_BYTES);
     this.sentMessages = meters.counter("freshet.peer.sent.messages");
     this.nextWarningAt = loop.nanoTime();
     meters.gauge("freshet.peer.connections", sockets, open -> open.connections().size());
@@ -72,6 +80,9 @@ public final class SocketTransport implements Transport {
   public void send(NodeId to, Lane lane, Header header, MessageLite body) {
     sentBytes.increment(link(to, lane).send(header, body));
     sentMessages.increment();
+    sentByMethod
+        .computeIfAbsent(header.name(), name -> meters.counter(SENT_BY_METHOD, "method", name))
+        .increment();
   }
 
   Receiver receiver() {

@@ -1006,6 +1006,15 @@ components:
         heap_used_bytes: {type: integer}
         uptime_seconds: {type: number}
         outcomes: {type: object, additionalProperties: {type: integer}, description: Of the lines that this gateway has answered.}
+        sent_messages: {type: object, additionalProperties: {type: integer}, description: "To other nodes, by method."}
+        sent_bytes: {type: integer, description: To other nodes.}
+        log_fsyncs: {type: integer}
+        machine:
+          type: object
+          description: What the whole machine has used since it booted. Empty except on Linux.
+          properties:
+            cpu_seconds: {type: number}
+            sent_tcp_segments: {type: integer}
     Status:
       type: object
       required: [healthy, problems, cluster, configuration, items, node, nodes, shards, groups, sources]

@@ -209,7 +209,7 @@ public final class BenchCommand implements Subcommand {
     }
     FreshetTarget target = new FreshetTarget(http, plan.catalogue(), !load.noVectors);
     return new Scenario.Stage(
-        new Driver(plan, target, target::cpuSeconds, moderation), yaml, cluster, 0);
+        new Driver(plan, target, target::usage, moderation), yaml, cluster, 0);
   }
 
   private Report run(Scenario.Stage empty, List<Phase> phases, @Nullable Scenario scenario) {

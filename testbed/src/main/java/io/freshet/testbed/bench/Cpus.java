@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.freshet.cli.CommandException;
+import io.freshet.testbed.load.Usage;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -56,11 +57,16 @@ final class Cpus {
         .toList();
   }
 
-  /** What each process has used so far, in seconds. */
-  static double[] used(List<ProcessHandle> processes) {
-    return processes.stream()
-        .mapToDouble(process ->
-            process.info().totalCpuDuration().map(time -> time.toNanos() / 1e9).orElse(Double.NaN))
-        .toArray();
+  /** What each process has used so far. */
+  static List<Usage> used(List<ProcessHandle> processes) {
+    return Usage.ofCpu(
+        processes.stream()
+            .mapToDouble(process ->
+                process
+                    .info()
+                    .totalCpuDuration()
+                    .map(time -> time.toNanos() / 1e9)
+                    .orElse(Double.NaN))
+            .toArray());
   }
 }

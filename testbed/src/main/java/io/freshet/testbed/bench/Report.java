@@ -65,6 +65,7 @@ record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
         });
     phase.figures().forEach((name, value) -> print(words(name), value, out));
     print("node CPU a change, in µs", phase.cpuMicrosPerChange(), out);
+    phase.costs().forEach((name, cost) -> print(words(name), cost, out));
     out.flush();
   }
 
@@ -89,7 +90,7 @@ record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
 
   private static void print(String name, double value, PrintWriter out) {
     if (Double.isFinite(value)) {
-      out.printf("%-28s %,15.2f%n", name, value);
+      out.printf("%-44s %,15.3f%n", name, value);
     }
   }
 

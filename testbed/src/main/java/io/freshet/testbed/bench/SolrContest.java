@@ -43,10 +43,16 @@ record SolrContest(LocalOptions local, Duration length, Consumer<String> progres
         SolrNode solr = new SolrNode(solrHome, scratch.path(), cpus);
         Contestant ours =
             new Contestant(
-                new FreshetEngine(), node.url(0), corpus, () -> Cpus.used(node.handles())[0]);
+                new FreshetEngine(),
+                node.url(0),
+                corpus,
+                () -> Cpus.used(node.handles()).getFirst().cpu());
         Contestant theirs =
             new Contestant(
-                new SolrEngine(), solr.start(), corpus, () -> Cpus.used(solr.handles())[0])) {
+                new SolrEngine(),
+                solr.start(),
+                corpus,
+                () -> Cpus.used(solr.handles()).getFirst().cpu())) {
       Map<String, Contestant> sides = new LinkedHashMap<>();
       sides.put(FRESHET, ours);
       sides.put(SOLR, theirs);

@@ -38,7 +38,7 @@ final class WorkloadFeed implements Feed {
     Plan plan = new Plan(SEED, items, 0, 1, CONNECTIONS);
     Http http = new Http(urls, Duration.ofSeconds(10));
     FreshetTarget target = new FreshetTarget(http, plan.catalogue(), true);
-    driver = new Driver(plan, target, () -> new double[0], null);
+    driver = new Driver(plan, target, List::of, null);
     driver.load();
     sendShowcase(http);
     driver.prepareProbes();

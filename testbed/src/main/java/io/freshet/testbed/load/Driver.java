@@ -30,7 +30,7 @@ public final class Driver {
 
   private final Plan plan;
   private final Target target;
-  private final Supplier<double[]> cpuSeconds;
+  private final Supplier<List<Usage>> usage;
   private final @Nullable ModerationSource moderation;
   private final Findings findings = new Findings();
   private final Ledger ledger;
@@ -43,17 +43,17 @@ public final class Driver {
   private long resumedAt;
 
   /**
-   * @param cpuSeconds what each node has used so far; NaN if that is unknown
+   * @param usage what each node has used so far
    * @param moderation if given, moderation is sent as events, and looked up there
    */
   public Driver(
       Plan plan,
       Target target,
-      Supplier<double[]> cpuSeconds,
+      Supplier<List<Usage>> usage,
       @Nullable ModerationSource moderation) {
     this.plan = plan;
     this.target = target;
-    this.cpuSeconds = cpuSeconds;
+    this.usage = usage;
     this.moderation = moderation;
     ledger = new Ledger(plan);
     sender = new Sender(target, ledger, findings);
@@ -174,25 +174,17 @@ public final class Driver {
   private void measure(Window window, Consumer<Window> beside, Tasks load) {
     Tasks.sleepUntil(window.opens());
     long ownBefore = ownCpuNanos();
-    double[] before = cpuSeconds.get();
+    List<Usage> before = usage.get();
     beside.accept(window);
     while (!window.timeIsUp() && !load.hasFailed()) {
       Tasks.sleep(Duration.ofMillis(10));
     }
     window.close();
-    double[] after = cpuSeconds.get();
+    List<Usage> after = usage.get();
     double seconds = (window.closed() - window.opens()) / 1e9;
-    double used = 0;
-    for (int node = 0; node < after.length; node++) {
-      // A node that has restarted has lost count.
-      used +=
-          node < before.length && after[node] >= before[node]
-              ? after[node] - before[node]
-              : Double.NaN;
-    }
     Measurement measurement = window.measurement();
     measurement.figure(Measurement.SECONDS, seconds);
-    measurement.figure(Measurement.NODE_CORES, used / seconds);
+    Usage.between(before, after).forEach((name, used) -> measurement.figure(name, used / seconds));
     measurement.figure(Measurement.LOAD_CORES, (ownCpuNanos() - ownBefore) / 1e9 / seconds);
   }
 

@@ -9,6 +9,7 @@ import io.freshet.testbed.workload.Search;
 import io.freshet.testbed.workload.Write;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -162,18 +163,21 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     return row.isOk() && row.json().at("/groups/moderation/version").asLong(0) >= probe.version();
   }
 
-  /** The CPU seconds that each node's process has used; NaN for one that does not answer. */
-  public double[] cpuSeconds() {
-    double[] seconds = new double[http.nodes()];
+  /** What each node has used. Nodes whose URLs name one host are taken to share a machine. */
+  public List<Usage> usage() {
+    Usage[] usage = new Usage[http.nodes()];
+    Set<String> hosts = new HashSet<>();
     try (Tasks tasks = new Tasks()) {
-      for (int each = 0; each < seconds.length; each++) {
+      for (int each = 0; each < usage.length; each++) {
         int node = each;
+        boolean firstOnMachine = hosts.add(http.host(node));
         tasks.start(() -> {
           Http.Reply reply = http.get(node, "/v1/node");
-          seconds[node] = reply.isOk() ? reply.json().path("cpu_seconds").asDouble() : Double.NaN;
+          usage[node] =
+              reply.isOk() ? Usage.read(reply.json(), firstOnMachine) : new Usage(Map.of());
         });
       }
     }
-    return seconds;
+    return List.of(usage);
   }
 }

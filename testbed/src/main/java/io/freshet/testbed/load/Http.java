@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +105,10 @@ public final class Http implements AutoCloseable {
 
   public int nodes() {
     return urls.size();
+  }
+
+  String host(int node) {
+    return URI.create(urls.get(node)).getHost();
   }
 
   /** The node with the fewest open requests, as a load balancer would choose. */

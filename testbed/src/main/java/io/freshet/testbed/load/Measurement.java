@@ -3,6 +3,7 @@ package io.freshet.testbed.load;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -140,6 +141,26 @@ public final class Measurement {
     return figure(NODE_CORES) * 1e6 / (perSecond(CHANGES) + perSecond(BULK_ROWS));
   }
 
+  /**
+   * The known costs, whatever they were spent on, over the changes and bulk rows, and again over
+   * the searches. So each is true only of a load that is mostly the one or the other.
+   */
+  public Map<String, Double> costs() {
+    Map<String, Double> costs = new LinkedHashMap<>();
+    addCosts(costs, "change", perSecond(CHANGES) + perSecond(BULK_ROWS));
+    addCosts(costs, "search", perSecond(QUERIES));
+    costs.values().removeIf(cost -> !Double.isFinite(cost));
+    return costs;
+  }
+
+  private void addCosts(Map<String, Double> costs, String unit, double rate) {
+    costs.put("machine_cpu_us_per_" + unit, figure(Usage.MACHINE_CORES) * 1e6 / rate);
+    costs.put("messages_per_" + unit, figure(Usage.MESSAGES) / rate);
+    costs.put("tcp_segments_per_" + unit, figure(Usage.SEGMENTS) / rate);
+    costs.put("peer_bytes_per_" + unit, figure(Usage.BYTES) / rate);
+    costs.put("log_fsyncs_per_" + unit, figure(Usage.FSYNCS) / rate);
+  }
+
   /** The headline figures, then every counter and time. */
   public ObjectNode toJson() {
     ObjectNode json = JsonMapper.shared().createObjectNode();
@@ -147,6 +168,7 @@ public final class Measurement {
     put(json, "bulk_rows_per_second", perSecond(BULK_ROWS));
     put(json, "queries_per_second", perSecond(QUERIES));
     put(json, "cpu_us_per_change", cpuMicrosPerChange());
+    costs().forEach((name, cost) -> put(json, name, cost));
     Times worst = freshness();
     if (worst != null) {
       put(json, "freshness_p99_ms", worst.p99());

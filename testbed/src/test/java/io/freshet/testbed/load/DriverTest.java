@@ -32,7 +32,7 @@ class DriverTest {
   }
 
   private Driver driver(int part, int parts) {
-    return new Driver(new Plan(SEED, ITEMS, part, parts, 4), target, () -> new double[0], null);
+    return new Driver(new Plan(SEED, ITEMS, part, parts, 4), target, List::of, null);
   }
 
   private Driver loaded(Flaw flaw) {

@@ -35,7 +35,7 @@ record ClusterStatus(
     String cluster,
     long configuration,
     long items,
-    NodeRoutes.Usage node,
+    Usage node,
     @Nullable Control control,
     @Nullable Splitting splitting,
     List<Node> nodes,
@@ -81,8 +81,7 @@ record ClusterStatus(
    */
   record Freshness(long unservedMs, long owed, long owedMs) {}
 
-  static ClusterStatus notJoined(
-      NodeRoutes.Usage self, ControlStatus control, List<String> ownProblems) {
+  static ClusterStatus notJoined(Usage self, ControlStatus control, List<String> ownProblems) {
     String why =
         control.problem() == null ? "this node has not joined its cluster yet" : control.problem();
     return new ClusterStatus(
@@ -103,7 +102,7 @@ record ClusterStatus(
   }
 
   static ClusterStatus of(
-      NodeRoutes.Usage self,
+      Usage self,
       ClusterMap map,
       ControlStatus control,
       Splitting splitting,

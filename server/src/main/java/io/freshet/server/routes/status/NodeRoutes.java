@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.Fence;
-import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Call;
@@ -13,10 +12,8 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.WarmUp;
-import io.freshet.server.routes.write.OutcomeCounters;
 import io.freshet.server.security.Permission;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,29 +21,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** What a node says about itself alone. */
 public final class NodeRoutes {
-  /**
-   * This process's use of its machine.
-   *
-   * @param outcomes of the lines that it has answered as a gateway
-   */
-  record Usage(
-      String id,
-      double cpuSeconds,
-      long heapUsedBytes,
-      double uptimeSeconds,
-      Map<String, Long> outcomes) {
-    static Usage of(Environment environment) {
-      Runtime jvm = Runtime.getRuntime();
-      Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-      return new Usage(
-          environment.self().address(),
-          cpu.toMillis() / 1e3,
-          jvm.totalMemory() - jvm.freeMemory(),
-          ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
-          OutcomeCounters.totals(environment.meters()));
-    }
-  }
-
   private final Backend backend;
   private final WarmUp warmUp;
   private final PrometheusMeterRegistry meters;

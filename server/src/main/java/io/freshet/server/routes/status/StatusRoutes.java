@@ -29,7 +29,7 @@ public final class StatusRoutes {
 
   private CompletableFuture<Reply> status(Call call) {
     ClusterMap map = backend.view().map();
-    NodeRoutes.Usage self = NodeRoutes.Usage.of(backend.environment());
+    Usage self = Usage.of(backend.environment());
     ControlStatus control = backend.admin().status();
     var own =
         backend
