@@ -59,6 +59,15 @@ public final class ByteReader {
   }
 
   static long varintAt(byte[] bytes, int offset) {
+    // Sequences differ in length, so a loop over their bytes would end on a mispredicted branch.
+    long word = offset <= bytes.length - Long.BYTES ? (long) LONGS.get(bytes, offset) : -1;
+    long ends = ~word & 0x8080808080808080L;
+    if (ends != 0) {
+      long bits = word & (ends ^ (ends - 1));
+      bits = (bits & 0x007F007F007F007FL) | ((bits & 0x7F007F007F007F00L) >>> 1);
+      bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x3FFF00003FFF0000L) >>> 2);
+      return (bits & 0x0FFFFFFFL) | ((bits & 0x0FFFFFFF00000000L) >>> 4);
+    }
     long value = 0;
     for (int at = offset, shift = 0; ; at++, shift += 7) {
       byte next = bytes[at];

@@ -21,6 +21,9 @@ public final class Row {
   /** The row of an item that was never written. */
   public static final Row EMPTY = new Row(new byte[] {0, 0});
 
+  /** About what a cell takes without its value. */
+  private static final int BARE_CELL_BYTES = 24;
+
   private final byte[] bytes;
 
   private Row(byte[] bytes) {
@@ -134,25 +137,26 @@ public final class Row {
     return cells;
   }
 
-  /** A bit for each group below 64 that has a cell. */
-  public long groupBits() {
-    long bits = 0;
-    for (Cursor at = new Cursor(); at.next() && at.group < Long.SIZE; ) {
-      bits |= 1L << at.group;
-    }
-    return bits;
-  }
-
-  /** This row, at its sequence, with only some groups' cells. */
-  public Row only(IntPredicate groups) {
+  /**
+   * Writes this row, at its sequence, with only some groups' cells and without their large values.
+   *
+   * @return a bit for each group below 64 that has a cell, written or not
+   */
+  public long writeSome(IntPredicate groups, ByteWriter out) {
     Cursor at = new Cursor();
-    ByteWriter out = new ByteWriter(64).raw(bytes, 0, at.end);
+    out.raw(bytes, 0, at.end);
+    long present = 0;
     while (at.next()) {
+      present |= at.group < Long.SIZE ? 1L << at.group : 0;
       if (groups.test(at.group)) {
-        out.raw(bytes, at.start, at.end);
+        if (at.hasLargeValue()) {
+          at.writeWithoutValue(out);
+        } else {
+          out.raw(bytes, at.start, at.end);
+        }
       }
     }
-    return new Row(out.toByteArray());
+    return present;
   }
 
   /** This row, at its sequence, with another's cells of some groups that it lacks. */
@@ -207,13 +211,10 @@ public final class Row {
     ByteWriter out = null;
     int copied = 0;
     for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags() & Cell.HAS_LARGE_FIELDS) != 0 && groups.test(at.group)) {
-        Cell bare = Cell.readWithoutValue(at.group, new ByteReader(bytes, at.body));
+      if (at.hasLargeValue() && groups.test(at.group)) {
         out =
-            out != null
-                ? out
-                : new ByteWriter(bytes.length - (at.end - at.body) + bare.encodedBytes());
-        bare.writeTo(out.raw(bytes, copied, at.start).varint(at.group).varint(bare.encodedBytes()));
+            out != null ? out : new ByteWriter(bytes.length - (at.end - at.body) + BARE_CELL_BYTES);
+        at.writeWithoutValue(out.raw(bytes, copied, at.start));
         copied = at.end;
       }
     }
@@ -298,6 +299,15 @@ public final class Row {
     /** They follow the sequence, and fit in one byte. */
     int flags() {
       return bytes[ByteReader.pastVarint(bytes, body)];
+    }
+
+    boolean hasLargeValue() {
+      return end - body > Cell.MAX_INLINE_BYTES && (flags() & Cell.HAS_LARGE_FIELDS) != 0;
+    }
+
+    void writeWithoutValue(ByteWriter out) {
+      Cell bare = Cell.readWithoutValue(group, new ByteReader(bytes, body));
+      bare.writeTo(out.varint(group).varint(bare.encodedBytes()));
     }
 
     Cell cell() {

@@ -10,7 +10,6 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.records.RecordStore;
-import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.vector.VectorIndex;
@@ -156,10 +155,7 @@ final class ColumnarView implements SearchView {
 
   /** The item's ordinal, or -1 if the view has no record of it. */
   int ordinalOf(ItemId id) {
-    return read(() -> {
-      StoredRecord stored = records.find(id, snapshot);
-      return stored == null ? -1 : stored.ordinal();
-    });
+    return read(() -> records.find(id, snapshot));
   }
 
   @Override
@@ -169,20 +165,18 @@ final class ColumnarView implements SearchView {
 
   @Override
   public @Nullable ItemRecord get(ItemId id, IntPredicate groups) {
-    return read(() -> {
-      StoredRecord stored = records.find(id, snapshot);
-      return stored == null ? null : stored.record(groups);
-    });
+    int ordinal = ordinalOf(id);
+    return ordinal < 0 ? null : read(() -> records.at(ordinal, snapshot).record(id, groups));
   }
 
   @Override
   public ItemId id(int ordinal) {
-    return read(() -> records.at(ordinal, snapshot).id());
+    return read(() -> records.id(ordinal, snapshot));
   }
 
   @Override
   public ItemRecord record(int ordinal) {
-    return read(() -> records.at(ordinal, snapshot).record(_ -> true));
+    return read(() -> records.at(ordinal, snapshot).record(id(ordinal), _ -> true));
   }
 
   @Override

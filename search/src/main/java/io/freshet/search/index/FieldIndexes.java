@@ -217,7 +217,7 @@ final class FieldIndexes implements Closeable {
     long sum = 0;
     if (group < groups.size()) {
       for (Column column : groups.get(group).columns) {
-        sum += column.get(ordinal);
+        sum += column.touch(ordinal);
       }
     }
     return sum;

@@ -59,6 +59,22 @@ class IndexMemoryTest {
   }
 
   @Test
+  void idsOfEveryLengthAreKeptApartFromTheirRecords() throws IOException {
+    IntFunction<String> id = n -> "é".repeat(n / 2) + "x".repeat(n % 2 + 1);
+    try (ShardIndex index = node.open(root)) {
+      apply(index, 500, n -> titled("gone" + "y".repeat(n), "title"));
+      apply(index, 500, n -> deleted("gone" + "y".repeat(n)));
+      apply(index, 512, n -> titled(id.apply(n), "title"));
+    }
+    try (ShardIndex index = node.open(root)) {
+      SearchView view = (SearchView) index.openView();
+      assertThat(IntStream.range(0, 512).mapToObj(ordinal -> view.id(ordinal).toString()))
+          .containsExactlyElementsOf(IntStream.range(0, 512).mapToObj(id).toList());
+      assertThat(view.get(ItemId.of(id.apply(300)))).isNotNull();
+    }
+  }
+
+  @Test
   void oneGenerationOfLongTextsLeavesFewOfThemOnTheHeap() throws IOException {
     try (ShardIndex index = node.open(root)) {
       // Each takes about a MiB of overlay, and no background thread runs.

@@ -87,6 +87,7 @@ public final class IndexBenchCommand implements Subcommand {
       traffic(in, configuration);
       System.out.printf(
           "heap %d MB, disk %d MB%n", liveHeapBytes() / 1_000_000, size(data) / 1_000_000);
+      System.out.println("bytes an item in columns and tables: " + node.heldBytes() / items);
       close();
       System.out.println("bytes an item on the disk when closed: " + sizesByPart(data));
       long start = System.nanoTime();

@@ -49,13 +49,22 @@ public final class Column {
     return Page.get(pages[ordinal >>> PAGE_BITS], ordinal & PAGE_MASK);
   }
 
+  /**
+   * Brings the item's value into the cache, and returns a number that means nothing. It has no
+   * branch on the kind of page, which would keep the misses of a loop from overlapping.
+   */
+  public long touch(int ordinal) {
+    long[] page = pages[ordinal >>> PAGE_BITS];
+    return page[((ordinal & PAGE_MASK) * page.length) >>> PAGE_BITS];
+  }
+
   /** Whether every item's latest value is 0, for the writer. */
   public boolean isEmpty() {
     return pagesWithValues == 0;
   }
 
   public void set(int ordinal, long value) {
-    long old = get(ordinal);
+    long old = isEmpty() ? 0 : get(ordinal);
     if (old == value) {
       return;
     }

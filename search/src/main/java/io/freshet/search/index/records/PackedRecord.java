@@ -4,7 +4,6 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
-import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import java.util.ArrayList;
@@ -13,12 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A whole record in one entry of a log, for one thread. The entry holds the {@link LastChange}, the
- * id, the values that are a vector alone, and then the rest of the row, compressed. Each part is
- * decoded only if it is asked for.
+ * values that are a vector alone, and then the rest of the row, compressed. Each part is decoded
+ * only if it is asked for.
  */
 final class PackedRecord {
   final LastChange lastChange;
-  final ItemId id;
   private final byte[] entry;
   private final int vectorsAt;
   private final Compressor compressor;
@@ -29,7 +27,6 @@ final class PackedRecord {
     this.compressor = compressor;
     ByteReader in = LogFile.payloadOf(entry);
     lastChange = LastChange.readFrom(in);
-    id = ItemId.fromUtf8(in.sized());
     vectorsAt = in.position();
   }
 
@@ -40,7 +37,6 @@ final class PackedRecord {
     Row rest = record.row();
     ByteWriter out = new ByteWriter(rest.bytes().length + 32);
     LastChange.of(record).writeTo(out);
-    out.sized(record.id().utf8());
     List<Cell> vectors = new ArrayList<>();
     for (Cell cell : rest.cellsWithLargeValues()) {
       if (cell.valueOrEmpty(_ -> Fields.EMPTY).startOfOnlyVector() > 0) {

@@ -91,6 +91,11 @@ final class RecordLog implements Closeable {
     return entry;
   }
 
+  /** As {@link Column#touch}, for the item's address. */
+  long touch(int slot, int ordinal) {
+    return slot < addresses.length ? addresses[slot].touch(ordinal) : 0;
+  }
+
   long addressOf(int slot, int ordinal, Snapshot snapshot) {
     return slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
   }
@@ -132,10 +137,24 @@ final class RecordLog implements Closeable {
   }
 
   void put(int slot, int ordinal, byte[] payload) throws IOException {
-    addSlots(slot + 1);
-    int length = LogFile.HEADER_BYTES + payload.length;
-    byte[] entry = length <= shortEntry.length ? shortEntry : new byte[length];
+    byte[] entry = entryFor(payload.length);
     System.arraycopy(payload, 0, entry, LogFile.HEADER_BYTES, payload.length);
+    append(slot, ordinal, entry, LogFile.HEADER_BYTES + payload.length);
+  }
+
+  void put(int slot, int ordinal, ByteWriter payload) throws IOException {
+    byte[] entry = entryFor(payload.size());
+    payload.copyTo(entry, LogFile.HEADER_BYTES);
+    append(slot, ordinal, entry, LogFile.HEADER_BYTES + payload.size());
+  }
+
+  private byte[] entryFor(int payloadBytes) {
+    int length = LogFile.HEADER_BYTES + payloadBytes;
+    return length <= shortEntry.length ? shortEntry : new byte[length];
+  }
+
+  private void append(int slot, int ordinal, byte[] entry, int length) throws IOException {
+    addSlots(slot + 1);
     LogFile.writeHeader(entry, length, slot, ordinal);
     cleaner.creditPut(length);
     LogFile to = fileWithRoomFor(length);

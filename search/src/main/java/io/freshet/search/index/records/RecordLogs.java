@@ -8,11 +8,17 @@ import java.util.List;
  * @param packed every item's {@link PackedRecord}
  * @param amendments the {@link Amendment} of each item that has changed since
  * @param values the large values that have changed since, with their group as the slot
+ * @param longIds see {@link Ids}
  */
-record RecordLogs(RecordLog packed, RecordLog amendments, RecordLog values, Compressor compressor) {
+record RecordLogs(
+    RecordLog packed,
+    RecordLog amendments,
+    RecordLog values,
+    RecordLog longIds,
+    Compressor compressor) {
   static final int ONLY_SLOT = 0;
 
   List<RecordLog> all() {
-    return List.of(packed, amendments, values);
+    return List.of(packed, amendments, values, longIds);
   }
 }

@@ -86,6 +86,8 @@ public final class RecordStore implements Closeable {
   private final RecordLog amendments;
   private final RecordLog values;
   private final RecordLogs logs;
+  private final Ids ids;
+  private final ByteWriter amendment = new ByteWriter(512);
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -97,10 +99,12 @@ public final class RecordStore implements Closeable {
     hashes = space.columns().column("id hash");
     packed = log("records", new Policy(0.8, 0.4, 4 << 20, this::repack));
     // Amendments are small and every change writes one, so they get more room and less copying.
-    amendments = log("amendments", new Policy(0.5, 0.2, 1 << 20, LogCleaner.AS_THEY_ARE));
+    amendments = log("amendments", new Policy(0.5, 0.2, 256 << 10, LogCleaner.AS_THEY_ARE));
     values = log("values", new Policy(0.7, 0.33, 1 << 20, LogCleaner.AS_THEY_ARE));
     Compressor compressor = new Compressor(space.lanes().urgent(), space.logBuffers().bytes());
-    logs = new RecordLogs(packed, amendments, values, compressor);
+    RecordLog longIds = log("ids", new Policy(0.5, 0.2, 256 << 10, LogCleaner.AS_THEY_ARE));
+    ids = new Ids(space.columns(), longIds);
+    logs = new RecordLogs(packed, amendments, values, longIds, compressor);
   }
 
   private RecordLog log(String name, Policy policy) {
@@ -138,12 +142,13 @@ public final class RecordStore implements Closeable {
     ordinals.add(record.id().hash(), ordinal);
     notes.makeRoomFor(ordinal);
     notes.put(ordinal, none.fingerprint, LastChange.of(record), 0);
+    ids.put(ordinal, record.id());
     pack(ordinal, record);
     return ordinal;
   }
 
   private void pack(int ordinal, ItemRecord whole) throws IOException {
-    packed.put(ONLY_SLOT, ordinal, PackedRecord.pack(whole, logs.compressor()).toByteArray());
+    packed.put(ONLY_SLOT, ordinal, PackedRecord.pack(whole, logs.compressor()));
   }
 
   /** Replaces an item's record by one that differs in these cells. It reads no file. */
@@ -152,17 +157,20 @@ public final class RecordStore implements Closeable {
     int marks = notes.marks(ordinal);
     int addedBytes = 0;
     for (Cell cell : changed) {
-      addedBytes += (marks & Amendment.markOf(cell.group())) == 0 ? CELL_BYTES : 0;
+      // Only a marked group can have a large value apart.
+      boolean wasMarked = (marks & Amendment.markOf(cell.group())) != 0;
+      addedBytes += wasMarked ? 0 : CELL_BYTES;
       marks |= Amendment.markOf(cell.group());
       if (cell.carriesLargeValue()) {
         byte[] value = requireNonNull(cell.fields()).bytes();
         addedBytes += values.addressOf(cell.group(), ordinal) == 0 ? value.length : 0;
         values.put(cell.group(), ordinal, value);
-      } else if (!cell.isLeftOut()) {
+      } else if (wasMarked && !cell.isLeftOut()) {
         values.remove(cell.group(), ordinal);
       }
     }
-    amendments.put(ONLY_SLOT, ordinal, Amendment.encode(record, marks).toByteArray());
+    Amendment.write(record, marks, amendment.clear());
+    amendments.put(ONLY_SLOT, ordinal, amendment);
     notes.put(ordinal, held.fingerprint, LastChange.of(record), marks);
     if (addedBytes > 0) {
       packed.noteOutdated(ONLY_SLOT, ordinal, addedBytes);
@@ -182,7 +190,7 @@ public final class RecordStore implements Closeable {
       if (amendments.addressOf(ONLY_SLOT, ordinal) == 0) {
         log.move(slots[i], ordinal);
       } else {
-        pack(ordinal, latest(ordinal).record(_ -> true));
+        pack(ordinal, latest(ordinal).record(latestId(ordinal), _ -> true));
         amendments.removeAll(ordinal);
         values.removeAll(ordinal);
         notes.clearMarks(ordinal);
@@ -193,6 +201,7 @@ public final class RecordStore implements Closeable {
   /** Drops the item's record. Older snapshots still have it. */
   public void remove(int ordinal) {
     logs.all().forEach(log -> log.removeAll(ordinal));
+    ids.remove(ordinal);
     notes.erase(ordinal);
     vacancies.leave(ordinal);
   }
@@ -234,7 +243,7 @@ public final class RecordStore implements Closeable {
     }
     for (int ordinal : guesses) {
       if (ordinal >= 0) {
-        sum += notes.sequence(ordinal) + amendments.addressOf(ONLY_SLOT, ordinal);
+        sum += notes.sequence(ordinal) + amendments.touch(ONLY_SLOT, ordinal);
         sum += space.columns().touch(ordinal);
       }
     }
@@ -261,14 +270,15 @@ public final class RecordStore implements Closeable {
         return false;
       }
       StoredRecord stored = latest(ordinal);
-      notes.put(ordinal, RecordNotes.fingerprint(stored.id()), stored.lastChange(), stored.marks());
+      notes.put(
+          ordinal, RecordNotes.fingerprint(latestId(ordinal)), stored.lastChange(), stored.marks());
     }
     return notes.isOf(ordinal, fingerprint);
   }
 
   /** Reads the addresses that a group's value may have, and returns a number that means nothing. */
   public long touch(int ordinal, int group) {
-    return values.addressOf(group, ordinal) + packed.addressOf(ONLY_SLOT, ordinal);
+    return values.touch(group, ordinal) + packed.touch(ONLY_SLOT, ordinal);
   }
 
   /** Has the next {@link #prefetch} bring into the cache what holds these groups' values. */
@@ -287,17 +297,25 @@ public final class RecordStore implements Closeable {
     prefetcher.run();
   }
 
-  /** Null if the snapshot has no such item. */
-  public @Nullable StoredRecord find(ItemId id, Snapshot snapshot) {
-    return ordinals.find(
-        id.hash(),
-        ordinal -> {
-          if (ordinal >= snapshot.items() || packed.addressOf(ONLY_SLOT, ordinal, snapshot) == 0) {
-            return null;
-          }
-          StoredRecord record = at(ordinal, snapshot);
-          return record.id().equals(id) ? record : null;
-        });
+  /** The item's ordinal, or -1 if the snapshot has no such item. It reads no record. */
+  public int find(ItemId id, Snapshot snapshot) {
+    Integer found =
+        ordinals.find(
+            id.hash(),
+            ordinal ->
+                ordinal < snapshot.items() && id.equals(ids.get(ordinal, snapshot))
+                    ? ordinal
+                    : null);
+    return found == null ? -1 : found;
+  }
+
+  /** The id of an item that the snapshot has. It reads no record. */
+  public ItemId id(int ordinal, Snapshot snapshot) {
+    return requireNonNull(ids.get(ordinal, snapshot), "an item without an id");
+  }
+
+  private ItemId latestId(int ordinal) {
+    return requireNonNull(ids.get(ordinal, null), "an item without an id");
   }
 
   /** The record of an item that the snapshot has. */

@@ -33,14 +33,6 @@ public final class StoredRecord {
     this.snapshot = snapshot;
   }
 
-  public int ordinal() {
-    return ordinal;
-  }
-
-  public ItemId id() {
-    return packed().id;
-  }
-
   LastChange lastChange() {
     Amendment changes = amendment();
     return changes == null ? packed().lastChange : changes.lastChange();
@@ -78,7 +70,7 @@ public final class StoredRecord {
   }
 
   /** The record with the large values of these groups, and of no others. */
-  public ItemRecord record(IntPredicate groups) {
+  public ItemRecord record(ItemId id, IntPredicate groups) {
     Amendment changes = amendment();
     Row row = changes == null ? packed().row() : changes.applyTo(packed().row());
     row = row.withoutLargeValues(groups.negate());
@@ -87,7 +79,7 @@ public final class StoredRecord {
         row = row.with(cell.withFields(largeValue(cell.group())));
       }
     }
-    return new ItemRecord(id(), lastChange().visibility(), row);
+    return new ItemRecord(id, lastChange().visibility(), row);
   }
 
   private @Nullable Fields packedValue(int group) {

@@ -21,15 +21,16 @@ final class VectorPacking {
 
   /** Writes the little-endian floats that lie from an offset to the end. */
   static void write(byte[] bytes, int from, ByteWriter out) {
-    int[] codes = new int[(bytes.length - from) / Float.BYTES];
-    for (int i = 0; i < codes.length; i++) {
-      codes[i] = (int) BitUtil.VH_LE_INT.get(bytes, from + i * Float.BYTES);
+    int[] floats = new int[(bytes.length - from) / Float.BYTES];
+    for (int i = 0; i < floats.length; i++) {
+      floats[i] = (int) BitUtil.VH_LE_INT.get(bytes, from + i * Float.BYTES);
     }
-    int scheme = decimalsOf(codes);
+    int[] decimals = new int[floats.length];
+    int scheme = toDecimals(floats, decimals);
+    int[] codes = scheme == SHIFTED ? floats : decimals;
     int usedBits = 0;
-    for (int i = 0; i < codes.length; i++) {
-      codes[i] = scheme == SHIFTED ? codes[i] : toDecimal(codes[i], SCALES[scheme]);
-      usedBits |= codes[i];
+    for (int code : codes) {
+      usedBits |= code;
     }
     int shift = usedBits == 0 ? 0 : Integer.numberOfTrailingZeros(usedBits);
     int width = Integer.SIZE - Integer.numberOfLeadingZeros(usedBits >>> shift);
@@ -66,11 +67,12 @@ final class VectorPacking {
     }
   }
 
-  /** The fewest decimals that give every float back, or {@link #SHIFTED}. */
-  private static int decimalsOf(int[] floats) {
+  /** Returns the fewest decimals that give every float back, or {@link #SHIFTED}. */
+  private static int toDecimals(int[] floats, int[] codes) {
     int decimals = 0;
     for (int i = 0; i < floats.length && decimals < SHIFTED; ) {
-      if (fromDecimal(toDecimal(floats[i], SCALES[decimals]), SCALES[decimals]) == floats[i]) {
+      codes[i] = toDecimal(floats[i], SCALES[decimals]);
+      if (fromDecimal(codes[i], SCALES[decimals]) == floats[i]) {
         i++;
       } else {
         decimals++;
