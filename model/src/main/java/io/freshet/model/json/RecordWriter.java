@@ -10,6 +10,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -65,13 +66,18 @@ public final class RecordWriter {
     }
   }
 
-  /** Writes the fields that have a value, as one object. */
+  /** Writes the fields that have a value, as one object. The generator must write bytes. */
   public static void writeFields(JsonGenerator out, GroupSpec group, Fields fields) {
-    @Nullable Object[] values = fields.toArray(group.fieldSlots());
+    Fields.Slices values = fields.slices(group.fieldSlots());
     out.writeStartObject();
     for (FieldSpec field : group.fields()) {
-      Object value = values[field.id()];
-      if (value != null) {
+      // Text is stored as UTF-8, so it is only escaped.
+      ByteBuffer text = field.type() == FieldType.JSON ? null : values.utf8(field.id());
+      Object value = text == null ? values.get(field.id()) : null;
+      if (text != null) {
+        out.writeName(field.name());
+        out.writeUTF8String(fields.bytes(), text.position(), text.remaining());
+      } else if (value != null) {
         out.writeName(field.name());
         writeValue(out, field, value);
       }

@@ -28,6 +28,18 @@ class RecordWriterTest {
   }
 
   @Test
+  void textOfAnyLengthIsEscapedAndKept() {
+    for (int repeats : new int[] {0, 1, 3000}) {
+      String title = "a \"b\" \\ \n\t\u0001 é 一 \uD83D\uDE00".repeat(repeats);
+      byte[] json =
+          Json.render(out ->
+              RecordWriter.writeFields(
+                  out, ChangeReaderTest.CONFIGURATION.group(0), Fields.of(title)));
+      assertThat(Json.readTree(json).get("title").stringValue()).isEqualTo(title);
+    }
+  }
+
+  @Test
   void removedGroupIsLeftOut() {
     assertThat(served(new Cell(9, 1, Version.of(6), null, false, 0, Fields.of("x"))))
         .isEqualTo("{'id':'a','groups':{}}");

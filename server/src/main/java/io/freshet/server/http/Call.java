@@ -118,7 +118,7 @@ public final class Call {
   public <T> CompletableFuture<T> whileClientWaits(CompletableFuture<T> work) {
     if (routing.response().closed()) {
       work.cancel(false);
-    } else {
+    } else if (!work.isDone()) {
       // An idle connection keeps its last handler, which must not keep the result.
       AtomicReference<CompletableFuture<?>> open = new AtomicReference<>(work);
       work.whenComplete((_, _) -> open.set(ENDED));

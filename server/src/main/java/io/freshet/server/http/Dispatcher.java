@@ -5,12 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
-import io.freshet.runtime.Futures;
-import io.freshet.runtime.OverloadedException;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
-import io.freshet.search.query.CutTimeoutException;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,12 +16,10 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
-import io.vertx.ext.web.handler.HttpException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -33,13 +27,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes a request through the door to its endpoint, and writes the reply or the error. */
 final class Dispatcher {
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-
   private final List<Route> routes;
   private final Door door;
   private final MemoryBudget budget;
@@ -86,7 +76,8 @@ final class Dispatcher {
                 "this path does not take " + routing.request().method()));
     router.errorHandler(
         500,
-        routing -> send(routing.request(), errorReply(Objects.requireNonNull(routing.failure()))));
+        routing ->
+            send(routing.request(), Refusal.replyTo(Objects.requireNonNull(routing.failure()))));
     return router;
   }
 
@@ -107,7 +98,7 @@ final class Dispatcher {
           refused == null ? answer(route, routing, call) : failedFuture(refused);
       answered.whenCompleteAsync(
           (reply, failure) -> {
-            int status = send(request, memory, failure == null ? reply : errorReply(failure));
+            int status = send(request, memory, failure == null ? reply : Refusal.replyTo(failure));
             timers.apply(status).record(System.nanoTime() - startedAt, TimeUnit.NANOSECONDS);
           },
           eventLoop);
@@ -157,27 +148,6 @@ final class Dispatcher {
     }
   }
 
-  private static Reply errorReply(Throwable failure) {
-    Throwable cause = Futures.cause(failure);
-    String message = String.valueOf(cause.getMessage());
-    Refusal refusal =
-        switch (cause) {
-          case Refusal given -> given;
-          case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
-          case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
-          case OverloadedException _ -> new Refusal(ErrorCode.THROTTLED, message);
-          case CancellationException _ -> new Refusal(ErrorCode.TOO_SLOW, "the client has left");
-          case UnavailableException _ -> new Refusal(ErrorCode.UNAVAILABLE, message);
-          case HttpException _ -> new Refusal(ErrorCode.INVALID, "the URL is malformed");
-          default -> {
-            LOG.error("A request failed unexpectedly", cause);
-            yield new Refusal(
-                ErrorCode.INTERNAL, "an unexpected error; the node's log has the details");
-          }
-        };
-    return refusal.toReply();
-  }
-
   private void refuse(RoutingContext routing, ErrorCode code, String message) {
     send(routing.request(), new Refusal(code, message).toReply());
   }
@@ -192,7 +162,7 @@ final class Dispatcher {
       new ReplySender(request, memory).send(reply);
       return reply.status();
     } catch (RuntimeException e) {
-      Reply error = errorReply(e);
+      Reply error = Refusal.replyTo(e);
       new ReplySender(request, memory).send(error);
       return error.status();
     }

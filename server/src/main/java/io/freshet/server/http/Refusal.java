@@ -1,14 +1,50 @@
 package io.freshet.server.http;
 
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.OverloadedException;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.CutTimeoutException;
+import io.vertx.ext.web.handler.HttpException;
 import java.util.Locale;
+import java.util.concurrent.CancellationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ends a request with an error. The message is for the user. */
 public final class Refusal extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
+
   private final ErrorCode code;
 
   public Refusal(ErrorCode code, String message) {
     super(message, null, false, false);
     this.code = code;
+  }
+
+  /**
+   * The error for whatever ended a request. An endpoint that refuses many can return it, and spare
+   * each the stack trace with which a future passes a failure on.
+   */
+  public static Reply replyTo(Throwable failure) {
+    Throwable cause = Futures.cause(failure);
+    String message = String.valueOf(cause.getMessage());
+    Refusal refusal =
+        switch (cause) {
+          case Refusal given -> given;
+          case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
+          case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
+          case OverloadedException _ -> new Refusal(ErrorCode.THROTTLED, message);
+          case CancellationException _ -> new Refusal(ErrorCode.TOO_SLOW, "the client has left");
+          case UnavailableException _ -> new Refusal(ErrorCode.UNAVAILABLE, message);
+          case HttpException _ -> new Refusal(ErrorCode.INVALID, "the URL is malformed");
+          default -> {
+            LOG.error("A request failed unexpectedly", cause);
+            yield new Refusal(
+                ErrorCode.INTERNAL, "an unexpected error; the node's log has the details");
+          }
+        };
+    return refusal.toReply();
   }
 
   Reply toReply() {

@@ -135,6 +135,9 @@ public final class RecordFetcher {
   }
 
   private static Fields only(Fields fields, BitSet wanted) {
+    if (fields.width() <= wanted.nextClearBit(0)) {
+      return fields;
+    }
     @Nullable Object[] values = fields.toArray(0);
     for (int field = 0; field < values.length; field++) {
       if (!wanted.get(field)) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
 
 /** What viewers see: search, get-by-id and the cut. */
 public final class QueryRoutes {
@@ -39,15 +40,16 @@ public final class QueryRoutes {
     return call.body()
         .thenApply(Json::readTree)
         .thenCompose(backend.sources()::spellFilter)
-        .thenCompose(query ->
-            call.whileClientWaits(
-                backend
-                    .queries()
-                    .search(
-                        query.isMissingNode() ? Json.MAPPER.createObjectNode() : query,
-                        call.memory())))
-        .thenApply(
-            result -> Reply.list("hits", result.hits(), result::writeHit, result::writeRest));
+        .thenCompose(
+            query -> search(call, query.isMissingNode() ? Json.MAPPER.createObjectNode() : query));
+  }
+
+  private CompletableFuture<Reply> search(Call call, JsonNode query) {
+    return call.whileClientWaits(backend.queries().search(query, call.memory()))
+        .handle((result, failure) ->
+            failure == null
+                ? Reply.list("hits", result.hits(), result::writeHit, result::writeRest)
+                : Refusal.replyTo(failure));
   }
 
   private CompletableFuture<Reply> item(Call call) {
