@@ -65,18 +65,23 @@ final class Rankings {
   }
 
   /**
-   * How many of its neighbours such a node must search for with care. Its others make up about one
-   * in three hundred of the best.
+   * How many neighbours to ask of such a node. Each costs it the read of a record, so they are
+   * fewer than hits: up to one search in twenty finds a node that has more of the best.
    */
   static int neighboursForShare(int depth, double share) {
     double expected = depth * share;
-    return Math.min(depth, (int) Math.ceil(expected + 2 * Math.sqrt(expected) + 0.5));
+    return Math.min(depth, (int) Math.ceil(expected + 2.7 * Math.sqrt(expected) + 0.3));
   }
 
-  /** Whether no node that was asked for so few hits can have kept back one of the best. */
-  static boolean areComplete(List<QueryReply> replies, int asked, int depth) {
+  /**
+   * Whether no node can have kept back one of the best. A node that was asked for few neighbours
+   * adds one more, which stands for the rest.
+   */
+  static boolean areComplete(List<QueryReply> replies, int hits, int neighbours, int depth) {
     return withOnlyTheBest(replies, depth).stream()
-        .allMatch(reply -> Math.max(reply.getHitsCount(), reply.getNeighboursCount()) < asked);
+        .allMatch(reply ->
+            (hits == depth || reply.getHitsCount() < hits)
+                && reply.getNeighboursCount() <= neighbours);
   }
 
   private static List<RankedItem> merge(

@@ -61,9 +61,10 @@ final class SearchRun {
     boolean asksAll = shards.cardinality() == attempt.map().shards().size();
     double share = asksAll ? replicas.largestShare(attempt.map()) : 1;
     int few = Rankings.depthForShare(depth, share);
-    return rank(few, Rankings.neighboursForShare(depth, share))
+    int nearest = Rankings.neighboursForShare(depth, share);
+    return rank(few, nearest)
         .thenCompose(first ->
-            few == depth || Rankings.areComplete(first.replies(), few, depth)
+            nearest == depth || Rankings.areComplete(first.replies(), few, nearest, depth)
                 ? completedFuture(first)
                 : rank(depth, depth))
         .whenComplete((_, _) -> lease.end())

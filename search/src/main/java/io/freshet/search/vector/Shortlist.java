@@ -55,7 +55,7 @@ final class Shortlist {
     if (missing() == 0) {
       threshold = needed.peek();
     }
-    worstFirst.add(new Candidate(source, ordinal, cosine + rounding));
+    worstFirst.add(new Candidate(source, ordinal, cosine, cosine + rounding));
     if (worstFirst.size() > wanted + MOST_EXTRA_CANDIDATES) {
       worstFirst.remove();
     }

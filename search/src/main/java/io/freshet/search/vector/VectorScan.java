@@ -63,9 +63,10 @@ public final class VectorScan {
 
   /**
    * @param source the number under which its view was added
+   * @param cosine that of its code
    * @param highestCosine what its exact cosine is very unlikely to exceed
    */
-  public record Candidate(int source, int ordinal, float highestCosine) {}
+  public record Candidate(int source, int ordinal, float cosine, float highestCosine) {}
 
   private final VectorIndex.Kind kind;
   private final int dimensions;
@@ -110,9 +111,14 @@ public final class VectorScan {
     }
   }
 
+  /** Whether it has so few vectors to choose from that it compares every code, and misses none. */
+  public boolean isExhaustive() {
+    return size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
+  }
+
   /** Ends the search. */
   public List<Candidate> bestFirst() throws IOException {
-    boolean few = size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
+    boolean few = isExhaustive();
     Shortlist shortlist = new Shortlist(target, wanted, few ? wanted : needed);
     Funnel funnel = new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / size), !few);
     if (size > FEW_SLOTS && !isFilterTooNarrow(funnel, shortlist)) {

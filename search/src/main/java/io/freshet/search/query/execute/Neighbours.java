@@ -10,6 +10,7 @@ import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.VectorScan;
+import io.freshet.search.vector.VectorScan.Candidate;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -24,8 +25,11 @@ final class Neighbours {
   private final Deadline deadline;
   private final FieldRef field;
   private final float[] target;
-  private final int depth;
+
+  /** So many are ranked. If one more is wanted, it tells the gateway how near the rest are. */
   private final int needed;
+
+  private final int wanted;
 
   Neighbours(Search search, ShardSet shards, Matcher filter, Deadline deadline) {
     this.filter = filter;
@@ -33,34 +37,39 @@ final class Neighbours {
     this.deadline = deadline;
     this.field = Segment.ref(search.getVector().getField());
     this.target = Floats.toArray(search.getVector().getValuesList());
-    this.depth = search.getDepth();
+    int depth = search.getDepth();
     int asked = search.getVector().getNeeded();
     this.needed = asked == 0 ? depth : Math.min(depth, asked);
+    this.wanted = Math.min(depth, needed + 1);
   }
 
   List<RankedItem> find() throws IOException {
-    VectorScan scan = new VectorScan(field, target, depth, needed);
+    VectorScan scan = new VectorScan(field, target, wanted, needed);
     shards
         .views()
         .forEach((shard, view) -> {
           deadline.check();
           scan.add(shard, view.vectors(), new Passing(filter, view, shards.segmentsOf(shard)));
         });
-    TopHits top = new TopHits(depth, PageCursor.getDefaultInstance());
-    for (VectorScan.Candidate candidate : scan.bestFirst()) {
+    List<Candidate> candidates = scan.bestFirst();
+    TopHits top = new TopHits(wanted, PageCursor.getDefaultInstance());
+    // An exact value is in a record, which may be on the disk.
+    int exact = needed == wanted || scan.isExhaustive() ? candidates.size() : needed;
+    float lowest = Float.MAX_VALUE;
+    for (int i = 0; i < candidates.size() && i <= exact; i++) {
+      Candidate candidate = candidates.get(i);
       if (candidate.highestCosine() < top.worstScore()) {
         break;
       }
       deadline.check();
       SearchView view = requireNonNull(shards.views().get(candidate.source()));
-      Fields group = requireNonNull(view.value(candidate.ordinal(), field.group()));
-      float cosine = cosine((float[]) requireNonNull(group.get(field.field())));
-      top.offerScored(
-          cosine,
-          view.id(candidate.ordinal()).hash(),
-          candidate.source(),
-          view,
-          candidate.ordinal());
+      int ordinal = candidate.ordinal();
+      float score =
+          i < exact
+              ? cosine(requireNonNull(view.value(ordinal, field.group())))
+              : Math.min(candidate.cosine(), Math.nextDown(lowest));
+      lowest = Math.min(lowest, score);
+      top.offerScored(score, (int) view.hashes().get(ordinal), candidate.source(), view, ordinal);
     }
     return top.inOrder();
   }
@@ -102,7 +111,8 @@ final class Neighbours {
   }
 
   /** In doubles, since the squares of very small or very large floats leave their range. */
-  private float cosine(float[] vector) {
+  private float cosine(Fields group) {
+    float[] vector = (float[]) requireNonNull(group.get(field.field()));
     double product = 0;
     double ownSquares = 0;
     double targetSquares = 0;

@@ -1,0 +1,80 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.freshet.model.ItemId;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.VectorUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Each node has too many vectors to compare them all, and ranks only a few of them. */
+class SpreadNeighboursTest {
+  private static final int NODES = 6;
+  private static final int ITEMS = 30_000;
+
+  private final Random random = new Random(3);
+  private final Map<String, float[]> vectors = new HashMap<>();
+
+  @Test
+  void pagesHoldTheNearestWithTheirExactScoresEvenIfOneNodeHasThemAll(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(3, folder, NODES, NODES, 1)) {
+      IntStream.range(0, ITEMS).forEach(item -> vectors.put("i" + item, near(new float[32], 1)));
+      float[] crowded = near(new float[32], 1);
+      IntStream.range(0, 1000)
+          .mapToObj(item -> "crowd" + item)
+          .filter(id -> cluster.map().shardOf(ItemId.of(id)) == 2)
+          .limit(10)
+          .forEach(id -> vectors.put(id, near(crowded, 0.2f)));
+      cluster.commit(
+          vectors.keySet().stream()
+              .map(id -> cluster.record(id, Map.of("embedding.vector", vectors.get(id))))
+              .toList());
+
+      assertThat(recalled(cluster, crowded)).isEqualTo(10);
+      assertThat(
+              IntStream.range(0, 40)
+                  .mapToLong(_ -> recalled(cluster, near(new float[32], 1)))
+                  .sum())
+          .isGreaterThanOrEqualTo(380);
+    }
+  }
+
+  private long recalled(TestCluster cluster, float[] target) {
+    JsonNode page =
+        cluster.search(
+            "{'limit':10,'vector':{'field':'embedding.vector','values':%s}}"
+                .formatted(Arrays.toString(target)));
+    assertThat(ids(page)).hasSize(10);
+    for (JsonNode hit : page.get("hits")) {
+      assertThat(hit.get("score").floatValue())
+          .isCloseTo(
+              VectorUtil.cosine(vectors.get(hit.get("id").asString()), target), within(2e-6f));
+    }
+    List<String> shown = ids(page);
+    return vectors.keySet().stream()
+        .map(id -> Map.entry(id, VectorUtil.cosine(vectors.get(id), target)))
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .limit(10)
+        .filter(nearest -> shown.contains(nearest.getKey()))
+        .count();
+  }
+
+  private float[] near(float[] centre, float spread) {
+    float[] vector = centre.clone();
+    for (int i = 0; i < vector.length; i++) {
+      vector[i] += spread * (float) random.nextGaussian();
+    }
+    return vector;
+  }
+}
