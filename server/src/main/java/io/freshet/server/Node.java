@@ -62,7 +62,7 @@ public final class Node {
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
-    new QueryServer(env, search);
+    shards.crowding().watch(new QueryServer(env, search).waits()::takeWereLong);
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.staging;
 
+import com.google.protobuf.Empty;
 import io.freshet.runtime.Rpc;
 import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.FetchReply;
@@ -30,6 +31,10 @@ public final class StagingMethods {
 
   public static final Rpc.Signal<Allowance> ALLOWANCE =
       new Rpc.Signal<>("staging.allowance", Allowance.parser());
+
+  /** Searches wait for a core on the sender. */
+  public static final Rpc.Signal<Empty> CROWDED =
+      new Rpc.Signal<>("staging.crowded", Empty.parser());
 
   /** Any replica at or past the fence answers. */
   public static final Rpc.Method<FetchRequest, FetchReply> FETCH =

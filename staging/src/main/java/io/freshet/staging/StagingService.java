@@ -17,6 +17,7 @@ import io.freshet.runtime.Rpc;
 import io.freshet.runtime.StoreException;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.leader.Crowding;
 import io.freshet.staging.leader.LeaderReads;
 import io.freshet.staging.leader.Room;
 import io.freshet.staging.leader.ShardLeader;
@@ -61,6 +62,7 @@ public final class StagingService {
   private final RowFetcher fetcher;
   private final StagingClient client;
   private final Room room;
+  private final Crowding crowding;
   private final Splits splits;
   private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
   private int replicaCount = 1;
@@ -80,6 +82,7 @@ public final class StagingService {
                 this::cacheBytesPerShard));
     this.client = new StagingClient(env, cluster, this::knownLeader);
     this.room = new Room(env, cluster);
+    this.crowding = new Crowding(env, cluster);
     this.splits = new Splits(env, cluster, replicas, fetcher, client, room);
     ShardExports exports = new ShardExports(env, fetcher);
     serveRead(StagingMethods.EXPORT, (leader, request) -> exports.page(leader.shard(), request));
@@ -134,6 +137,10 @@ public final class StagingService {
 
   public ShardBackups backups() {
     return new ShardBackups(client);
+  }
+
+  public Crowding crowding() {
+    return crowding;
   }
 
   public Room room() {
@@ -195,7 +202,7 @@ public final class StagingService {
       return null;
     }
     LinkWork links = new LinkWork(env.loop(), machine, shard, () -> map().shards().size(), client);
-    leader = new ShardLeader(env, cluster, shard, replica, machine, links);
+    leader = new ShardLeader(env, cluster, shard, replica, machine, links, crowding);
     leaders.put(shard, leader);
     splits.elected(shard, leader);
     return leader;

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,6 +95,60 @@ class CommitTickTest {
     cluster.world.runFor(Duration.ofSeconds(SECONDS));
 
     assertThat(mean(times)).isLessThan(quiet + 11);
+  }
+
+  @Test
+  void smallConcurrentWritesEachGetTheirOwnAnswers() {
+    List<CompletableFuture<Boolean>> right = new ArrayList<>();
+    Loop.Timer sending =
+        loop.repeat(
+            Duration.ofNanos(250_000),
+            () -> {
+              Change.Put put = (Change.Put) put();
+              right.add(
+                  cluster
+                      .staging()
+                      .write(cluster.configuration(), Origin.live("shop"), List.of(put))
+                      .thenApply(results -> put.version().equals(results.getFirst().version())));
+            });
+    cluster.world.runFor(Duration.ofSeconds(1));
+    sending.cancel();
+
+    assertThat(cluster.world.await(Futures.all(right))).hasSizeGreaterThan(3000).containsOnly(true);
+  }
+
+  @Test
+  void bulkRowsKeepARequestInEachTickWhileSearchesWaitAndGoFasterOtherwise() {
+    boolean[] searchesWait = {true};
+    cluster.service(1).crowding().watch(() -> searchesWait[0]);
+    startPeak();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    int[] rows = {0};
+    for (int i = 0; i < 16; i++) {
+      importInTurn(rows);
+    }
+    rounds.clear();
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(rows[0] / 2).isBetween(5000, 7000);
+    assertThat(rounds.size() / 2).isLessThanOrEqualTo(35);
+
+    searchesWait[0] = false;
+    int before = rows[0];
+    cluster.world.runFor(Duration.ofSeconds(6));
+    assertThat(rows[0] - before).isGreaterThan(6 * 7000);
+  }
+
+  private void importInTurn(int[] rows) {
+    cluster
+        .staging()
+        .write(
+            cluster.configuration(),
+            Origin.bulk("job"),
+            Stream.generate(this::put).limit(256).toList())
+        .thenAccept(results -> {
+          rows[0] += (int) results.stream().filter(row -> row.outcome() == Outcome.APPLIED).count();
+          importInTurn(rows);
+        });
   }
 
   private double quietMillis() {

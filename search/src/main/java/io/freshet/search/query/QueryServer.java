@@ -49,6 +49,7 @@ public final class QueryServer {
   private final ReplyBatches batches;
   private final SegmentCache cache;
   private final AtomicInteger open = new AtomicInteger();
+  private final RecentWaits waits = new RecentWaits();
   private final Counter refused;
 
   /** Starts to serve. */
@@ -65,6 +66,10 @@ public final class QueryServer {
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
     environment.rpc().serve(Scatter.QUERY, this::answer);
+  }
+
+  public RecentWaits waits() {
+    return waits;
   }
 
   private CompletableFuture<QueryReply> answer(NodeId caller, QueryRequest request) {
@@ -118,6 +123,7 @@ public final class QueryServer {
           // overload.
           if (reply.getWaitedMicros() == 0) {
             long waited = environment.loop().nanoTime() - arrivedNanos;
+            waits.add(waited);
             reply.setWaitedMicros(Math.clamp(waited / 1000, 1, Integer.MAX_VALUE));
           }
           try {

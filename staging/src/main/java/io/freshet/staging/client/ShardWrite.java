@@ -36,7 +36,7 @@ final class ShardWrite {
 
   /** What the shards of one write share. Each fills its own places in {@code results}. */
   record Whole(
-      WriteSender sender,
+      WriteMerger sender,
       Switches switches,
       Configuration configuration,
       Origin origin,
@@ -78,7 +78,7 @@ final class ShardWrite {
   private final List<Part> parts = new ArrayList<>();
 
   /** What follows a refusal has waited enough. */
-  private boolean awaited = true;
+  private int awaitedShards = 1;
 
   private ShardWrite(Whole whole, int shard, int splits) {
     this.whole = whole;
@@ -107,7 +107,7 @@ final class ShardWrite {
    * @param awaited whether their source sends nothing more until then
    */
   static CompletableFuture<Void> sendAll(List<ShardWrite> writes, boolean awaited) {
-    writes.forEach(write -> write.awaited = awaited);
+    writes.forEach(write -> write.awaitedShards = awaited ? writes.size() : 0);
     return CompletableFuture.allOf(
         writes.stream().map(ShardWrite::send).toArray(CompletableFuture[]::new));
   }
@@ -142,7 +142,7 @@ final class ShardWrite {
     return whole
         .switches()
         .after(shard, splits)
-        .thenCompose(map -> sendAll(route(whole, map, places), awaited))
+        .thenCompose(map -> sendAll(route(whole, map, places), true))
         .handle((_, _) -> true);
   }
 
@@ -233,7 +233,7 @@ final class ShardWrite {
             .setSource(whole.origin().source())
             .setUrgent(part.urgent)
             .setCompares(part.compares)
-            .setAwaited(awaited)
+            .setAwaitedShards(awaitedShards)
             .setBatch(
                 Batch.newBuilder()
                     .setBulk(whole.origin().bulk())

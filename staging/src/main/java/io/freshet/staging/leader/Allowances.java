@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,16 +61,18 @@ final class Allowances {
   /** Divides an allowance for the whole node among its shards. Any thread may call. */
   void grant(Allowance whole) {
     ClusterMap map = cluster.map();
-    List<Placement> held =
-        map == null
-            ? List.of()
-            : map.placements().stream().filter(at -> at.search().contains(env.self())).toList();
+    List<Placement> held = map == null ? List.of() : searchedOn(env.self(), map);
     Allowance each =
         whole.toBuilder().setGrowthBytes(whole.getGrowthBytes() / Math.max(1, held.size())).build();
-    held.stream()
-        .flatMap(shard -> shard.staging().stream())
-        .distinct()
-        .forEach(node -> env.rpc().send(node, StagingMethods.ALLOWANCE, each));
+    stagingNodesOf(held).forEach(node -> env.rpc().send(node, StagingMethods.ALLOWANCE, each));
+  }
+
+  static List<Placement> searchedOn(NodeId node, ClusterMap map) {
+    return map.placements().stream().filter(at -> at.search().contains(node)).toList();
+  }
+
+  static Stream<NodeId> stagingNodesOf(List<Placement> shards) {
+    return shards.stream().flatMap(shard -> shard.staging().stream()).distinct();
   }
 
   /**

@@ -18,6 +18,7 @@ final class CommitTick {
   private static final Duration URGENT_TICK = TICK.dividedBy(2);
 
   private static final Duration AWAITED_TICK = TICK.dividedBy(4);
+  private static final int FEW_SHARDS = 4;
 
   /** So much work outweighs the cost of its round. */
   private static final long BYTES_WORTH_A_ROUND = 128 << 10;
@@ -56,10 +57,8 @@ final class CommitTick {
     changes += request.getBatch().getCount();
     if (request.getCompares() || bytes >= BYTES_WORTH_A_ROUND || changes >= CHANGES_WORTH_A_ROUND) {
       dueAtNext(Duration.ofNanos(1), nowNanos);
-    } else if (request.getAwaited() || request.getBatch().getChanges().isEmpty()) {
-      dueAtNext(AWAITED_TICK, nowNanos);
     } else {
-      dueAtNext(request.getUrgent() > 0 ? URGENT_TICK : TICK, nowNanos);
+      dueAtNext(stepOf(request), nowNanos);
     }
   }
 
@@ -100,6 +99,15 @@ final class CommitTick {
     waits = false;
     bytes = 0;
     changes = 0;
+  }
+
+  /** A write that spans many shards would hurry as many rounds. Connectors send such writes. */
+  private static Duration stepOf(WriteRequest request) {
+    int awaited = request.getAwaitedShards();
+    if ((awaited > 0 && awaited <= FEW_SHARDS) || request.getBatch().getChanges().isEmpty()) {
+      return AWAITED_TICK;
+    }
+    return awaited > 0 || request.getUrgent() > 0 ? URGENT_TICK : TICK;
   }
 
   private void dueAtNext(Duration step, long nowNanos) {

@@ -27,9 +27,12 @@ final class Pacer {
   /** What bulk rows may add to the usual delay. */
   private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(30);
 
-  // Both on top of the shortest delay ever seen.
+  // These are on top of the shortest delay ever seen.
   private static final Duration LATE = Duration.ofMillis(150);
   private static final Duration TARGET_ALONE = Duration.ofMillis(400);
+
+  /** A first load waits for its slowest shard. A deep queue carries that one over its pauses. */
+  private static final Duration TARGET_LONG_ALONE = Duration.ofMillis(1200);
 
   /** A running job hides the usual delay. The last estimate then fades to the shortest. */
   private static final Duration USUAL_FADES_IN = Duration.ofSeconds(30);
@@ -37,6 +40,7 @@ final class Pacer {
   private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
   private static final Duration LIVE_MEMORY = Duration.ofSeconds(5);
+  private static final Duration LONG_ALONE = Duration.ofSeconds(20);
 
   private static final long LIVE_WINDOW = 60_000;
 
@@ -51,12 +55,14 @@ final class Pacer {
   private long unreleasedBulkRows;
   private double bulkWindow = MIN_BULK_WINDOW;
   private long lastLiveNanos;
+  private long lastBulkNanos;
   private long releasedAtNanos;
   private long shortestNanos = MAX_LAG.toNanos();
   private double usualNanos;
 
   Pacer(long nowNanos) {
     this.lastLiveNanos = nowNanos;
+    this.lastBulkNanos = nowNanos;
     this.releasedAtNanos = nowNanos;
   }
 
@@ -73,12 +79,19 @@ final class Pacer {
         Math.min(bulkWindow - (double) unreleasedBulkRows, bulkWindow / ENTRIES_PER_WINDOW);
   }
 
+  /** The same while searches wait: a request in a tick, and a window that must grow anew. */
+  long bulkRoomBesideSearches(long nowNanos) {
+    bulkWindow = Math.min(bulkWindow, MODEST_BULK_WINDOW);
+    return nowNanos - lastBulkNanos < CommitTick.TICK.toNanos() * 3 / 4 ? 0 : bulkRoom();
+  }
+
   void tookLive(long nowNanos) {
     lastLiveNanos = nowNanos;
   }
 
   /** An entry with so many bulk rows has changed the shard, up to this sequence. */
   void took(long sequence, long rows, long admittedAtNanos) {
+    lastBulkNanos = rows > 0 ? admittedAtNanos : lastBulkNanos;
     if (rows > 0 || unreleased.isEmpty()) {
       unreleasedBulkRows += rows;
       unreleased.add(new Admitted(sequence, rows, admittedAtNanos));
@@ -103,7 +116,7 @@ final class Pacer {
     learn(lagNanos, nowNanos);
     unreleasedBulkRows -= rows;
     if (rows > 0) {
-      resize(lagNanos, wanted, nowNanos - lastLiveNanos >= LIVE_MEMORY.toNanos());
+      resize(lagNanos, wanted, nowNanos - lastLiveNanos);
     }
   }
 
@@ -119,11 +132,12 @@ final class Pacer {
     releasedAtNanos = nowNanos;
   }
 
-  private void resize(long lagNanos, boolean wanted, boolean isAlone) {
+  private void resize(long lagNanos, boolean wanted, long sinceLiveNanos) {
+    Duration alone = sinceLiveNanos < LONG_ALONE.toNanos() ? TARGET_ALONE : TARGET_LONG_ALONE;
     double target =
-        isAlone
-            ? (double) (shortestNanos + TARGET_ALONE.toNanos())
-            : Math.min(usualNanos + (double) ADDED_BESIDE_LIVE.toNanos(), (double) lateNanos());
+        sinceLiveNanos < LIVE_MEMORY.toNanos()
+            ? Math.min(usualNanos + (double) ADDED_BESIDE_LIVE.toNanos(), (double) lateNanos())
+            : (double) (shortestNanos + alone.toNanos());
     double factor = Math.clamp(Math.sqrt(target / (double) lagNanos), 0.6, wanted ? 1.15 : 1);
     int least = lagNanos > lateNanos() ? MIN_BULK_WINDOW : MODEST_BULK_WINDOW;
     bulkWindow = Math.clamp(bulkWindow * factor, least, MAX_BULK_WINDOW);

@@ -58,6 +58,7 @@ public final class ShardLeader {
   private final LargeBacklog largeBacklog = new LargeBacklog();
   private final CommitTick commitTick;
   private final LinkWork links;
+  private final Crowding crowding;
   private final long headWhenElected;
   private final long electedAtNanos;
   private long released;
@@ -73,7 +74,9 @@ public final class ShardLeader {
       int number,
       Replica<Shard, List<ByteString>> replica,
       Shard shard,
-      LinkWork links) {
+      LinkWork links,
+      Crowding crowding) {
+    this.crowding = crowding;
     this.links = links;
     this.env = env;
     this.cluster = cluster;
@@ -220,7 +223,7 @@ public final class ShardLeader {
     }
     boolean open =
         Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
-    long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? pacer.bulkRoom() : 0;
+    long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? bulkRoom() : 0;
     if (waitsForTick(bulkRoom)) {
       return;
     }
@@ -261,6 +264,13 @@ public final class ShardLeader {
               }
               return true;
             }));
+  }
+
+  /** A fan-out carries a live change, so it does not yield to searches. */
+  private long bulkRoom() {
+    return admission.hasBulkWaiting() && !admission.hasFanOutWaiting() && crowding.isCrowded(number)
+        ? pacer.bulkRoomBesideSearches(env.loop().nanoTime())
+        : pacer.bulkRoom();
   }
 
   private boolean waitsForTick(long bulkRoom) {
