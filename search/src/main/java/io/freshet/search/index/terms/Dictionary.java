@@ -6,6 +6,17 @@ import org.jspecify.annotations.Nullable;
 public interface Dictionary {
   @Nullable Postings find(Term term);
 
+  /** How many reads, each of which depends on the one before, lead to a term's first docs. */
+  int READS_TO_DOCS = 3;
+
+  /**
+   * Makes the first so many of those reads, and returns a number that means nothing. Made for many
+   * segments in one loop, one more read each time, their cache misses overlap.
+   */
+  default long touch(Term term, int reads) {
+    return 0;
+  }
+
   /** A cursor before the first term. */
   TermCursor terms();
 

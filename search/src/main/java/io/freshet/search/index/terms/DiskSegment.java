@@ -113,16 +113,39 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
 
   @Override
   public @Nullable Postings find(Term term) {
+    long place = placeOf(term, /* compare= */ true);
+    return place < 0 ? null : postingsAt(place);
+  }
+
+  /** Or -1. Without comparing, it is the first term that has the same hash. */
+  private long placeOf(Term term, boolean compare) {
     int hash = shape.hash(term.key);
     for (long slot = shape.slotOf(hash); ; slot = shape.after(slot)) {
-      long held = file.get(LONG, table + Long.BYTES * slot);
-      if (held == 0) {
-        return null;
-      }
-      if (TermTable.hashIn(held) == hash && isAt(TermTable.placeIn(held), term.key)) {
-        return postingsAt(TermTable.placeIn(held));
+      long held = slotAt(slot);
+      if (held == 0
+          || (TermTable.hashIn(held) == hash
+              && (!compare || isAt(TermTable.placeIn(held), term.key)))) {
+        return TermTable.placeIn(held);
       }
     }
+  }
+
+  private long slotAt(long slot) {
+    return file.get(LONG, table + Long.BYTES * slot);
+  }
+
+  @Override
+  public long touch(Term term, int reads) {
+    if (reads == 1) {
+      return slotAt(shape.slotOf(shape.hash(term.key)));
+    }
+    long place = placeOf(term, /* compare= */ reads == READS_TO_DOCS);
+    if (place < 0) {
+      return 0;
+    }
+    return reads == READS_TO_DOCS
+        ? file.get(INT, longAt(place + term.key.length) >>> Postings.CODE_BITS)
+        : longAt(place) + longAt(Math.min(place + term.key.length, (samples - terms) / Long.BYTES));
   }
 
   private boolean isAt(long place, long[] key) {

@@ -32,6 +32,11 @@ public final class Layout {
     numbers.append(length);
   }
 
+  /** As {@link Dictionary#touch}, for the two reads that lead to a doc's layout. */
+  public long touch(int wanted, int reads) {
+    return layouts.touch(wanted, reads);
+  }
+
   public Layout at(int wanted) {
     if (doc != wanted) {
       doc = wanted;

@@ -16,6 +16,11 @@ public abstract class NumberLists {
 
   abstract void read(int index, IntsRefBuilder into);
 
+  /** As {@link Dictionary#touch}, for the two reads that lead to a list. */
+  long touch(int index, int reads) {
+    return 0;
+  }
+
   /**
    * Writes some lists in a row.
    *

@@ -54,6 +54,11 @@ final class PostingList extends NumberLists {
   @Override
   void read(int index, IntsRefBuilder into) {
     int newest = pool[address(index) + 1];
+    if (newest >= 0) {
+      into.clear();
+      into.append(newest);
+      return;
+    }
     int count = 1;
     for (int link = newest; link < 0; link = repeats[~link + 1]) {
       count++;

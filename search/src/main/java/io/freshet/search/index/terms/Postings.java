@@ -56,6 +56,11 @@ public abstract class Postings extends WeightedDocs {
     return index >= 0;
   }
 
+  /** As {@link Dictionary#touch}, for the two reads that lead to a doc's positions. */
+  public final long touch(int doc, int reads) {
+    return gaps.touch(Math.max(0, indexOf(doc)), reads);
+  }
+
   final void positionsAt(int index, IntsRefBuilder into) {
     gaps.read(index, into);
     int[] positions = into.ints();

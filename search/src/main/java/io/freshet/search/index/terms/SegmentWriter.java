@@ -18,6 +18,7 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongsRef;
@@ -34,6 +35,7 @@ final class SegmentWriter {
   private final ListsWriter positions;
   private final int[] batch = new int[BATCH];
   private final int[] newDocsOfBatch = new int[BATCH];
+  private final byte[] bytesOfBatch = new byte[Integer.BYTES * BATCH];
   private final LongsRef samples = new LongsRef();
   private int maxDoc;
   private int termCount;
@@ -158,9 +160,7 @@ final class SegmentWriter {
     if (BitPostings.suits(count, maxDoc)) {
       BitPostings.write(entries, count, maxDoc, out);
     } else {
-      for (int i = 0; i < count; i++) {
-        out.writeInt(entries[i]);
-      }
+      writeEntries();
     }
     if (termCount++ % DiskSegment.TERMS_PER_SAMPLE == 0) {
       samples.longs = ArrayUtil.grow(samples.longs, samples.length + 1);
@@ -172,6 +172,16 @@ final class SegmentWriter {
       terms.writeLong(part);
     }
     terms.writeLong(docsAt << CODE_BITS | ceiling);
+  }
+
+  private void writeEntries() throws IOException {
+    for (int first = 0; first < count; first += BATCH) {
+      int length = Math.min(BATCH, count - first);
+      for (int i = 0; i < length; i++) {
+        BitUtil.VH_LE_INT.set(bytesOfBatch, Integer.BYTES * i, entries[first + i]);
+      }
+      out.writeBytes(bytesOfBatch, Integer.BYTES * length);
+    }
   }
 
   private void take(Source source, Postings postings, boolean isMarker) throws IOException {

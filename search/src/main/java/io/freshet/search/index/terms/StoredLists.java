@@ -18,6 +18,7 @@ final class StoredLists extends NumberLists {
   static final int DIGIT_BITS = 6;
   static final int MORE = 1 << DIGIT_BITS;
   static final int END = 0x80;
+  private static final int CACHE_LINE = 64;
   private static final long ENDS = 0x8080808080808080L;
 
   private final MemorySegment file;
@@ -35,11 +36,23 @@ final class StoredLists extends NumberLists {
     this.lists = lists;
   }
 
+  private long skipOf(int index) {
+    return file.get(LONG, table + (long) Long.BYTES * (index >>> skipBits));
+  }
+
+  @Override
+  long touch(int index, int reads) {
+    long skip = skipOf(index);
+    return reads == 1
+        ? skip
+        : file.get(LONG, skip) + file.get(LONG, Math.min(table, skip + CACHE_LINE));
+  }
+
   private long offsetOf(int index) {
     if (index == lists) {
       return table;
     }
-    long at = file.get(LONG, table + (long) Long.BYTES * (index >>> skipBits));
+    long at = skipOf(index);
     for (int left = index & ((1 << skipBits) - 1); left > 0; at += Long.BYTES) {
       long ends = file.get(LONG, at) & ENDS;
       if (Long.bitCount(ends) >= left) {

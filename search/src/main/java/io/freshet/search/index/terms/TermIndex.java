@@ -35,6 +35,7 @@ public final class TermIndex implements Closeable {
 
   private static final int INSTALL_BATCH = 64;
   private static final int DOCS_SAMPLED_FOR_LENGTHS = 4000;
+  private static final int DOCS_THAT_SHOW_LENGTHS = 2000;
 
   private final Workspace space;
   private final Path folder;
@@ -135,12 +136,20 @@ public final class TermIndex implements Closeable {
 
   /** Replaces the item's document by an empty one, to which text or keywords are then added. */
   public void startDocument(int ordinal, boolean show) {
-    if (segments.getLast().maxDoc() >= PostingPool.MAX_DOCS) {
+    if (segments.getLast().maxDoc() >= PostingPool.MAX_DOCS || showsOtherLengths()) {
       closeOverlay();
     }
     discard(ordinal);
     Segment overlay = segments.getLast();
     place(overlay, overlay.addDoc(), ordinal, show);
+  }
+
+  /** The first overlay starts with guessed lengths, and its drain would have to redo every code. */
+  private boolean showsOtherLengths() {
+    return isText
+        && segments.size() == 1
+        && segments.getLast().maxDoc() == DOCS_THAT_SHOW_LENGTHS
+        && !yardstick.equals(revisedYardstick());
   }
 
   /** Says what searches usually give each text field, by its {@link Layout#key}. */

@@ -29,7 +29,9 @@ record TermTable(int chunks, int chunkSlots, long seed) {
   }
 
   long after(long slot) {
-    return (slot + 1) % chunkSlots == 0 ? slot + 1 - chunkSlots : slot + 1;
+    return (chunks == 1 ? slot + 1 == chunkSlots : (slot + 1) % chunkSlots == 0)
+        ? slot + 1 - chunkSlots
+        : slot + 1;
   }
 
   static int hashIn(long slot) {

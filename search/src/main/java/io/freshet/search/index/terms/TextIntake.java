@@ -39,6 +39,9 @@ final class TextIntake extends Intake {
   private int[] texts = {};
   private int textsUsed;
 
+  /** By doc, where its texts start. Docs without any may be missing at the end. */
+  private final IntsRefBuilder firstTexts = new IntsRefBuilder();
+
   // Occurrences of terms that are not in the postings yet.
   private int[] ids = new int[USUAL_OCCURRENCES];
   private int[] positions = new int[USUAL_OCCURRENCES];
@@ -68,6 +71,9 @@ final class TextIntake extends Intake {
       runs = known;
     }
     int added = textsUsed;
+    while (firstTexts.length() <= newest) {
+      firstTexts.append(added);
+    }
     textsUsed += TEXT_INTS;
     texts = ArrayUtil.grow(texts, textsUsed);
     texts[added + DOC] = newest;
@@ -161,7 +167,7 @@ final class TextIntake extends Intake {
       double damping = Yardstick.damping(length, field.meanLength());
       ended.add(
           new Ended(
-              new PostingPool.Text(doc, start, field.weight() / yardstick.unit(), damping),
+              new PostingPool.Text(doc, start, field.weight() / yardstick.unit, damping),
               end,
               markerCode));
     }
@@ -197,34 +203,34 @@ final class TextIntake extends Intake {
     // The lexicon may now forget its runs.
     analysis = null;
     runs = null;
-    return new Layouts(texts, textsUsed / TEXT_INTS);
+    return new Layouts(texts, textsUsed, firstTexts.ints(), firstTexts.length());
   }
 
   @Override
   long bytes() {
-    return super.bytes() + (long) Integer.BYTES * (texts.length + 2L * ids.length);
+    return super.bytes()
+        + (long) Integer.BYTES * (texts.length + firstTexts.length() + 2L * ids.length);
   }
 
   private static final class Layouts extends NumberLists {
     private final int[] texts;
-    private final int count;
+    private final int used;
+    private final int[] firstTexts;
+    private final int docs;
 
-    Layouts(int[] texts, int count) {
+    Layouts(int[] texts, int used, int[] firstTexts, int docs) {
       this.texts = texts;
-      this.count = count;
+      this.used = used;
+      this.firstTexts = firstTexts;
+      this.docs = docs;
     }
 
     @Override
     void read(int doc, IntsRefBuilder into) {
-      int first = 0;
-      for (int length = count; length > 0; length >>>= 1) {
-        first +=
-            texts[TEXT_INTS * (first + (length >>> 1)) + DOC] < doc ? length - (length >>> 1) : 0;
-      }
       into.clear();
       into.append(0);
-      for (int at = TEXT_INTS * first;
-          at < TEXT_INTS * count && texts[at + DOC] == doc;
+      for (int at = doc < docs ? firstTexts[doc] : used;
+          at < used && texts[at + DOC] == doc;
           at += TEXT_INTS) {
         Layout.append(texts[at + FIELD], texts[at + LENGTH], into);
       }

@@ -4,7 +4,6 @@ import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Marks short fields, so that a search can find the few docs in which a field may be the whole
@@ -31,9 +30,9 @@ public final class WholeFields {
     code = codeOf(print);
   }
 
-  /** It has a position at the start of each such field. Null if the segment has none. */
-  public @Nullable Postings markerIn(Dictionary segment) {
-    return segment.find(marker);
+  /** It has a position at the start of each such field. */
+  public Term marker() {
+    return marker;
   }
 
   /** Those of the marker's docs that have the rest of the print too. */

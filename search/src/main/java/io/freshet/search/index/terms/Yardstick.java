@@ -1,30 +1,28 @@
 package io.freshet.search.index.terms;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The field weights and mean lengths by which postings get their <em>codes</em>. A code is a byte
  * that bounds a term's weight in a doc, over all its fields. Searches score by weights and lengths
  * of their own, and only prune by codes, so a yardstick never changes a score.
- *
- * @param fields by {@link Layout#key}
- * @param unit the weight that a code of 1 stands for
  */
-public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
+public final class Yardstick {
   /** This code bounds nothing. It occurs only where many fields hold the same term. */
   public static final int TOP_CODE = 255;
 
   /** For a field of which nothing is known. */
   public static final Field USUAL = new Field(1, 20);
 
-  static final Yardstick NONE = new Yardstick(ImmutableMap.of(), 1);
+  static final Yardstick NONE = new Yardstick(new int[0], new Field[0], 1);
 
   /** Equal ones are one object, so that a search works out what codes are worth only once. */
   private static final Interner<Yardstick> SHARED = Interners.newWeakInterner();
@@ -45,6 +43,20 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
 
   public record Field(float weight, float meanLength) {}
 
+  /** Each field's {@link Layout#key}, rising. */
+  private final int[] keys;
+
+  private final Field[] fields;
+
+  /** The weight that a code of 1 stands for. */
+  final float unit;
+
+  private Yardstick(int[] keys, Field[] fields, float unit) {
+    this.keys = keys;
+    this.fields = fields;
+    this.unit = unit;
+  }
+
   /** BM25's share of a field's weight that so many occurrences earn. */
   public static double share(int occurrences, double damping) {
     return occurrences / (occurrences + damping);
@@ -55,7 +67,8 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
   }
 
   Field of(int field) {
-    return fields.getOrDefault(field, USUAL);
+    int index = Arrays.binarySearch(keys, field);
+    return index < 0 ? USUAL : fields[index];
   }
 
   /** What a code of 1 is at most worth in a field that a search weighs in this way. */
@@ -70,22 +83,23 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
       return this;
     }
     float top = Math.max(Float.MIN_NORMAL * CODES, Collections.max(weights.values()));
-    ImmutableMap.Builder<Integer, Field> revised = ImmutableMap.builder();
+    int[] weighed = weights.keySet().stream().mapToInt(key -> key).sorted().toArray();
+    Field[] revised = new Field[weighed.length];
     float sum = 0;
-    for (Map.Entry<Integer, Float> field : weights.entrySet()) {
-      float length = of(field.getKey()).meanLength;
-      float mean = seen.mean(field.getKey());
-      if (seen.samples(field.getKey()) >= LEAST_SAMPLES
+    for (int i = 0; i < weighed.length; i++) {
+      float length = of(weighed[i]).meanLength;
+      float mean = seen.mean(weighed[i]);
+      if (seen.samples(weighed[i]) >= LEAST_SAMPLES
           && (mean < LEAST_FITTING_MEAN * length || mean > MOST_FITTING_MEAN * length)) {
         length = mean * LENGTH_MARGIN;
       }
-      float weight = Math.max(field.getValue(), top * LEAST_SHARE_OF_TOP_WEIGHT);
-      revised.put(field.getKey(), new Field(weight, length));
+      float weight =
+          Math.max(weights.getOrDefault(weighed[i], 0f), top * LEAST_SHARE_OF_TOP_WEIGHT);
+      revised[i] = new Field(weight, length);
       sum += weight;
     }
     return SHARED.intern(
-        new Yardstick(
-            revised.buildOrThrow(), Math.min(sum, FIELDS_THAT_CODES_COVER * top) / CODES));
+        new Yardstick(weighed, revised, Math.min(sum, FIELDS_THAT_CODES_COVER * top) / CODES));
   }
 
   /** The code of a term at these positions of a doc. */
@@ -105,21 +119,36 @@ public record Yardstick(ImmutableMap<Integer, Field> fields, float unit) {
   }
 
   void writeTo(DataOutput out) throws IOException {
-    out.writeVInt(fields.size());
-    for (Map.Entry<Integer, Field> field : fields.entrySet()) {
-      out.writeVInt(field.getKey());
-      out.writeInt(Float.floatToIntBits(field.getValue().weight));
-      out.writeInt(Float.floatToIntBits(field.getValue().meanLength));
+    out.writeVInt(keys.length);
+    for (int i = 0; i < keys.length; i++) {
+      out.writeVInt(keys[i]);
+      out.writeInt(Float.floatToIntBits(fields[i].weight));
+      out.writeInt(Float.floatToIntBits(fields[i].meanLength));
     }
     out.writeInt(Float.floatToIntBits(unit));
   }
 
   static Yardstick readFrom(DataInput in) throws IOException {
-    ImmutableMap.Builder<Integer, Field> fields = ImmutableMap.builder();
-    for (int left = in.readVInt(); left > 0; left--) {
-      fields.put(in.readVInt(), new Field(readFloat(in), readFloat(in)));
+    int[] keys = new int[in.readVInt()];
+    Field[] fields = new Field[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = in.readVInt();
+      fields[i] = new Field(readFloat(in), readFloat(in));
     }
-    return SHARED.intern(new Yardstick(fields.buildOrThrow(), readFloat(in)));
+    return SHARED.intern(new Yardstick(keys, fields, readFloat(in)));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Yardstick that
+        && Arrays.equals(keys, that.keys)
+        && Arrays.equals(fields, that.fields)
+        && Float.compare(unit, that.unit) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(fields);
   }
 
   private static float readFloat(DataInput in) throws IOException {

@@ -1,12 +1,36 @@
 package io.freshet.search.query.execute;
 
-/** Room for a value of each doc in a batch. One query's collectors use it in turn. */
-record Batch(int[] ordinals, long[] numbers, float[] scores, float[] bounds) {
-  Batch() {
+import io.freshet.search.index.docs.DocSet;
+
+/**
+ * A thread's room for a batch of docs and a value of each, and for a window. Matchers and
+ * collectors use it in turn. It is kept from search to search, since fresh memory is never in the
+ * cache.
+ */
+record Batch(
+    int[] docs,
+    int[] ordinals,
+    long[] numbers,
+    long[] boostValues,
+    float[] scores,
+    float[] bounds,
+    long[] window,
+    long[] scratch) {
+  private static final ThreadLocal<Batch> OWN = ThreadLocal.withInitial(Batch::new);
+
+  private Batch() {
     this(
         new int[MatchCollector.BATCH],
+        new int[MatchCollector.BATCH],
+        new long[MatchCollector.BATCH],
         new long[MatchCollector.BATCH],
         new float[MatchCollector.BATCH],
-        new float[MatchCollector.BATCH]);
+        new float[MatchCollector.BATCH],
+        new long[DocSet.WINDOW_LONGS],
+        new long[DocSet.WINDOW_LONGS]);
+  }
+
+  static Batch ofThisThread() {
+    return OWN.get();
   }
 }

@@ -15,7 +15,7 @@ final class Boosts {
   private static final long ABSENT = Long.MIN_VALUE;
 
   private final List<Boost> boosts;
-  private final long[] values = new long[MatchCollector.BATCH];
+  private final long[] values = Batch.ofThisThread().boostValues();
   private final float ceiling;
 
   Boosts(List<Boost> boosts) {

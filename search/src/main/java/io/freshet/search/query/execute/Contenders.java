@@ -13,6 +13,7 @@ final class Contenders {
   static final float SLACK = 0.9999f;
 
   private static final int LEAST_WAITING = 96;
+  private static final int TOUCHED_AT_ONCE = 10;
 
   /**
    * @param bound of its score, with the boost
@@ -25,6 +26,10 @@ final class Contenders {
   private final TopHits top;
   private final int enough;
   private final List<Contender> waiting = new ArrayList<>();
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   Contenders(TopHits top, int depth) {
     this.top = top;
@@ -49,9 +54,24 @@ final class Contenders {
   void settle() {
     waiting.sort(BEST_FIRST);
     for (int i = 0; i < waiting.size() && waiting.get(i).bound >= bar(); i++) {
+      if (i % TOUCHED_AT_ONCE == 0) {
+        touch(i);
+      }
       Contender next = waiting.get(i);
       next.from.score(next.doc, next.boost, top);
     }
     waiting.clear();
+  }
+
+  /** Reads ahead for the next few, so that their cache misses overlap. */
+  private void touch(int first) {
+    int end = Math.min(waiting.size(), first + TOUCHED_AT_ONCE);
+    long sum = 0;
+    for (int reads = 1; reads <= 2; reads++) {
+      for (int i = first; i < end && waiting.get(i).bound >= bar(); i++) {
+        sum += waiting.get(i).from.touch(waiting.get(i).doc, reads);
+      }
+    }
+    touched = sum;
   }
 }

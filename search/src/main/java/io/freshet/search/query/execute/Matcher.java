@@ -45,9 +45,9 @@ final class Matcher {
   /** By the number of the segment, once it is known. */
   private final @Nullable DocSet[] matches;
 
-  private final int[] batch = new int[BATCH];
-  private final long[] window = new long[WINDOW_LONGS];
-  private final long[] scratch = new long[WINDOW_LONGS];
+  private final int[] batch = Batch.ofThisThread().docs();
+  private final long[] window = Batch.ofThisThread().window();
+  private final long[] scratch = Batch.ofThisThread().scratch();
   private int steps;
 
   Matcher(List<Condition> conditions, ShardSet shards) {

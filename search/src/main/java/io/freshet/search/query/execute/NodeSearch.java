@@ -23,7 +23,7 @@ public final class NodeSearch {
   private final SegmentCache cache;
   private final WordQuery words;
   private final Boosts boosts;
-  private final Batch batch = new Batch();
+  private final Batch batch = Batch.ofThisThread();
 
   /** The filter, and no unwanted word. */
   private final List<Condition> restrictions;

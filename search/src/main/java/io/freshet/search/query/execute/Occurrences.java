@@ -98,9 +98,9 @@ abstract class Occurrences {
     return terms.length == 1 ? new Word(reader, terms[0], form) : new Phrase(reader, terms, form);
   }
 
-  private static final class Word extends Occurrences {
+  static final class Word extends Occurrences {
     private final Reader reader;
-    private final Postings term;
+    final Postings term;
 
     Word(Reader reader, Postings term, WordQuery.Form form) {
       super(reader, term, form.factor());

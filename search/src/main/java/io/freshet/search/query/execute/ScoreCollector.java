@@ -2,7 +2,6 @@ package io.freshet.search.query.execute;
 
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.ListPostings;
-import java.util.Arrays;
 
 /**
  * Ranks one segment's matches by their words and boosts. A doc must pass three ever tighter bounds
@@ -64,18 +63,7 @@ final class ScoreCollector implements MatchCollector {
 
   @Override
   public int keepHopeful(int[] docs, int count) {
-    float[] bounds = batch.bounds();
-    Arrays.fill(bounds, 0, count, 0);
-    words.addBounds(docs, count, bounds);
-    float needed = needed();
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      float bound = bounds[i];
-      docs[kept] = docs[i];
-      bounds[kept] = bound;
-      kept += ~Float.floatToRawIntBits(bound - needed) >>> (Integer.SIZE - 1);
-    }
-    return kept;
+    return words.keepReaching(needed(), docs, count, batch.bounds());
   }
 
   @Override
@@ -92,6 +80,11 @@ final class ScoreCollector implements MatchCollector {
       }
     }
     contenders.settleIfEnough();
+  }
+
+  long touch(int doc, int reads) {
+    return words.touch(doc, reads)
+        + (reads == 1 ? segment.view().hashes().get(segment.ordinal(doc)) : 0);
   }
 
   void score(int doc, float boost, TopHits top) {

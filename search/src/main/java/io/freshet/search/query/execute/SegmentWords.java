@@ -2,6 +2,7 @@ package io.freshet.search.query.execute;
 
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Postings;
@@ -9,6 +10,7 @@ import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WholeFields;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,20 @@ final class SegmentWords {
   /** A longer list is not walked to bound its blocks, since seeking its candidates costs less. */
   private static final int LEAST_DOCS_PER_WALKED_POSTING = 16;
 
+  /** It is the same order in every segment, so scores are summed alike. */
+  private static final Comparator<Occurrences> WEIGHTIEST_FIRST =
+      (one, other) -> Double.compare(other.factor, one.factor);
+
   private final WordQuery query;
   private final Occurrences.Reader reader;
   private final boolean searchesEveryField;
   private final List<Occurrences> earning = new ArrayList<>();
   private final DocSet wanted;
-  private float ceiling;
+  private final float ceiling;
+
+  /** For each that earns, the most that the later ones add. */
+  private final float[] ceilingsAfter;
+
   private @Nullable DocSet marked;
   private @Nullable Postings marker;
 
@@ -46,7 +56,14 @@ final class SegmentWords {
       }
     }
     wanted = query.any && !clauses.isEmpty() ? DocSets.any(clauses) : DocSets.all(clauses);
-    earning.forEach(form -> ceiling += form.scale * form.bounds.ceiling());
+    earning.sort(WEIGHTIEST_FIRST);
+    ceilingsAfter = new float[earning.size()];
+    float sum = 0;
+    for (int i = earning.size() - 1; i >= 0; i--) {
+      ceilingsAfter[i] = sum;
+      sum += earning.get(i).scale * earning.get(i).bounds.ceiling();
+    }
+    ceiling = sum;
   }
 
   private DocSet anyOf(List<WordQuery.Form> forms, List<Occurrences> found) {
@@ -78,16 +95,44 @@ final class SegmentWords {
     return score;
   }
 
+  /** As {@link Dictionary#touch}, for the two reads that lead to what {@link #score} needs. */
+  long touch(int doc, int reads) {
+    long sum = reader.layout.touch(doc, reads);
+    for (Occurrences form : earning) {
+      sum += form instanceof Occurrences.Word word ? word.term.touch(doc, reads) : 0;
+    }
+    return sum;
+  }
+
   /** No {@link #score} is higher. */
   float ceiling() {
     return ceiling;
   }
 
-  /** Adds to each doc's bound at least its {@link #score}. */
-  void addBounds(int[] docs, int count, float[] bounds) {
-    for (Occurrences form : earning) {
-      form.bounds.addBounds(docs, count, form.scale, bounds);
+  /**
+   * Closes up the docs whose {@link #score} may reach what is needed, each with a bound of it, and
+   * says how many they are. A doc that has fallen short is not looked up in further lists.
+   */
+  int keepReaching(float needed, int[] docs, int count, float[] bounds) {
+    Arrays.fill(bounds, 0, count, 0);
+    int left = count;
+    for (int i = 0; i < earning.size() && left > 0; i++) {
+      Occurrences form = earning.get(i);
+      form.bounds.addBounds(docs, left, form.scale, bounds);
+      left = closeUp(needed - ceilingsAfter[i], docs, left, bounds);
     }
+    return left;
+  }
+
+  private static int closeUp(float least, int[] docs, int count, float[] bounds) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      float bound = bounds[i];
+      docs[kept] = docs[i];
+      bounds[kept] = bound;
+      kept += ~Float.floatToRawIntBits(bound - least) >>> (Integer.SIZE - 1);
+    }
+    return kept;
   }
 
   /** Gives each 64 docs of a window a bound of their scores. */
@@ -120,7 +165,7 @@ final class SegmentWords {
   DocSet marked() {
     if (marked == null) {
       WholeFields whole = query.wholeFields;
-      marker = whole == null ? null : whole.markerIn(reader.segment.contents().dictionary());
+      marker = whole == null ? null : find(whole.marker());
       marked = whole == null || marker == null ? DocSets.NONE : whole.candidates(marker);
     }
     return marked;

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.request.Forms;
@@ -7,6 +8,7 @@ import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ final class WordQuery {
    * earns less than its weight, so none that merely holds the words comes near.
    */
   private static final double WHOLE_FIELD_SHARE = 2;
+
+  private static final int MOST_TOUCHED = 16;
 
   /**
    * One way to meet a clause: a word, a phrase, or the words that are like one.
@@ -51,6 +55,10 @@ final class WordQuery {
   final SegmentCache cache;
   final Deadline deadline;
   private final @Nullable SegmentWords[] bySegment;
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   /**
    * @param statistics empty for a search that scores nothing
@@ -81,6 +89,28 @@ final class WordQuery {
     }
     whole = words.hasWhole() ? exact(words.getWhole(), WHOLE_FIELD_SHARE * allWords) : null;
     wholeFields = whole == null ? null : new WholeFields(whole.terms);
+    touchTerms(shards.segments(), statistics.getRaritiesCount() > 0);
+  }
+
+  /** Each segment would otherwise wait for one cache miss after another. */
+  private void touchTerms(List<Segment> segments, boolean isScored) {
+    List<Term> terms = new ArrayList<>();
+    wanted.forEach(forms -> forms.forEach(form -> Collections.addAll(terms, form.terms)));
+    if (wholeFields != null && isScored) {
+      terms.add(wholeFields.marker());
+    }
+    long sum = 0;
+    for (int reads = 1;
+        reads <= Dictionary.READS_TO_DOCS && terms.size() <= MOST_TOUCHED;
+        reads++) {
+      for (Segment segment : segments) {
+        Dictionary dictionary = segment.contents().dictionary();
+        for (int i = 0; i < terms.size(); i++) {
+          sum += dictionary.touch(terms.get(i), reads);
+        }
+      }
+    }
+    touched = sum;
   }
 
   private static float next(Iterator<Float> rarities) {
