@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's way to its hub: the fastest of a few neighbouring gateways that runs the wide
+ * A gateway's way to its hub: the one of a few neighbouring gateways that runs the wide
  * searches of them all. Alone, each would have too few at a time to batch their calls. A hub holds
  * no state, so whatever it fails to answer the gateway simply runs itself. On the loop only.
  */
@@ -109,7 +109,7 @@ public final class Hub {
     NodeId hub =
         gateways.subList(first, Math.min(gateways.size(), first + GATEWAYS_A_HUB)).stream()
             .filter(each -> each.isReady() && !each.draining())
-            .max(Comparator.comparingInt(NodeInfo::speed))
+            .min(Comparator.comparing(NodeInfo::slow))
             .map(NodeInfo::id)
             .orElse(environment.self());
     if (hub.equals(environment.self())) {
