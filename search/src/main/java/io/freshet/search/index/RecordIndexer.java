@@ -88,14 +88,7 @@ final class RecordIndexer {
   private void prefetch(int[] pairs, int length) {
     long sum = 0;
     for (int at = 0; at < length; at += 2) {
-      sum += fields.touch(pairs[at], pairs[at + 1]) + records.touch(pairs[at], pairs[at + 1]);
-    }
-    for (int at = 0; at < length; at += 2) {
-      if (fields.hasText(pairs[at + 1])) {
-        for (int group : fields.textGroups()) {
-          sum += records.touch(pairs[at], group);
-        }
-      }
+      sum += fields.touch(pairs[at], pairs[at + 1]) + records.touch(pairs[at]);
     }
     touched = sum;
     for (int at = 0; at < length; at += 2) {

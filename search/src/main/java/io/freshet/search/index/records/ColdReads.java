@@ -7,31 +7,50 @@ import java.time.Duration;
 /**
  * Notices when a shard's records no longer fit in the page cache. While they do not, whoever will
  * read several pages asks the kernel for all of them first, and so waits for the disk once and not
- * for each. While they do, asking would only cost a system call. Any thread may call.
+ * for each. While they do, asking would only cost a system call. Any thread may call: a lost update
+ * of a count does no harm.
  */
 final class ColdReads {
-  /** No read of memory takes so long, and hardly any read of a disk is faster. */
-  private static final Duration SLOW = Duration.ofNanos(40_000);
+  /** Hardly any read of a disk is faster. */
+  private static final Duration SLOW = Duration.ofNanos(60_000);
 
-  private static final int REQUESTS_AFTER_A_SLOW_READ = 1024;
+  /** A busy machine makes reads slow too, so some pages are first looked up in the cache. */
+  private static final int PROBES = 16;
 
-  /** Threads race for it, which does no harm. */
+  private static final Duration BETWEEN_PROBES = Duration.ofMillis(100);
+  private static final int REQUESTS_AFTER_A_MISS = 16_384;
+
+  private int probesLeft;
+  private long probedAtNanos = System.nanoTime();
   private int requestsLeft;
 
   boolean areLikely() {
-    return requestsLeft > 0;
+    return requestsLeft > 0 || probesLeft > 0;
   }
 
   /** Some short reads, which began at this time, have ended. */
   void noteReadSince(long startNanos) {
-    if (System.nanoTime() - startNanos > SLOW.toNanos()) {
-      requestsLeft = REQUESTS_AFTER_A_SLOW_READ;
+    long now = System.nanoTime();
+    if (now - startNanos > SLOW.toNanos() && now - probedAtNanos > BETWEEN_PROBES.toNanos()) {
+      probedAtNanos = now;
+      probesLeft = PROBES;
     }
   }
 
-  /** Has the kernel start to read a part of a file. */
+  /** Has the kernel start to read a part of a file, if it is likely to have to. */
   void request(MemorySegment file, int offset, int length) {
-    requestsLeft--;
-    MappedFiles.willNeed(file, offset, length);
+    if (!file.isMapped()) {
+      return;
+    }
+    if (probesLeft > 0) {
+      probesLeft--;
+      if (!file.asSlice(offset, length).isLoaded()) {
+        requestsLeft = REQUESTS_AFTER_A_MISS;
+      }
+    }
+    if (requestsLeft > 0) {
+      requestsLeft--;
+      MappedFiles.willNeed(file, offset, length);
+    }
   }
 }

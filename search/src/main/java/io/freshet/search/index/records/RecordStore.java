@@ -163,7 +163,7 @@ public final class RecordStore implements Closeable {
       marks |= Amendment.markOf(cell.group());
       if (cell.carriesLargeValue()) {
         byte[] value = requireNonNull(cell.fields()).bytes();
-        addedBytes += values.addressOf(cell.group(), ordinal) == 0 ? value.length : 0;
+        addedBytes += !wasMarked || values.addressOf(cell.group(), ordinal) == 0 ? value.length : 0;
         values.put(cell.group(), ordinal, value);
       } else if (wasMarked && !cell.isLeftOut()) {
         values.remove(cell.group(), ordinal);
@@ -276,16 +276,18 @@ public final class RecordStore implements Closeable {
     return notes.isOf(ordinal, fingerprint);
   }
 
-  /** Reads the addresses that a group's value may have, and returns a number that means nothing. */
-  public long touch(int ordinal, int group) {
-    return values.touch(group, ordinal) + packed.touch(ONLY_SLOT, ordinal);
+  /** Reads the address of an item's record, and returns a number that means nothing. */
+  public long touch(int ordinal) {
+    return packed.touch(ONLY_SLOT, ordinal);
   }
 
   /** Has the next {@link #prefetch} bring into the cache what holds these groups' values. */
   public void willRead(int ordinal, int[] groups) {
+    int marks = notes.marks(ordinal);
     boolean allApart = true;
     for (int group : groups) {
-      allApart &= values.willRead(group, ordinal, prefetcher);
+      allApart &=
+          (marks & Amendment.markOf(group)) != 0 && values.willRead(group, ordinal, prefetcher);
     }
     if (!allApart) {
       packed.willRead(ONLY_SLOT, ordinal, prefetcher);

@@ -47,7 +47,7 @@ public final class MappedFiles {
 
   /** Has the kernel start to read a range of a mapped file, and does not wait for it. */
   public static void willNeed(MemorySegment file, int offset, int length) {
-    if (MADVISE != null && file.isMapped()) {
+    if (MADVISE != null) {
       int start = offset - offset % PAGE_BYTES;
       try {
         int _ =
