@@ -23,7 +23,7 @@ import org.rocksdb.Status;
  * calls.
  */
 final class ColdTables {
-  static final Duration COLD_AFTER = Duration.ofMinutes(2);
+  static final Duration COLD_AFTER = Duration.ofMinutes(5);
   static final long TABLE_BYTES = 32 << 20;
 
   /** A compaction that fills the disk stops the store's writes. */

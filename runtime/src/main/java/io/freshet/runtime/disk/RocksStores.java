@@ -37,8 +37,8 @@ final class RocksStores implements AutoCloseable {
   private static final int DICTIONARY_BYTES = 128 << 10;
   private static final Duration LOOK_FOR_COLD_TABLES = Duration.ofSeconds(10);
 
-  /** Compressing takes at most a quarter of one core, and only when that is spare. */
-  private static final int REST_PER_WORK = 3;
+  /** Compressing takes at most a tenth of one core, at a low priority. */
+  private static final int REST_PER_WORK = 9;
 
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final Cache cache;
