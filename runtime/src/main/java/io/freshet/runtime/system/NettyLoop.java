@@ -3,6 +3,8 @@ package io.freshet.runtime.system;
 import io.freshet.runtime.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -34,7 +36,7 @@ final class NettyLoop implements Loop, AutoCloseable {
       new SingleThreadIoEventLoop(
           null,
           new DefaultThreadFactory("freshet-loop"),
-          NioIoHandler.newFactory(),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
           Integer.MAX_VALUE,
           RejectedExecutionHandlers.reject(),
           TASK_QUANTUM_MILLIS);

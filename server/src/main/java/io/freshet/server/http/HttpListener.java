@@ -13,6 +13,7 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -135,6 +136,9 @@ public final class HttpListener implements AutoCloseable {
               new PemKeyCertOptions()
                   .setCertPath(credentials.certificate().toString())
                   .setKeyPath(credentials.privateKey().toString()));
+      if (OpenSSLEngineOptions.isAvailable()) {
+        options.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
     }
     return options;
   }
