@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,52 @@ class CutTest {
     }
     seen = seen.merge(cut);
     answers++;
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesOneThatMostNodesMakeThroughAKeeper(int seed) {
+    start(seed, 9, 2);
+    callForever();
+    for (int faults = 0; faults < 8; faults++) {
+      fault();
+      world.runFor(Duration.ofMillis(world.random().nextInt(1000)));
+    }
+    heal();
+    int before = answers;
+    world.runUntil(() -> answers > before + 500);
+
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void manyGatewaysShareTheKeepersRounds() {
+    start(1, 3, 1);
+    List<String> gateways = IntStream.range(0, 20).mapToObj(at -> "gateway" + at).toList();
+    gateways.forEach(name -> cluster.add(name, "", EnumSet.of(Role.GATEWAY)));
+    cluster.settle();
+    AtomicInteger messages = new AtomicInteger();
+    world
+        .network()
+        .observe(message -> {
+          if (message.header().name().startsWith("cut.")) {
+            messages.incrementAndGet();
+          }
+        });
+    for (int read = 0; read < 2000; read++) {
+      cluster.control(gateways.get(read % 20)).cuts().read().thenRun(() -> answers++);
+      world.runFor(Duration.ofNanos(500_000));
+    }
+    world.runFor(Duration.ofMillis(20));
+
+    assertThat(answers).isEqualTo(2000);
+    assertThat(messages.get()).isLessThan(2000 * 2 + 3 * 210 * 4);
+
+    world.node("n0").pause();
+    for (String gateway : gateways) {
+      world.runUntil(cluster.control(gateway).cuts().read()::isDone, Duration.ofMillis(50));
+      world.runUntil(cluster.control(gateway).cuts().read()::isDone, Duration.ofMillis(15));
+    }
   }
 
   @Test

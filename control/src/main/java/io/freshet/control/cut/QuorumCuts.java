@@ -21,6 +21,13 @@ public final class QuorumCuts implements Cuts {
 
   public QuorumCuts(Environment env) {
     this.env = env;
+    env.rpc()
+        .serve(
+            Round.SHARED_READ,
+            (_, read) ->
+                read.getRange() < registers.size()
+                    ? registers.get(read.getRange()).readForAnother(read.getEpoch())
+                    : notPlaced());
   }
 
   /** Takes the latest epoch of each range. */

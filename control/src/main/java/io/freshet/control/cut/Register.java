@@ -2,7 +2,10 @@ package io.freshet.control.cut;
 
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.wire.Epoch;
+import io.freshet.control.wire.Releases;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,17 +15,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's way to one range. One round runs at a time. Callers share the next, since a round that
  * began before a call may miss a release that ended before it.
+ *
+ * <p>A node that is no keeper has one of the keepers, its <em>deputy</em>, read for it. The deputy
+ * answers all who ask within a few milliseconds from one round. So a search costs the keepers one
+ * call in place of one each, and their rounds are bounded at any rate of searches.
  */
 final class Register {
+  private static final long SHARED_READ_PERIOD_NANOS = Duration.ofMillis(5).toNanos();
+
   private final Environment env;
   private Epoch epoch;
   private Collection<Integer> quickest = List.of();
   private @Nullable Round running;
   private @Nullable Round next;
+  private boolean nextIsOwn;
+  private boolean nextIsShared;
+  private boolean wakeSet;
+  private long startedAtNanos;
+
+  /** A keeper's place in the epoch, modulo their number. */
+  private int deputy;
 
   Register(Environment env, Epoch epoch) {
     this.env = env;
     this.epoch = epoch;
+    this.startedAtNanos = env.loop().nanoTime() - SHARED_READ_PERIOD_NANOS;
+    this.deputy = env.loop().random().nextInt(Integer.MAX_VALUE);
   }
 
   void follow(Epoch latest) {
@@ -37,6 +55,24 @@ final class Register {
 
   /** Adds to the next round, and gives its result. */
   CompletableFuture<List<Long>> join(Consumer<Round> addition) {
+    nextIsOwn = true;
+    return add(addition);
+  }
+
+  /** The caller's map must fit the result, so both nodes have to be in the same epoch. */
+  CompletableFuture<Releases> readForAnother(long epochNumber) {
+    // Many wait on this round, so it asks every keeper, and a frozen one delays nobody.
+    nextIsShared = true;
+    return add(Round::read)
+        .thenApply(sequences -> {
+          if (epoch.getNumber() != epochNumber) {
+            throw new UnavailableException("the cut is in another epoch here");
+          }
+          return Releases.newBuilder().addAllSequences(sequences).build();
+        });
+  }
+
+  private CompletableFuture<List<Long>> add(Consumer<Round> addition) {
     Round round = next == null ? new Round(env) : next;
     next = round;
     addition.accept(round);
@@ -46,17 +82,49 @@ final class Register {
 
   private void startNext() {
     Round round = next;
-    if (running == null && round != null) {
+    if (running == null && round != null && (nextIsOwn || !waitsForMoreReaders())) {
       running = round;
       next = null;
+      Collection<Integer> toAsk = nextIsShared ? List.of() : quickest;
+      nextIsOwn = false;
+      nextIsShared = false;
+      startedAtNanos = env.loop().nanoTime();
       Callbacks.whenDone(env.loop(), round.result, _ -> ended(round), _ -> ended(round));
-      round.start(epoch, quickest);
+      if (round.onlyReads() && !isKeeper()) {
+        round.startThrough(epoch, deputy % epoch.getKeepersCount());
+      } else {
+        round.start(epoch, toAsk);
+      }
     }
+  }
+
+  private boolean isKeeper() {
+    return epoch.getKeepersList().stream()
+        .anyMatch(keeper -> keeper.getAddress().equals(env.self().address()));
+  }
+
+  private boolean waitsForMoreReaders() {
+    long left = startedAtNanos + SHARED_READ_PERIOD_NANOS - env.loop().nanoTime();
+    if (left > 0 && !wakeSet) {
+      wakeSet = true;
+      env.loop()
+          .schedule(
+              Duration.ofNanos(left),
+              () -> {
+                wakeSet = false;
+                startNext();
+              });
+    }
+    return left > 0;
   }
 
   private void ended(Round round) {
     running = null;
     quickest = round.quickest();
+    if (round.onlyReads()) {
+      // Keepers were asked themselves only if the deputy was slow or gone.
+      deputy = round.firstToAnswer().orElse(deputy);
+    }
     startNext();
   }
 }

@@ -11,18 +11,26 @@ import io.freshet.control.wire.KeeperCall;
 import io.freshet.control.wire.KeeperReply;
 import io.freshet.control.wire.KeeperReply.Standing;
 import io.freshet.control.wire.Releases;
+import io.freshet.control.wire.SharedRead;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One read of a range, which may raise it too. It goes on across epochs until it has a result. */
 final class Round {
+  static final Rpc.Method<SharedRead, Releases> SHARED_READ =
+      new Rpc.Method<>("cut.read", SharedRead.parser(), Releases.parser());
+
+  private static final Duration DEPUTY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HEDGE_AFTER = Duration.ofMillis(20);
   private static final Duration RESEND_AFTER = Duration.ofMillis(100);
 
@@ -39,6 +47,7 @@ final class Round {
   private Epoch epoch = Epoch.getDefaultInstance();
   private Answers answers = new Answers(epoch);
   private Loop.@Nullable Timer timer;
+  private boolean onlyReads = true;
   private boolean writingBack;
   private boolean disagreed;
   private int resends;
@@ -60,6 +69,34 @@ final class Round {
     sequences[place] = sequence;
     raise = Sequences.max(raise, Longs.asList(sequences));
     shards.set(place);
+    onlyReads = false;
+  }
+
+  boolean onlyReads() {
+    return onlyReads;
+  }
+
+  /** Starts a read by asking one keeper to make it. If that is slow or fails, it asks them all. */
+  void startThrough(Epoch in, int deputy) {
+    begin(in);
+    Callbacks.whenDone(
+        env.loop(),
+        env.rpc()
+            .call(
+                new NodeId(in.getKeepers(deputy).getAddress()),
+                SHARED_READ,
+                SharedRead.newBuilder().setRange(in.getRange()).setEpoch(in.getNumber()).build(),
+                DEPUTY_TIMEOUT),
+        read -> {
+          if (in.getNumber() == epoch.getNumber()) {
+            finish(read.getSequencesList());
+          }
+        },
+        _ -> {
+          if (!result.isDone()) {
+            askTheRest();
+          }
+        });
   }
 
   /**
@@ -69,15 +106,19 @@ final class Round {
    *     are none, all.
    */
   void start(Epoch in, Collection<Integer> quickest) {
-    epoch = in;
-    answers = new Answers(in);
-    asked.clear();
-    writingBack = false;
+    begin(in);
     if (raise.isEmpty() && !quickest.isEmpty()) {
       quickest.stream().limit(answers.majority()).forEach(this::ask);
     } else {
       askTheRest();
     }
+  }
+
+  private void begin(Epoch in) {
+    epoch = in;
+    answers = new Answers(in);
+    asked.clear();
+    writingBack = false;
     if (timer == null) {
       timer = env.loop().schedule(HEDGE_AFTER, this::resend);
     }
@@ -86,6 +127,15 @@ final class Round {
   /** None if they disagreed: the range is busy, so the next round will need every keeper too. */
   Collection<Integer> quickest() {
     return answers.areMajority() && !disagreed ? answers.keepers() : List.of();
+  }
+
+  Optional<Integer> firstToAnswer() {
+    return answers.keepers().stream().findFirst();
+  }
+
+  private void finish(List<Long> sequences) {
+    requireNonNull(timer).cancel();
+    result.complete(sequences);
   }
 
   private void resend() {
@@ -140,8 +190,7 @@ final class Round {
     List<Long> needed = answers.needed();
     List<Long> held = answers.held();
     if (Answers.covers(held, needed, shards)) {
-      requireNonNull(timer).cancel();
-      result.complete(held);
+      finish(held);
     } else if (!writingBack) {
       writingBack = true;
       disagreed = true;
