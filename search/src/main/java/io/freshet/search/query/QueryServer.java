@@ -65,7 +65,10 @@ public final class QueryServer {
     this.batches = new ReplyBatches(environment.loop());
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
-    environment.rpc().serve(Scatter.QUERY, this::answer);
+    environment
+        .rpc()
+        .serve(
+            Scatter.QUERY, (caller, call) -> this.views.onceOpen(call, () -> answer(caller, call)));
   }
 
   public RecentWaits waits() {
