@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * wait until its deadline, and none would be answered.
  *
  * <p>There is one turn for each core. A call that proves costly gives its turn up and takes one of
- * as many turns for costly calls, so it never holds up quick ones. If none is free it starts again
- * later.
+ * half as many turns for costly calls, so it never holds up quick ones. If none is free it starts
+ * again later.
  */
 final class CallQueue {
   static final Duration COSTLY_AFTER = Duration.ofMillis(50);
@@ -38,6 +38,7 @@ final class CallQueue {
   private final LongSupplier nanoClock;
   private final Executor threads;
   private final int turns;
+  private final int costlyTurns;
   private final Deque<Waiting> reads = new ArrayDeque<>();
   private final Deque<Waiting> searches = new ArrayDeque<>();
   private final Deque<Waiting> costly = new ArrayDeque<>();
@@ -48,6 +49,7 @@ final class CallQueue {
     this.nanoClock = nanoClock;
     this.threads = threads;
     this.turns = turns;
+    this.costlyTurns = Math.max(1, turns / 2);
   }
 
   synchronized void addRead(Deadline deadline, Runnable work) {
@@ -129,7 +131,7 @@ final class CallQueue {
 
     private boolean tryCostlyTurn() {
       synchronized (CallQueue.this) {
-        if (costlyTurnsTaken < turns) {
+        if (costlyTurnsTaken < costlyTurns) {
           isCostly = true;
           costlyTurnsTaken++;
           quickTurnsTaken--;

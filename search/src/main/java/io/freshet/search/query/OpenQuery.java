@@ -39,6 +39,7 @@ final class OpenQuery<T> {
 
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
+  private boolean isRanking;
   private boolean batched;
 
   /** What to report if the deadline comes now. */
@@ -67,6 +68,11 @@ final class OpenQuery<T> {
   /** Makes it set off together with other wide searches. */
   void batch() {
     batched = true;
+  }
+
+  /** Whether it ended at its deadline although every node was working on it. */
+  boolean wasTooSlow() {
+    return isRanking && failedAttempts == 0 && !remaining().isPositive();
   }
 
   Duration remaining() {
@@ -149,6 +155,7 @@ final class OpenQuery<T> {
     if (failedAttempts == 0) {
       obstacle = () -> late("the search replicas were too slow");
     }
+    isRanking = true;
     work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls))
         .whenComplete((answer, failure) -> {
           if (failure == null) {

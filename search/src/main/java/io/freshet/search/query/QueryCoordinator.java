@@ -154,8 +154,7 @@ public final class QueryCoordinator {
               query,
               request.waitFor(),
               () ->
-                  awaitTurn(ticket, query.result())
-                      .thenCompose(_ -> route(request, shards, query, memory)));
+                  awaitTurn(ticket, query).thenCompose(_ -> route(request, shards, query, memory)));
       return Futures.cancelling(
           answer, answer.thenApply(found -> SearchResult.of(found.request(), found.page())));
     } catch (InvalidInputException | OverloadedException e) {
@@ -163,19 +162,22 @@ public final class QueryCoordinator {
     }
   }
 
-  private CompletableFuture<Boolean> awaitTurn(
-      @Nullable Ticket ticket, CompletableFuture<Answer> result) {
+  private CompletableFuture<Boolean> awaitTurn(@Nullable Ticket ticket, OpenQuery<Answer> query) {
     if (ticket == null) {
       return completedFuture(true);
     }
-    result.whenCompleteAsync(
-        (answer, _) -> {
-          if (answer != null) {
-            ticket.answered(TimeUnit.MICROSECONDS.toNanos(answer.page().getWaitedMicros()));
-          }
-          ticket.end();
-        },
-        loop);
+    query
+        .result()
+        .whenCompleteAsync(
+            (answer, _) -> {
+              if (answer != null) {
+                ticket.answered(TimeUnit.MICROSECONDS.toNanos(answer.page().getWaitedMicros()));
+              } else if (query.wasTooSlow()) {
+                ticket.timedOut();
+              }
+              ticket.end();
+            },
+            loop);
     return ticket.awaitTurn();
   }
 

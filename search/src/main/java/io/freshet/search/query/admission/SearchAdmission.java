@@ -55,8 +55,16 @@ public final class SearchAdmission {
      */
     public void answered(long waitedNanos) {
       synchronized (SearchAdmission.this) {
-        limit.answered(waitedNanos, limitAtStart, !line.isEmpty(), loop.nanoTime());
+        // A rare search that passes a line of costly ones says nothing of their wait.
+        if (!rare || line.isEmpty()) {
+          limit.answered(waitedNanos, limitAtStart, !line.isEmpty(), loop.nanoTime());
+        }
       }
+    }
+
+    /** The nodes did not finish it in time. */
+    public void timedOut() {
+      answered(loop.nanoTime() - startedNanos);
     }
 
     /** Call it whether or not the search was answered, or even started. */

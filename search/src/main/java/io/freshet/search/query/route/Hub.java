@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's way to its hub: the one of a few neighbouring gateways that runs the wide
- * searches of them all. Alone, each would have too few at a time to batch their calls. A hub holds
- * no state, so whatever it fails to answer the gateway simply runs itself. On the loop only.
+ * A gateway's way to its hub: the one of a few neighbouring gateways that runs the wide searches of
+ * them all. Alone, each would have too few at a time to batch their calls. A hub holds no state, so
+ * whatever it fails to answer the gateway simply runs itself. On the loop only.
  */
 public final class Hub {
   public static final Rpc.Method<HandedSearch, Page> SEARCH =
