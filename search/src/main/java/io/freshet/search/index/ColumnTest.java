@@ -15,6 +15,9 @@ sealed interface ColumnTest {
   /** Tests an item's latest values, for the writer. */
   boolean passesNow(int ordinal);
 
+  /** False only if an item passes or fails alike with either value in one of the columns. */
+  boolean tellsApart(Column column, long one, long other);
+
   record AnyBit(Column masks, long bits) implements ColumnTest {
     @Override
     public List<Column> columns() {
@@ -30,6 +33,11 @@ sealed interface ColumnTest {
     @Override
     public boolean passesNow(int ordinal) {
       return (masks.get(ordinal) & bits) != 0;
+    }
+
+    @Override
+    public boolean tellsApart(Column column, long one, long other) {
+      return ((one ^ other) & bits) != 0;
     }
   }
 
@@ -48,6 +56,11 @@ sealed interface ColumnTest {
     @Override
     public boolean passesNow(int ordinal) {
       return values.get(ordinal) < limit;
+    }
+
+    @Override
+    public boolean tellsApart(Column column, long one, long other) {
+      return (one < limit) != (other < limit);
     }
   }
 
@@ -70,6 +83,11 @@ sealed interface ColumnTest {
     public boolean passesNow(int ordinal) {
       long value = field.latest(ordinal);
       return value >= min && value <= max && (value != Long.MIN_VALUE || field.isLowest(ordinal));
+    }
+
+    @Override
+    public boolean tellsApart(Column column, long one, long other) {
+      return field.mayCross(column, one, other, min, max);
     }
   }
 }

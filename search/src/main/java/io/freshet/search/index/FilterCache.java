@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The docs that pass one shard's most used column tests, as bits. Testing a doc reads memory at
  * random, while bits are combined 64 at a time. Queries only say what they would like. The writer
- * finds it, and keeps it current by testing just the new docs and the items that changed.
+ * finds it, and keeps it current by testing just the new docs and the items that crossed an edge.
  */
 final class FilterCache {
   private static final int MAX_TESTS = 128;
@@ -218,10 +218,21 @@ final class FilterCache {
     }
     kept.put(one.test, one);
     for (Column column : one.test.columns()) {
-      byColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(one);
-      column.noteChanges(true);
+      List<Kept> tests = byColumn.computeIfAbsent(column, _ -> new ArrayList<>());
+      tests.add(one);
+      column.noteChanges((before, after) -> anyTellsApart(tests, column, before, after));
     }
     added++;
+  }
+
+  /** Most changes of a counter cross no filter's edge, and then cost no cache miss. */
+  private static boolean anyTellsApart(List<Kept> tests, Column column, long before, long after) {
+    for (int i = 0; i < tests.size(); i++) {
+      if (tests.get(i).test.tellsApart(column, before, after)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void drop(Kept one) {
@@ -229,7 +240,9 @@ final class FilterCache {
     for (Column column : one.test.columns()) {
       byColumn.computeIfPresent(
           column, (_, tests) -> tests.remove(one) && tests.isEmpty() ? null : tests);
-      column.noteChanges(byColumn.containsKey(column));
+      if (!byColumn.containsKey(column)) {
+        column.noteChanges(null);
+      }
     }
   }
 }

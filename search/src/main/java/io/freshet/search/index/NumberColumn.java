@@ -40,6 +40,19 @@ final class NumberColumn {
     return isLowest.get(ordinal) != 0;
   }
 
+  /** Whether a change in one of its columns may take an item into a range, or out of it. */
+  boolean mayCross(Column column, long before, long after, long min, long max) {
+    return !column.equals(values)
+        || before == 0
+        || after == 0
+        || isWithin(before, min, max) != isWithin(after, min, max);
+  }
+
+  private static boolean isWithin(long stored, long min, long max) {
+    long value = stored ^ Long.MIN_VALUE;
+    return value >= min && value <= max;
+  }
+
   Numbers at(Snapshot snapshot) {
     return new Numbers(values.at(snapshot), isLowest.at(snapshot));
   }

@@ -60,6 +60,10 @@ final class QueryKinds {
         () -> with("{'filter':{'catalog.creator_id':'c" + dice.nextInt(100_000) + "'}}"));
     kinds.put("id", () -> with("{'filter':{'id':'" + Items.id(dice.nextInt(items)) + "'}}"));
     kinds.put("count", () -> boosted(words(1)).put("count", true));
+    kinds.put("in-title", () -> boosted(words(1)).put("search_in", "catalog.title"));
+    kinds.put(
+        "count-in-title",
+        () -> with("{'search_in':'catalog.title','count':true}").put("q", words(1)));
     kinds.put("facet", () -> with("{'facets':['catalog.category']}").put("q", words(1)));
     kinds.put("facet-of-tags", () -> with("{'facets':['tags.tags']}").put("q", words(1)));
     kinds.put("vector", vector);

@@ -1,7 +1,5 @@
 package io.freshet.search.index.column;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -32,8 +30,13 @@ public final class Column {
 
   private int pagesWithValues;
 
-  /** The items that have changed, if somebody wants to know. */
-  private @Nullable IntsRefBuilder changed;
+  /** Says which changes somebody wants to know of. */
+  public interface Watch {
+    boolean matters(long before, long after);
+  }
+
+  private @Nullable Watch watch;
+  private final IntsRefBuilder changed = new IntsRefBuilder();
 
   Column(Columns owner, int id) {
     this.owner = owner;
@@ -69,7 +72,7 @@ public final class Column {
       return;
     }
     owner.remember(id, ordinal, old);
-    if (changed != null) {
+    if (watch != null && watch.matters(old, value)) {
       changed.append(ordinal);
     }
     int number = ordinal >>> PAGE_BITS;
@@ -120,17 +123,16 @@ public final class Column {
   }
 
   /** Starts or stops noting what {@link #takeChanges} gives. */
-  public void noteChanges(boolean wanted) {
-    changed = !wanted ? null : changed == null ? new IntsRefBuilder() : changed;
+  public void noteChanges(@Nullable Watch wanted) {
+    watch = wanted;
   }
 
   /** Gives the items that have changed since the last call, some of them more than once. */
   public void takeChanges(IntConsumer each) {
-    IntsRefBuilder items = requireNonNull(changed);
-    for (int i = 0; i < items.length(); i++) {
-      each.accept(items.intAt(i));
+    for (int i = 0; i < changed.length(); i++) {
+      each.accept(changed.intAt(i));
     }
-    items.clear();
+    changed.clear();
   }
 
   public Reader at(Snapshot snapshot) {

@@ -1,6 +1,8 @@
 package io.freshet.search.index.terms;
 
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** A term to look up, made once for all segments. */
 public final class Term {
@@ -8,5 +10,15 @@ public final class Term {
 
   public Term(String text) {
     this.key = Keys.of(new BytesRef(text));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Term that && Arrays.equals(key, that.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(key);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Yardstick;
 import io.freshet.search.query.wire.TextField;
@@ -55,6 +56,10 @@ final class FieldWeights {
 
   static int key(TextField field) {
     return Layout.key(field.getField().getGroup(), field.getField().getField());
+  }
+
+  ImmutableIntArray searched() {
+    return ImmutableIntArray.copyOf(keys);
   }
 
   boolean isSearched(int field) {

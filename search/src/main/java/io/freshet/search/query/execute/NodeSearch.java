@@ -38,7 +38,7 @@ public final class NodeSearch {
     this.cache = cache;
     hasWords = search.getWords().getWantedCount() > 0;
     shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), deadline);
-    words = new WordQuery(search.getWords(), search.getStatistics(), shards, cache);
+    words = new WordQuery(search, shards, cache);
     boosts = new Boosts(search.getBoostsList());
     FilterConditions filters = new FilterConditions(deadline);
     restrictions = new ArrayList<>(List.of(filters.of(search.getFilter())));

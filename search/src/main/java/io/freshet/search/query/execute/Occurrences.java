@@ -1,10 +1,14 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Layout;
+import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WeightedDocs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,11 +105,34 @@ abstract class Occurrences {
   static final class Word extends Occurrences {
     private final Reader reader;
     final Postings term;
+    private final Term text;
+
+    private record InFields(Term text, ImmutableIntArray fields) {}
 
     Word(Reader reader, Postings term, WordQuery.Form form) {
       super(reader, term, form.factor());
       this.reader = reader;
       this.term = term;
+      this.text = form.terms()[0];
+    }
+
+    /** A count would read the positions of every match, so for a common word it is done once. */
+    @Override
+    DocSet docs(boolean inAnyField) {
+      if (inAnyField || !reader.query.isCounted || term instanceof ListPostings) {
+        return super.docs(inAnyField);
+      }
+      return reader.query.cache.answer(
+          reader.segment,
+          new InFields(text, reader.query.fields.searched()),
+          this::inSearchedFields,
+          _ -> reader.segment.maxDoc() / Byte.SIZE);
+    }
+
+    private DocBits inSearchedFields() {
+      DocBits.Builder docs = new DocBits.Builder();
+      term.forEachDoc(doc -> docs.set(doc, weight(doc) > 0));
+      return docs.freeze();
     }
 
     @Override

@@ -5,10 +5,12 @@ import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class WordQuery {
 
   final FieldWeights fields;
   final boolean any;
+  final boolean isCounted;
 
   /** For each clause, its forms. */
   final List<List<Form>> wanted = new ArrayList<>();
@@ -61,9 +64,12 @@ final class WordQuery {
   private long touched;
 
   /**
-   * @param statistics empty for a search that scores nothing
+   * @param search without statistics if it scores nothing
    */
-  WordQuery(Words words, WordStatistics statistics, ShardSet shards, SegmentCache cache) {
+  WordQuery(Search search, ShardSet shards, SegmentCache cache) {
+    Words words = search.getWords();
+    WordStatistics statistics = search.getStatistics();
+    isCounted = search.getCount() || search.getFacetsCount() > 0;
     this.cache = cache;
     deadline = shards.deadline();
     bySegment = new SegmentWords[shards.segments().size()];
@@ -84,6 +90,8 @@ final class WordQuery {
       wanted.add(forms);
       allWords += forms.getFirst().factor;
     }
+    // A segment that lacks a plain word is then spared the search for completions and spellings.
+    wanted.sort(Comparator.comparing(WordQuery::hasLoose));
     for (Clause form : Forms.of(words.getUnwantedList())) {
       unwanted.add(exact(form, 0));
     }
@@ -111,6 +119,10 @@ final class WordQuery {
       }
     }
     touched = sum;
+  }
+
+  private static boolean hasLoose(List<Form> clause) {
+    return clause.stream().anyMatch(form -> form.loose != null);
   }
 
   private static float next(Iterator<Float> rarities) {

@@ -26,7 +26,7 @@ class ColumnsTest {
     columns.addItem();
     columns.addItem();
     column.set(0, -1);
-    column.noteChanges(true);
+    column.noteChanges((_, _) -> true);
     for (int changes : new int[] {10_000, 0, 3}) {
       IntStream.rangeClosed(1, changes).forEach(n -> column.set(n % 2, n));
       IntStream.Builder changed = IntStream.builder();
