@@ -83,9 +83,17 @@ final class Pager implements Client {
         }
         request.set("after", page.path("next"));
       } else if (!Event.asksForRetry(reply.status())) {
-        recorder.failed("the page " + request + " got " + reply);
+        // An upgrade changes the scores, and so ends a cursor that is ordered by them.
+        if (!(reply.status() == 400 && search.has("q") && wasUpgradedSince(start))) {
+          recorder.failed("the page " + request + " got " + reply);
+        }
         return;
       }
     }
+  }
+
+  private boolean wasUpgradedSince(long time) {
+    return Event.only(Event.Act.class, recorder.history()).stream()
+        .anyMatch(act -> act.what().equals(Event.Act.UPGRADE) && act.start() > time);
   }
 }

@@ -89,7 +89,9 @@ public sealed interface Event {
   }
 
   /** What the fault driver did, and to which nodes. */
-  record Act(long start, long end, String what, List<Integer> nodes) implements Event {}
+  record Act(long start, long end, String what, List<Integer> nodes) implements Event {
+    public static final String UPGRADE = "upgrade";
+  }
 
   /** All pages of one search. */
   record Walk(long start, long end, String search, List<Item> unchanged, List<Item> seen)

@@ -3,6 +3,7 @@ package io.freshet.testbed.faults.strike;
 import io.freshet.testbed.faults.clients.Crowd;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.faults.clients.Traffic;
+import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
@@ -146,6 +147,7 @@ public final class Nemesis {
   private void upgrade() {
     blows.hold();
     nodes.all().forEach(blows::stop);
+    blows.note(Event.Act.UPGRADE);
     nodes.all().forEach(nodes::upgrade);
     blows.start(nodes.all().toArray(Integer[]::new));
     blows.hold();
