@@ -11,7 +11,9 @@ import io.freshet.search.index.upkeep.Job;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import org.apache.lucene.util.ArrayUtil;
@@ -38,8 +40,8 @@ final class Compressor {
 
   private static final int AS_IT_IS = 0;
 
-  private static final ThreadLocal<ZstdDecompressCtx> EXPANDERS =
-      ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
+  /** They hold native memory that nothing frees, so they outlive threads and are shared. */
+  private static final Deque<ZstdDecompressCtx> IDLE_EXPANDERS = new ConcurrentLinkedDeque<>();
 
   private record Dictionary(byte[] bytes, ZstdDictDecompress expanding) {}
 
@@ -99,11 +101,16 @@ final class Compressor {
       return Arrays.copyOfRange(entry, in.position(), entry.length);
     }
     byte[] plain = new byte[in.varint32()];
-    EXPANDERS
-        .get()
-        .loadDict(dictionaries.get(dictionary - 1).expanding())
-        .decompressByteArray(
-            plain, 0, plain.length, entry, in.position(), entry.length - in.position());
+    ZstdDecompressCtx idle = IDLE_EXPANDERS.poll();
+    ZstdDecompressCtx expander = idle != null ? idle : new ZstdDecompressCtx().setMagicless(true);
+    try {
+      expander
+          .loadDict(dictionaries.get(dictionary - 1).expanding())
+          .decompressByteArray(
+              plain, 0, plain.length, entry, in.position(), entry.length - in.position());
+    } finally {
+      IDLE_EXPANDERS.push(expander);
+    }
     return plain;
   }
 
