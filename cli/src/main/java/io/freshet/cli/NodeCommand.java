@@ -123,8 +123,9 @@ public class NodeCommand implements Subcommand {
   @Option(
       names = "--search-copies",
       paramLabel = "N",
-      description = "A new cluster's search replicas of each shard (default: ${DEFAULT-VALUE}).")
-  private int searchCopies = ClusterSettings.DEFAULT_COPIES;
+      description =
+          "A new cluster's search replicas of each shard (default: 3, and more where machines are spare or slow).")
+  private int searchCopies;
 
   @Option(
       names = "--replace-after",

@@ -42,6 +42,7 @@ public interface Admin {
 
   CompletableFuture<Void> setStagingCopies(int copies);
 
+  /** With 0, the cluster chooses: three, and more where machines are spare or slow. */
   CompletableFuture<Void> setSearchCopies(int copies);
 
   /** Starts to split shards, the widest first, until there are this many. */

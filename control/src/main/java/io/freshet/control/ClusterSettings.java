@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodes how many nodes the first placement waits for
  * @param shards 0 to let the planner choose, for the nodes that are there by then
  * @param stagingCopies the most Raft replicas of a shard; fewer while there are too few nodes
- * @param searchCopies the same for search replicas
+ * @param searchCopies the same for search replicas; 0 for three, and more where machines are spare
+ *     or slow
  * @param replaceAfter how long a node may be away before its replicas are made anew elsewhere
  * @param configuration applied if the cluster has none; any node may offer it
  */
@@ -41,8 +42,7 @@ public record ClusterSettings(
 
   /** The defaults for a cluster that starts with this many nodes. */
   public static ClusterSettings of(int nodes) {
-    return new ClusterSettings(
-        nodes, 0, DEFAULT_COPIES, DEFAULT_COPIES, Duration.ofSeconds(60), null);
+    return new ClusterSettings(nodes, 0, DEFAULT_COPIES, 0, Duration.ofSeconds(60), null);
   }
 
   public ClusterSettings withShards(int count) {
@@ -67,7 +67,7 @@ public record ClusterSettings(
   }
 
   public static void checkSearchCopies(int copies) {
-    requireRange("the number of search copies", copies, 1, MAX_SEARCH_COPIES);
+    requireRange("the number of search copies", copies, 0, MAX_SEARCH_COPIES);
   }
 
   private static void requireRange(String what, long value, int min, int max) {

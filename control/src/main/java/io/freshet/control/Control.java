@@ -12,6 +12,7 @@ import io.freshet.control.node.LeaderLink;
 import io.freshet.control.node.LocalLayout;
 import io.freshet.control.node.MetadataClient;
 import io.freshet.control.node.ShardHost;
+import io.freshet.control.wire.Usage;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -119,6 +120,11 @@ public final class Control {
   /** Tells the cluster how warm this node is. One that never says counts as ready. */
   public void publish(Warmth warmth) {
     heartbeats.publish(warmth);
+  }
+
+  /** Says what this node's copies take, and how much room it has. Any thread may call. */
+  public void uses(Usage usage) {
+    heartbeats.uses(usage);
   }
 
   /** Says whether this node's search replica of a shard has caught up, so that another may go. */

@@ -24,4 +24,7 @@ public interface ShardReplicas<M extends StateMachine<R>, R> {
 
   /** Tells the control leader how a shard stands while this node leads it, and null after that. */
   void report(int shard, @Nullable ShardReport report);
+
+  /** Tells it how many items a shard has that this node leads. */
+  void reportItems(int shard, long items);
 }

@@ -148,7 +148,13 @@ public final class Server implements AutoCloseable {
         unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
       }
     });
-    own(new ResourceWatch(environment, settings.data(), node.shards().room(), indexes::heldBytes));
+    own(
+        new ResourceWatch(
+            environment,
+            settings.data(),
+            node.shards().room(),
+            indexes::heldBytes,
+            node.control()::uses));
     return node;
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterSettings;
+import io.freshet.control.layout.FurtherCopies;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Copies;
@@ -90,11 +91,10 @@ public final class ControlServer {
             .setControllers(
                 Copies.newBuilder().addAllWanted(Layout.report(replica.members()).getVotersList()))
             .setPolicy(
-                Policy.newBuilder()
+                FurtherCopies.withSearchCopies(Policy.newBuilder(), settings.searchCopies())
                     .setNodes(Math.max(settings.nodes(), replica.members().voters().size()))
                     .setShards(settings.shards())
                     .setStagingCopies(settings.stagingCopies())
-                    .setSearchCopies(settings.searchCopies())
                     .setReplaceAfterMillis(settings.replaceAfter().toMillis()))
             .build();
     Callbacks.whenDone(

@@ -33,6 +33,7 @@ final class Roster {
   private static final long STEADY_TICKS = ticks(Duration.ofSeconds(5));
   private static final long FALSE_ALARM_TICKS = ticks(Duration.ofSeconds(1));
   private static final long LENIENT_TICKS = ticks(Duration.ofSeconds(30));
+  private static final long USAGE_TICKS = ticks(Duration.ofSeconds(10));
   private static final int GRACES_UNTIL_FORGOTTEN = 10;
 
   private static final class Contact {
@@ -44,6 +45,8 @@ final class Roster {
   }
 
   private final NavigableMap<String, Contact> contacts = new TreeMap<>();
+  private final Growth growth = new Growth();
+  private boolean usageChanged;
   private long now;
   private long patience;
 
@@ -70,17 +73,28 @@ final class Roster {
     contact.last = beat;
     contact.heardAt = now;
     contact.alive = !beat.getLeaving();
-    return contact.alive != wasAlive || !beat.equals(before);
+    growth.heard(beat.getItemsByLedShardMap());
+    usageChanged |= before == null || !beat.getUsage().equals(before.getUsage());
+    return contact.alive != wasAlive || before == null || !newsIn(beat).equals(newsIn(before));
+  }
+
+  private static Heartbeat newsIn(Heartbeat beat) {
+    return beat.toBuilder().clearUsage().clearItemsByLedShard().build();
   }
 
   /**
-   * Lets a tick pass, and says whether any node became dead, steady, lost or due to be forgotten.
+   * Lets a tick pass, and says whether a plan is due: a node became dead, steady, lost or due to be
+   * forgotten, or the data has changed in size.
    */
   boolean tick(Layout layout) {
     now++;
     setPatience(layout);
     long grace = grace(layout);
-    boolean changed = false;
+    boolean changed = growth.tick();
+    if (now % USAGE_TICKS == 0) {
+      changed |= usageChanged;
+      usageChanged = false;
+    }
     for (Contact contact : contacts.values()) {
       long limit = now < contact.lenientUntil ? 2 * patience : patience;
       if (contact.alive && now - contact.heardAt > limit) {
@@ -196,7 +210,8 @@ final class Roster {
         Set.copyOf(nodesWhere(node -> node.alive && now - node.aliveSince >= STEADY_TICKS)),
         Set.copyOf(nodesWhere(node -> !node.alive && now - node.heardAt >= grace)),
         sources,
-        floors);
+        floors,
+        growth.isCalm());
   }
 
   private List<String> nodesWhere(Predicate<Contact> test) {

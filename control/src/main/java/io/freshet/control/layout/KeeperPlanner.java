@@ -6,7 +6,6 @@ import io.freshet.control.Role;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Keeper;
-import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -59,12 +58,8 @@ public final class KeeperPlanner {
             layout.members().size() <= SMALL_CLUSTER
                 ? Comparator.naturalOrder()
                 : Comparator.<String, Boolean>comparing(leaders::contains)
-                    .thenComparing(this::member, speeds.fastestFirst())
+                    .thenComparing(layout::member, speeds.fastestFirst())
                     .thenComparing(SHUFFLED));
-  }
-
-  private Member member(String node) {
-    return layout.members().getOrDefault(node, Member.getDefaultInstance());
   }
 
   /**
@@ -159,8 +154,8 @@ public final class KeeperPlanner {
             Layout.holders(layout.controllers()).size(),
             Planner.controllersWanted(layout.policy()));
     List<String> present = Layout.keepers(epoch);
-    List<String> live = spread.repair(present, size, node -> !layout.isAlive(node), List.of());
-    return spread.rebalance(live, seen.steady(), List.of()).stream()
+    List<String> live = spread.repair(present, size, node -> !layout.isAlive(node), Needs.none());
+    return spread.rebalance(live, seen.steady(), Needs.none()).stream()
         .map(node -> {
           // Without a heartbeat the run is unknown, and counts as restarted until one comes.
           Heartbeat beat = seen.heartbeats().get(node);

@@ -156,6 +156,11 @@ public record Layout(
     return !shards.isEmpty() && shards.getLast().hasSplit();
   }
 
+  /** One with no roles and no speed, if the node is not a member. */
+  public Member member(String node) {
+    return members.getOrDefault(node, Member.getDefaultInstance());
+  }
+
   public boolean isAlive(String node) {
     Member member = members.get(node);
     return member != null && member.getAlive();

@@ -1,7 +1,9 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.Role;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Split;
 import java.util.ArrayList;
@@ -40,11 +42,26 @@ public final class MissingCopies {
         missing.add("the control group's copy on " + node + " has not caught up");
       }
     }
+    Capacity capacity = new Capacity(layout.shards(), heartbeats);
     for (Shard shard : layout.shards()) {
       int number = shard.getNumber();
       if (shard.hasSplit()
           && shard.getSplit().getStageValue() < Split.Stage.STAGE_TAKING_OVER_VALUE) {
         continue; // Its parent still holds everything.
+      }
+      if (lacksRoom(
+          layout,
+          Role.STAGING,
+          shard.getStaging().getWantedList(),
+          capacity.fit(Capacity.Kind.STAGING, shard))) {
+        missing.add("no node has room for shard " + number + "'s staging copy; add a node");
+      }
+      if (lacksRoom(
+          layout,
+          Role.SEARCH,
+          FurtherCopies.required(shard),
+          capacity.fit(Capacity.Kind.SEARCH, shard))) {
+        missing.add("no node has room for shard " + number + "'s search copy; add a node");
       }
       List<String> voters =
           led.getOrDefault(number, GroupMembers.getDefaultInstance()).getVotersList();
@@ -55,7 +72,7 @@ public final class MissingCopies {
           missing.add("shard " + number + "'s staging copy on " + node + " has not caught up");
         }
       }
-      for (String node : shard.getSearch().getWantedList()) {
+      for (String node : FurtherCopies.required(shard)) {
         if (layout.isReady(node)
             && !layout.configuration().isEmpty()
             && !last(heartbeats, node).getSearchReadyList().contains(number)) {
@@ -64,6 +81,25 @@ public final class MissingCopies {
       }
     }
     return missing.stream().distinct().limit(MAX_LINES).toList();
+  }
+
+  /** Whether a copy needs a node, and each that could take it is too full. */
+  private static boolean lacksRoom(Layout layout, Role role, List<String> nodes, Capacity.Fit fit) {
+    int wanted =
+        role == Role.STAGING
+            ? layout.policy().getStagingCopies()
+            : layout.policy().getSearchCopies();
+    if (nodes.size() >= wanted
+        && nodes.stream().allMatch(node -> layout.isAlive(node) && !layout.isDrained(node))) {
+      return false;
+    }
+    List<String> others =
+        layout.candidates(role).stream()
+            .map(Member::getAddress)
+            .filter(node -> !nodes.contains(node))
+            .toList();
+    return !others.isEmpty()
+        && others.stream().allMatch(node -> fit.taking(node) > Spread.REPAIRED_UP_TO);
   }
 
   private static Heartbeat last(Map<String, Heartbeat> heartbeats, String node) {

@@ -17,6 +17,7 @@ import java.util.Set;
  * @param lost the nodes that have been away for longer than the grace time
  * @param sources the names of the configured sources
  * @param floors for each epoch of the cut that has been sealed, where the next must start
+ * @param calm whether the cluster holds items, and is not being loaded with more
  */
 public record Observations(
     Map<String, Heartbeat> heartbeats,
@@ -24,4 +25,5 @@ public record Observations(
     Set<String> steady,
     Set<String> lost,
     Collection<String> sources,
-    Map<Epoch, List<Long>> floors) {}
+    Map<Epoch, List<Long>> floors,
+    boolean calm) {}

@@ -61,24 +61,29 @@ public final class Planner {
     return policy.getStagingCopies() >= 5 ? 5 : 3;
   }
 
-  /** Repairs a set of replicas, or else, if nothing of it is moving, rebalances it. */
   static Copies next(
-      Copies copies,
+      Copies copies, Spread spread, int size, Needs needs, Observations seen, long version) {
+    List<String> wanted =
+        nextNodes(copies.getWantedList(), Layout.isSettled(copies), spread, size, needs, seen);
+    return Handover.towards(copies, wanted, version);
+  }
+
+  /** Repairs a set of replicas, or else, if nothing of it is moving, rebalances it. */
+  static List<String> nextNodes(
+      List<String> present,
+      boolean settled,
       Spread spread,
       int size,
-      List<String> favoured,
-      Observations seen,
-      long version) {
-    List<String> present = copies.getWantedList();
+      Needs needs,
+      Observations seen) {
     // Without a stand-in, a lost node keeps its place in a small set, where its return is cheap and
     // dropping it would gain nothing. A larger set lets it go.
     int reachable = Math.max(ClusterSettings.DEFAULT_COPIES, spread.nodesBesides(seen.lost()));
     List<String> wanted =
-        spread.repair(present, Math.min(size, reachable), seen.lost()::contains, favoured);
-    if (wanted.equals(present) && Layout.isSettled(copies)) {
-      wanted = spread.rebalance(present, seen.steady(), favoured);
-    }
-    return Handover.towards(copies, wanted, version);
+        spread.repair(present, Math.min(size, reachable), seen.lost()::contains, needs);
+    return wanted.equals(present) && settled
+        ? spread.rebalance(present, seen.steady(), needs)
+        : wanted;
   }
 
   private static Copies controllers(Layout layout, Observations seen) {
@@ -92,7 +97,7 @@ public final class Planner {
                 .filter(node -> !layout.members().containsKey(node))
                 .count();
     int size = Math.clamp(eligible, 1, controllersWanted(layout.policy()));
-    return next(copies, spread, size, List.of(), seen, layout.version());
+    return next(copies, spread, size, Needs.none(), seen, layout.version());
   }
 
   /** A connector resumes from its checkpoint, so it moves as soon as its node seems dead. */
@@ -105,8 +110,8 @@ public final class Planner {
     Spread spread = new Spread(layout, Role.SOURCE, Pace.unlimited(), present.values().stream());
     Connectors.Builder next = Connectors.newBuilder();
     present.forEach((source, runner) -> {
-      List<String> live = spread.repair(runner, 1, node -> !layout.isAlive(node), List.of());
-      spread.rebalance(live, seen.steady(), List.of()).stream()
+      List<String> live = spread.repair(runner, 1, node -> !layout.isAlive(node), Needs.none());
+      spread.rebalance(live, seen.steady(), Needs.none()).stream()
           .filter(layout.members()::containsKey)
           .forEach(node -> next.putNodeBySource(source, node));
     });

@@ -1,10 +1,10 @@
 package io.freshet.control.layout;
 
 import io.freshet.control.Role;
+import io.freshet.control.layout.Capacity.Kind;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
-import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Split;
 import java.util.ArrayList;
@@ -14,7 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes every shard one step towards the placement that it should have. */
@@ -28,20 +32,36 @@ final class ShardPlanner {
   private final Observations seen;
   private final List<Shard> shards;
   private final Speeds speeds;
+  private final Capacity capacity;
+  private final Pace stagingPace;
+  private final Pace searchPace;
   private final Spread staging;
+  private final Spread stagingOfFollowers;
   private final Spread search;
   private final Spread assemblers;
   private final boolean searchFollowsStaging;
-  private final List<Pace> paces = new ArrayList<>();
   private final Map<String, Integer> leads = new HashMap<>();
 
+  /**
+   * @param shards all of them, by number; one that is to be placed has no copies yet
+   */
   private ShardPlanner(Layout layout, Observations seen, List<Shard> shards) {
     this.layout = layout;
     this.seen = seen;
     this.shards = shards;
     speeds = new Speeds(layout.members().values());
-    staging = spread(Role.STAGING, Shard::getStaging);
-    search = spread(Role.SEARCH, Shard::getSearch);
+    // An empty cluster has measured nothing.
+    capacity = new Capacity(shards, layout.shards().isEmpty() ? Map.of() : seen.heartbeats());
+    stagingPace = pace(Shard::getStaging);
+    searchPace = pace(Shard::getSearch);
+    Function<Shard, List<String>> replicas = shard -> shard.getStaging().getWantedList();
+    staging =
+        spread(
+            Role.STAGING,
+            stagingPace,
+            shards.stream().filter(shard -> !shard.hasBeside()).map(replicas));
+    stagingOfFollowers = spread(Role.STAGING, stagingPace, shards.stream().map(replicas));
+    search = spread(Role.SEARCH, searchPace, shards.stream().map(FurtherCopies::required));
     assemblers =
         new Spread(
             layout,
@@ -50,90 +70,100 @@ final class ShardPlanner {
             shards.stream().map(Shard::getAssemblersList));
     // Otherwise, following would leave some search nodes idle.
     searchFollowsStaging = layout.candidates(Role.STAGING).equals(layout.candidates(Role.SEARCH));
-    shards.forEach(shard -> leads.merge(shard.getStaging().getWanted(0), 1, Integer::sum));
+    shards.stream()
+        .flatMap(shard -> shard.getStaging().getWantedList().stream().limit(1))
+        .forEach(leader -> leads.merge(leader, 1, Integer::sum));
   }
 
   /** Every shard as it should be next; none while the first placement must wait. */
   static List<Shard> plan(Layout layout, Observations seen) {
     if (layout.shards().isEmpty()) {
-      return layout.placementWaitsFor() != null
-          ? List.of()
-          : new ShardPlanner(layout, seen, List.of()).placeFirst();
+      return layout.placementWaitsFor() != null ? List.of() : placeFirst(layout, seen);
     }
     SplitPlanner splits = new SplitPlanner(layout, seen);
     List<Shard> shards = new ArrayList<>(layout.shards());
     Shard child = splits.nextChild();
     if (child != null) {
-      new ShardPlanner(layout, seen, layout.shards()).placeChild(child).ifPresent(shards::add);
+      placeChild(layout, seen, shards, child).ifPresent(shards::add);
     }
     for (Shard shard : layout.shards()) {
       if (splits.hasLostAFounder(shard)) {
         Split.Builder again =
             shard.getSplit().toBuilder().setAttempt(shard.getSplit().getAttempt() + 1);
-        new ShardPlanner(
-                layout, seen, shards.stream().filter(other -> !other.equals(shard)).toList())
-            .placeChild(shard.toBuilder().setSplit(again).build())
+        placeChild(layout, seen, shards, shard.toBuilder().setSplit(again).build())
             .ifPresent(placed -> shards.set(shard.getNumber(), placed));
       }
     }
-    ShardPlanner planner = new ShardPlanner(layout, seen, shards);
     // Splits fill the new nodes by themselves, and a shard that is moving cannot be split.
-    if (splits.isUnderWay() || shards.size() > layout.shards().size()) {
-      planner.paces.forEach(Pace::stopRebalancing);
+    boolean splitting = splits.isUnderWay() || shards.size() > layout.shards().size();
+    ShardPlanner planner =
+        new ShardPlanner(
+            layout,
+            seen,
+            seen.calm() && !splitting ? Bundles.regroup(layout, seen.lost(), shards) : shards);
+    if (splitting) {
+      planner.stagingPace.stopRebalancing();
+      planner.searchPace.stopRebalancing();
     }
-    return shards.stream().map(planner::step).map(splits::advance).toList();
+    return planner.stepAll().stream().map(splits::advance).toList();
+  }
+
+  private static List<Shard> placeFirst(Layout layout, Observations seen) {
+    int configured = layout.policy().getShards();
+    int count = configured > 0 ? configured : Rows.firstShards(layout);
+    List<Shard> shards =
+        IntStream.range(0, count)
+            .mapToObj(number ->
+                Shard.newBuilder()
+                    .setNumber(number)
+                    .setFirstHash((int) (number * Widths.HASHES / count))
+                    .build())
+            .toList();
+    return shards.stream().map(new ShardPlanner(layout, seen, shards)::place).toList();
   }
 
   /** Places a new shard, if it can have as many copies as its parent, all on steady nodes. */
-  private Optional<Shard> placeChild(Shard child) {
-    Shard parent = layout.shards().get(child.getSplit().getParent());
-    Copies replicas = nextStaging(Copies.getDefaultInstance());
-    Copies copies = nextSearch(Copies.getDefaultInstance(), replicas);
-    if (!isFull(replicas, parent.getStaging()) || !isFull(copies, parent.getSearch())) {
-      return Optional.empty();
+  private static Optional<Shard> placeChild(
+      Layout layout, Observations seen, List<Shard> shards, Shard child) {
+    Shard bare = child.toBuilder().clearStaging().clearSearch().clearAssemblers().build();
+    List<Shard> all = Layout.replaced(shards, List.of(bare), Shard::getNumber, shard -> shard);
+    Shard parent = shards.get(child.getSplit().getParent());
+    return Optional.of(new ShardPlanner(layout, seen, all).place(bare))
+        .filter(placed ->
+            placed.getStaging().getWantedCount() >= parent.getStaging().getWantedCount()
+                && placed.getSearch().getWantedCount() >= FurtherCopies.required(parent).size()
+                && seen.steady().containsAll(placed.getStaging().getWantedList())
+                && seen.steady().containsAll(placed.getSearch().getWantedList()));
+  }
+
+  private Pace pace(Function<Shard, Copies> kind) {
+    return layout.shards().isEmpty()
+        ? Pace.unlimited()
+        : Pace.of(layout, shards.stream().map(kind).toList());
+  }
+
+  private Spread spread(Role role, Pace pace, Stream<List<String>> duties) {
+    List<List<String>> sets = duties.toList();
+    Set<String> inUse = sets.stream().flatMap(List::stream).collect(Collectors.toSet());
+    int copies =
+        role == Role.STAGING
+            ? layout.policy().getStagingCopies()
+            : layout.policy().getSearchCopies();
+    return new Spread(layout, role, pace, sets.stream(), Rows.order(layout, role, copies, inUse));
+  }
+
+  private Shard place(Shard shard) {
+    Copies replicas = nextStaging(shard, shard.getStaging());
+    return following(shard, layout.shards().isEmpty() ? withLeastBusyLeader(replicas) : replicas);
+  }
+
+  private List<Shard> stepAll() {
+    List<Shard> next = shards.stream().map(this::step).toList();
+    // A copy that is required has the first claim to a machine.
+    if (!next.stream().map(Shard::getStaging).allMatch(Layout::isSettled)) {
+      searchPace.stopRebalancing();
     }
-    return Optional.of(
-        child.toBuilder()
-            .setStaging(replicas)
-            .setSearch(copies)
-            .clearAssemblers()
-            .addAllAssemblers(nextAssemblers(List.of(), replicas))
-            .build());
-  }
-
-  private boolean isFull(Copies copies, Copies model) {
-    return copies.getWantedCount() >= model.getWantedCount()
-        && seen.steady().containsAll(copies.getWantedList());
-  }
-
-  private Spread spread(Role role, Function<Shard, Copies> kind) {
-    List<Copies> all = shards.stream().map(kind).toList();
-    Pace pace = all.isEmpty() ? Pace.unlimited() : Pace.of(layout, all);
-    paces.add(pace);
-    return new Spread(
-        layout,
-        role,
-        pace,
-        all.stream().map(Copies::getWantedList),
-        Rows.order(layout, role, layout.policy().getStagingCopies()));
-  }
-
-  private List<Shard> placeFirst() {
-    int configured = layout.policy().getShards();
-    int count = configured > 0 ? configured : Rows.firstShards(layout);
-    List<Shard> placed = new ArrayList<>();
-    for (int number = 0; number < count; number++) {
-      Copies replicas = withLeastBusyLeader(nextStaging(Copies.getDefaultInstance()));
-      placed.add(
-          Shard.newBuilder()
-              .setNumber(number)
-              .setFirstHash((int) (((long) number << Integer.SIZE) / count))
-              .setStaging(replicas)
-              .setSearch(nextSearch(Copies.getDefaultInstance(), replicas))
-              .addAllAssemblers(nextAssemblers(List.of(), replicas))
-              .build());
-    }
-    return placed;
+    return new FurtherCopies(layout, seen, capacity, searchPace, next).plan();
   }
 
   private Shard step(Shard shard) {
@@ -142,35 +172,53 @@ final class ShardPlanner {
     // A group without a leader cannot move, and its absent members are its only way back.
     if (members != null) {
       leads.merge(replicas.getWanted(0), -1, Integer::sum);
-      replicas = withLeastBusyLeader(nextStaging(Handover.afterReport(replicas, members)));
+      replicas = withLeastBusyLeader(nextStaging(shard, Handover.afterReport(replicas, members)));
     }
-    Copies copies = Handover.afterReadiness(shard.getSearch(), node -> isReady(node, shard));
-    return shard.toBuilder()
-        .setFounded(shard.getFounded() || members != null)
+    return following(
+        shard.toBuilder()
+            .setFounded(shard.getFounded() || members != null)
+            .setSearch(Handover.afterReadiness(shard.getSearch(), node -> isReady(node, shard)))
+            .build(),
+        replicas);
+  }
+
+  private Copies nextStaging(Shard shard, Copies copies) {
+    List<String> beside =
+        shard.hasBeside() ? shards.get(shard.getBeside()).getStaging().getWantedList() : List.of();
+    return Planner.next(
+        copies,
+        shard.hasBeside() ? stagingOfFollowers : staging,
+        layout.policy().getStagingCopies(),
+        new Needs(capacity.fit(Kind.STAGING, shard), beside, shard.hasBeside()),
+        seen,
+        layout.version());
+  }
+
+  /** A shard with these staging copies, and its search copies and assemblers after them. */
+  private Shard following(Shard shard, Copies replicas) {
+    List<String> favoured = searchFollowsStaging ? replicas.getWantedList() : List.of();
+    List<String> required =
+        Planner.nextNodes(
+            FurtherCopies.required(shard),
+            Layout.isSettled(shard.getSearch()),
+            search,
+            layout.policy().getSearchCopies(),
+            new Needs(capacity.fit(Kind.SEARCH, shard), favoured, false),
+            seen);
+    return FurtherCopies.with(shard, required, shard.getFurtherList(), layout.version()).toBuilder()
         .setStaging(replicas)
-        .setSearch(nextSearch(copies, replicas))
         .clearAssemblers()
         .addAllAssemblers(nextAssemblers(shard.getAssemblersList(), replicas))
         .build();
   }
 
-  private Copies nextStaging(Copies copies) {
-    return Planner.next(
-        copies, staging, layout.policy().getStagingCopies(), List.of(), seen, layout.version());
-  }
-
-  private Copies nextSearch(Copies copies, Copies replicas) {
-    List<String> favoured = searchFollowsStaging ? replicas.getWantedList() : List.of();
-    return Planner.next(
-        copies, search, layout.policy().getSearchCopies(), favoured, seen, layout.version());
-  }
-
   /** Prefers the replica whose node would lead the least for its speed, and counts the choice. */
   private Copies withLeastBusyLeader(Copies copies) {
     List<String> wanted = new ArrayList<>(copies.getWantedList());
-    if (shards.isEmpty() || (Layout.isSettled(copies) && seen.steady().containsAll(wanted))) {
+    if (layout.shards().isEmpty()
+        || (Layout.isSettled(copies) && seen.steady().containsAll(wanted))) {
       String leader = Collections.min(wanted, Comparator.comparingDouble(this::burdenOfLeading));
-      if (shards.isEmpty() || isWorthATransfer(wanted.getFirst(), leader)) {
+      if (layout.shards().isEmpty() || isWorthATransfer(wanted.getFirst(), leader)) {
         Collections.swap(wanted, 0, wanted.indexOf(leader));
       }
     }
@@ -184,8 +232,7 @@ final class ShardPlanner {
   }
 
   private double burdenOfLeading(String node) {
-    Member member = layout.members().getOrDefault(node, Member.getDefaultInstance());
-    return (leads.getOrDefault(node, 0) + 1) / speeds.relative(member);
+    return (leads.getOrDefault(node, 0) + 1) / speeds.relative(layout.member(node));
   }
 
   private List<String> nextAssemblers(List<String> present, Copies replicas) {
@@ -193,12 +240,12 @@ final class ShardPlanner {
         Layout.holders(replicas).stream().filter(this::canAssemble).sorted().toList();
     return own.stream().anyMatch(layout::isAlive)
         ? own
-        : assemblers.repair(present, SEPARATE_ASSEMBLERS, node -> !layout.isAlive(node), List.of());
+        : assemblers.repair(
+            present, SEPARATE_ASSEMBLERS, node -> !layout.isAlive(node), Needs.none());
   }
 
   private boolean canAssemble(String node) {
-    Member member = layout.members().get(node);
-    return member != null && member.getRolesList().contains(Role.ASSEMBLER.name());
+    return layout.member(node).getRolesList().contains(Role.ASSEMBLER.name());
   }
 
   private @Nullable GroupMembers leadersReport(Shard shard) {

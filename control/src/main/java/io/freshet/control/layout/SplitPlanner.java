@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitPlanner {
   private static final int NODES_A_SPLIT = 8;
-  private static final long HASHES = 1L << Integer.SIZE;
 
   private final Layout layout;
   private final Observations seen;
@@ -54,17 +53,16 @@ public final class SplitPlanner {
   /** The shard that should be added now, without its places; null if none should. */
   @Nullable Shard nextChild() {
     List<Shard> filling = layout.shards().subList(layout.servingShards(), layout.shards().size());
-    long nodes =
+    List<Member> machines =
         layout.candidates(Role.STAGING).stream()
-            .map(Member::getAddress)
-            .filter(seen.steady()::contains)
-            .count();
+            .filter(member -> seen.steady().contains(member.getAddress()))
+            .toList();
     if (layout.shards().size() >= ClusterSettings.MAX_SHARDS
-        || filling.size() >= Math.max(1, nodes / NODES_A_SPLIT)) {
+        || filling.size() >= Math.max(1, machines.size() / NODES_A_SPLIT)) {
       return null;
     }
-    int columns = Rows.columns((int) nodes, layout.policy().getStagingCopies());
-    long[] widths = widths();
+    int columns = Rows.columns(machines, layout.policy().getStagingCopies());
+    long[] widths = Widths.of(layout.shards());
     long widest = Arrays.stream(widths).max().orElse(0);
     boolean asked = layout.shards().size() < layout.policy().getLeastShards();
     Set<Integer> busy =
@@ -75,7 +73,7 @@ public final class SplitPlanner {
       // The widest go first, so that the shards stay of one size.
       boolean wide = 2 * width > widest + 1 && width > 1;
       // Short of that, a split would relieve no machine, and every search would pay for it.
-      boolean halvesHaveColumns = (width + 1) * columns > 2 * HASHES;
+      boolean halvesHaveColumns = (width + 1) * columns > 2 * Widths.HASHES;
       boolean outgrown = (wide && halvesHaveColumns) || (report.getOversized() && width > 1);
       if (((asked && wide) || (outgrown && isAutomatic(layout)))
           && report.getSplittable()
@@ -105,20 +103,6 @@ public final class SplitPlanner {
             && layout.shards().stream()
                 .map(this::report)
                 .anyMatch(report -> report.getSequenceBound() > 0 && !report.getSplittable()));
-  }
-
-  /** How many hashes each shard has, or will have once the splits under way have ended. */
-  private long[] widths() {
-    long[] widths = new long[layout.shards().size()];
-    long end = HASHES;
-    for (Shard shard :
-        layout.shards().stream()
-            .sorted(Comparator.comparing(Shard::getFirstHash, Integer::compareUnsigned).reversed())
-            .toList()) {
-      widths[shard.getNumber()] = end - Integer.toUnsignedLong(shard.getFirstHash());
-      end -= widths[shard.getNumber()];
-    }
-    return widths;
   }
 
   /** Whether a child's group may never be founded, because one of its founders is gone. */

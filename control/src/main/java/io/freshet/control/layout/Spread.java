@@ -19,22 +19,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the nodes for one kind of duty, one set of copies at a time, keeping count of the load.
  *
- * <p>A place is better if fewer other copies share its failure domain, then if it is among the
- * favoured nodes, then if its node has less load for its speed. A copy moves only to a strictly
- * better place, so the moves come to an end.
+ * <p>A place is better if fewer other copies share its failure domain, then if its node is not
+ * full, then if it is among the favoured nodes, then if its node has less load for its speed. A
+ * copy moves only to a strictly better place, so the moves come to an end.
  */
 final class Spread {
   private record Place(
-      boolean unusable, int clashes, boolean unfavoured, int burden, String node) {}
+      boolean unusable, int clashes, boolean full, boolean unfavoured, int burden, String node) {}
 
   /** A slow node gets about half as much, but its first copy before another gets a second. */
   private static final int BURDEN = 4;
 
   private static final int BURDEN_IF_SLOW = 7;
 
+  /** A missing copy may take a node's last room, short of its reserve. */
+  static final double REPAIRED_UP_TO = 1.1;
+
+  /** Any other move must leave some room, so that it is not soon undone. */
+  private static final double MOVED_UP_TO = 0.9;
+
   private static final Comparator<Place> BY_COST =
       Comparator.comparing(Place::unusable)
           .thenComparingInt(Place::clashes)
+          .thenComparing(Place::full)
           .thenComparing(Place::unfavoured)
           .thenComparingInt(Place::burden);
 
@@ -62,9 +69,7 @@ final class Spread {
       Pace pace,
       Stream<? extends List<String>> duties,
       Comparator<String> ties) {
-    this.candidates =
-        new TreeSet<>(
-            Comparator.comparingInt((String node) -> burden(node, load(node))).thenComparing(ties));
+    this.candidates = new TreeSet<>(Comparator.comparingInt(this::turn).thenComparing(ties));
     this.layout = layout;
     this.role = role;
     this.pace = pace;
@@ -83,30 +88,31 @@ final class Spread {
    * Brings a set to its size, and replaces nodes that are gone or may no longer have the duty. Such
    * a node stays while there is no other.
    */
-  List<String> repair(
-      List<String> present, int size, Predicate<String> gone, List<String> favoured) {
+  List<String> repair(List<String> present, int size, Predicate<String> gone, Needs needs) {
     List<String> nodes = new ArrayList<>(present);
     while (nodes.size() > size) {
       String worst =
-          nodes.stream().filter(gone).findFirst().orElseGet(() -> worst(nodes, favoured).node());
+          nodes.stream().filter(gone).findFirst().orElseGet(() -> worst(nodes, needs).node());
       nodes.remove(worst);
       addLoad(worst, -1);
+      needs.fit().remove(worst);
     }
     for (String node : List.copyOf(nodes)) {
       if (gone.test(node) || !accepts(node)) {
-        Place better = best(nodes, node, favoured);
+        Place better = best(nodes, node, needs, REPAIRED_UP_TO);
         if (better != null && pace.tryRepair(better.node())) {
-          replace(nodes, node, better.node());
+          replace(nodes, node, better.node(), needs);
         }
       }
     }
     while (nodes.size() < size) {
-      Place added = best(nodes, null, favoured);
+      Place added = best(nodes, null, needs, REPAIRED_UP_TO);
       if (added == null || !pace.tryRepair(added.node())) {
         break;
       }
       nodes.add(added.node());
       addLoad(added.node(), 1);
+      needs.fit().add(added.node());
     }
     return nodes;
   }
@@ -117,45 +123,67 @@ final class Spread {
   }
 
   /** Moves at most one copy to a better place, and only among steady nodes. */
-  List<String> rebalance(List<String> present, Set<String> steady, List<String> favoured) {
+  List<String> rebalance(List<String> present, Set<String> steady, Needs needs) {
     if (!pace.mayRebalance() || !steady.containsAll(present)) {
       return present;
     }
     List<Place> worstFirst =
         present.stream()
-            .map(node -> held(node, present, favoured))
+            .map(node -> held(node, present, needs))
             .sorted(BY_COST.reversed())
             .toList();
     for (Place place : worstFirst) {
-      Place better = best(present, place.node(), favoured);
+      Place better =
+          mayBeBettered(place, present, needs)
+              ? best(present, place.node(), needs, MOVED_UP_TO)
+              : null;
       if (better != null
           && BY_COST.compare(better, place) < 0
+          && (!needs.onlyFavoured() || !better.unfavoured() || isForced(place, better))
           && steady.contains(better.node())
           && pace.tryRebalance(better.node())) {
         List<String> nodes = new ArrayList<>(present);
-        replace(nodes, place.node(), better.node());
+        replace(nodes, place.node(), better.node(), needs);
         return nodes;
       }
     }
     return present;
   }
 
-  /** The best place outside a set, for a copy that joins it or replaces one of it. */
+  /** Spares the search for a place, which in a full fleet would try every node. */
+  private boolean mayBeBettered(Place place, List<String> present, Needs needs) {
+    return place.unusable()
+        || place.clashes() > 0
+        || place.full()
+        || !present.containsAll(needs.favoured())
+        || burden(candidates.first(), load(candidates.first())) < place.burden();
+  }
+
+  private static boolean isForced(Place from, Place to) {
+    return from.unusable() || from.full() || to.clashes() < from.clashes();
+  }
+
+  /**
+   * The best place outside a set, for a copy that joins it or replaces one of it.
+   *
+   * @param fullest how full it may make its node
+   */
   private @Nullable Place best(
-      List<String> nodes, @Nullable String replaced, List<String> favoured) {
+      List<String> nodes, @Nullable String replaced, Needs needs, double fullest) {
     List<String> others = nodes.stream().filter(node -> !node.equals(replaced)).toList();
+    Predicate<String> isOpen = node -> !nodes.contains(node) && needs.fit().taking(node) <= fullest;
     List<Place> places = new ArrayList<>();
-    for (String node : favoured) {
-      if (candidates.contains(node) && !nodes.contains(node)) {
-        places.add(place(node, others, favoured, load(node)));
+    for (String node : needs.favoured()) {
+      if (candidates.contains(node) && isOpen.test(node)) {
+        places.add(offered(node, others, needs));
       }
     }
     int fewestClashes = fewestClashes(others);
     for (String node : candidates) {
-      if (!nodes.contains(node)) {
-        places.add(place(node, others, favoured, load(node)));
-        if (places.getLast().clashes() <= fewestClashes) {
-          break; // Candidates come by burden, so no later one is better.
+      if (isOpen.test(node)) {
+        places.add(offered(node, others, needs));
+        if (places.getLast().clashes() <= fewestClashes && !places.getLast().full()) {
+          break; // Candidates come in their turn.
         }
       }
     }
@@ -173,31 +201,43 @@ final class Spread {
         : Collections.min(byZone.values()).intValue();
   }
 
-  private Place worst(List<String> nodes, List<String> favoured) {
+  private Place worst(List<String> nodes, Needs needs) {
     return Collections.max(
-        nodes.reversed().stream().map(node -> held(node, nodes, favoured)).toList(), BY_COST);
+        nodes.reversed().stream().map(node -> held(node, nodes, needs)).toList(), BY_COST);
   }
 
   /** The place that a copy has, costed as if it were not there yet. */
-  private Place held(String node, List<String> nodes, List<String> favoured) {
+  private Place held(String node, List<String> nodes, Needs needs) {
     List<String> others = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return place(node, others, favoured, load(node) - 1);
+    return place(node, others, needs, load(node) - 1, needs.fit().holding(node) > 1);
   }
 
-  private Place place(String node, List<String> others, List<String> favoured, int load) {
+  private Place offered(String node, List<String> others, Needs needs) {
+    return place(node, others, needs, load(node), needs.fit().taking(node) > MOVED_UP_TO);
+  }
+
+  private Place place(String node, List<String> others, Needs needs, int load, boolean full) {
     String zone = zone(node);
     int clashes = (int) others.stream().filter(other -> zone(other).equals(zone)).count();
+    boolean unfavoured = !needs.favoured().contains(node);
     return new Place(
-        !candidates.contains(node), clashes, !favoured.contains(node), burden(node, load), node);
+        !candidates.contains(node), clashes, full, unfavoured, burden(node, load), node);
+  }
+
+  /** Slow machines get their first data in turn, or the last shards would have no other. */
+  private int turn(String node) {
+    boolean holdsData = role == Role.STAGING || role == Role.SEARCH;
+    return holdsData && load(node) == 0 ? 0 : burden(node, load(node));
   }
 
   /** What a node would bear with one copy beside this load. */
   private int burden(String node, int load) {
-    Member member = layout.members().get(node);
-    return (load + 1) * (member != null && member.getSlow() ? BURDEN_IF_SLOW : BURDEN);
+    return (load + 1) * (layout.member(node).getSlow() ? BURDEN_IF_SLOW : BURDEN);
   }
 
-  private void replace(List<String> nodes, String from, String to) {
+  private void replace(List<String> nodes, String from, String to, Needs needs) {
+    needs.fit().remove(from);
+    needs.fit().add(to);
     nodes.set(nodes.indexOf(from), to);
     addLoad(from, -1);
     addLoad(to, 1);

@@ -8,6 +8,7 @@ import io.freshet.control.Admin;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.Role;
+import io.freshet.control.layout.FurtherCopies;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.SplitPlanner;
 import io.freshet.control.wire.Command;
@@ -208,7 +209,9 @@ public final class AdminClient implements Admin {
   public CompletableFuture<Void> setSearchCopies(int copies) {
     return edit(layout -> {
       ClusterSettings.checkSearchCopies(copies);
-      return layout.change().setPolicy(layout.policy().toBuilder().setSearchCopies(copies));
+      return layout
+          .change()
+          .setPolicy(FurtherCopies.withSearchCopies(layout.policy().toBuilder(), copies));
     });
   }
 

@@ -12,12 +12,14 @@ import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Request;
 import io.freshet.control.wire.ShardReport;
+import io.freshet.control.wire.Usage;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,6 +46,8 @@ public final class Heartbeats {
   private final Set<Integer> searchReady = new TreeSet<>();
   private final Set<Integer> stagingReady = new TreeSet<>();
   private ByteString reportedConfiguration = ByteString.EMPTY;
+  private final Map<Integer, Long> items = new TreeMap<>();
+  private volatile @Nullable Usage usage;
   private int speed;
   private Warmth warmth = Warmth.READY;
   private boolean beatQueued;
@@ -85,6 +89,15 @@ public final class Heartbeats {
   public void publish(Warmth now) {
     warmth = now;
     beatSoon();
+  }
+
+  /** It goes with the next regular heartbeat. */
+  public void uses(Usage measured) {
+    usage = measured;
+  }
+
+  void reportItems(int shard, long count) {
+    items.put(shard, count);
   }
 
   void stagingReady(int shard, boolean ready) {
@@ -146,10 +159,12 @@ public final class Heartbeats {
   private Request.Builder request() {
     Layout layout = local.latest();
     speed = Speeds.settle(speed, env.workers().speed());
+    items.keySet().retainAll(led.keySet());
+    Heartbeat.Builder beat = Heartbeat.newBuilder().putAllItemsByLedShard(items);
+    Optional.ofNullable(usage).ifPresent(beat::setUsage);
     return Request.newBuilder()
         .setHeartbeat(
-            Heartbeat.newBuilder()
-                .setSelf(
+            beat.setSelf(
                     self.toBuilder()
                         .setSpeed(speed)
                         .setCold(warmth == Warmth.COLD)

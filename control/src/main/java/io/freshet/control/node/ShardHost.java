@@ -33,6 +33,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final LocalLayout local;
   private final Heartbeats heartbeats;
   private final Machines<M> machines;
+  private final LostLeaderships lostLeaderships;
   private final SortedMap<Integer, HostedGroup<M, R>> groups = new TreeMap<>();
   private final Map<Integer, Integer> checksLeadingForAnother = new HashMap<>();
   private final Map<Integer, Integer> attempts = new HashMap<>();
@@ -49,6 +50,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     this.local = local;
     this.heartbeats = heartbeats;
     this.machines = machines;
+    lostLeaderships = new LostLeaderships(env.loop());
     local.onSave(this::follow);
     local.onChange(this::followAttempts);
     followAttempts();
@@ -64,6 +66,11 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   @Override
   public void report(int shard, @Nullable ShardReport report) {
     heartbeats.report(shard, report);
+  }
+
+  @Override
+  public void reportItems(int shard, long items) {
+    heartbeats.reportItems(shard, items);
   }
 
   private void follow() {
@@ -155,7 +162,9 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private void yieldToPreferred(int shard, Replica<M, R> replica) {
     Layout layout = local.latest();
     NodeId preferred = new NodeId(layout.shards().get(shard).getStaging().getWanted(0));
+    lostLeaderships.observe(shard, preferred, replica.leader());
     if (!replica.isLeader()
+        || lostLeaderships.mustWait(shard)
         || preferred.equals(env.self())
         || !layout.isAlive(preferred.address())
         || (layout.isReady(env.self().address()) && !layout.isReady(preferred.address()))

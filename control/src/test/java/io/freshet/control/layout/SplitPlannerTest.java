@@ -96,7 +96,8 @@ class SplitPlannerTest {
             layout.members().keySet(),
             Set.of(),
             List.of(),
-            Map.of());
+            Map.of(),
+            false);
     return new SplitPlanner(layout, seen).nextChild();
   }
 }

@@ -21,12 +21,15 @@ import org.apache.lucene.util.IOUtils;
 
 /** A node's indexes, each in a folder of its own, and the background threads that they share. */
 public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
+  /** Within the data folder. */
+  public static final String FOLDER = "search";
+
   private final Path root;
   private final List<ExecutorService> threads = new ArrayList<>();
   private final NodeResources resources;
 
   public ShardIndexes(Environment environment) {
-    this(environment.disk().folder("search"), environment.heapBytes());
+    this(environment.disk().folder(FOLDER), environment.heapBytes());
   }
 
   public ShardIndexes(Path root, long heapBytes) {

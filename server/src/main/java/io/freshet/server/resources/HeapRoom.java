@@ -46,6 +46,11 @@ record HeapRoom(long heapBytes, long liveBytes, long itemBytes) {
         .build();
   }
 
+  /** What the indexes may hold for their items before the node is short of heap. */
+  long itemLimit() {
+    return (long) (SHORT / OUT * itemShare());
+  }
+
   private long itemShare() {
     return HeapShare.INDEXED_ITEMS.of(heapBytes);
   }

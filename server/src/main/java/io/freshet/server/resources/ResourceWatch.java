@@ -1,7 +1,9 @@
 package io.freshet.server.resources;
 
 import com.google.common.collect.Comparators;
+import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
+import io.freshet.search.index.ShardIndexes;
 import io.freshet.staging.leader.Room;
 import io.freshet.staging.wire.Shortage;
 import io.micrometer.core.instrument.Gauge;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -52,6 +55,12 @@ public final class ResourceWatch implements AutoCloseable {
       return freeBytes < reserve ? OUT : freeBytes < 2 * reserve ? SHORT : ENOUGH;
     }
 
+    /** How much data makes a disk of this size {@link #SHORT}. */
+    static long dataLimit(long diskBytes) {
+      double shareOfData = DATA_BYTES_PER_RESERVE_BYTE / (DATA_BYTES_PER_RESERVE_BYTE + 2.0);
+      return Math.max(1, (long) ((diskBytes - 2 * DISK_RESERVE_BYTES) * shareOfData));
+    }
+
     /**
      * Rises at once, but falls only by a margin, so that a node at a limit does not flap.
      *
@@ -70,6 +79,7 @@ public final class ResourceWatch implements AutoCloseable {
   private final Path data;
   private final Room room;
   private final LongSupplier indexedBytes;
+  private final Consumer<Usage> planner;
   private final LiveHeap liveHeap = new LiveHeap();
   private final Thread thread;
   private volatile double liveShare;
@@ -80,8 +90,15 @@ public final class ResourceWatch implements AutoCloseable {
    * Starts watching.
    *
    * @param indexedBytes the heap that the search replicas hold for their items
+   * @param planner hears what the copies take, so that it can place them by room
    */
-  public ResourceWatch(Environment environment, Path data, Room room, LongSupplier indexedBytes) {
+  public ResourceWatch(
+      Environment environment,
+      Path data,
+      Room room,
+      LongSupplier indexedBytes,
+      Consumer<Usage> planner) {
+    this.planner = planner;
     this.indexedBytes = indexedBytes;
     this.environment = environment;
     this.data = data;
@@ -105,12 +122,13 @@ public final class ResourceWatch implements AutoCloseable {
     long dataBytes = 0;
     try {
       for (long samples = 0; ; samples++) {
-        if (samples % SAMPLES_PER_FOLDER_WALK == 0) {
-          dataBytes = sizeOf(data);
-        }
         HeapRoom now =
             new HeapRoom(
                 Runtime.getRuntime().maxMemory(), liveHeap.sample(), indexedBytes.getAsLong());
+        if (samples % SAMPLES_PER_FOLDER_WALK == 0) {
+          dataBytes = sizeOf(data);
+          planner.accept(usage(dataBytes, now));
+        }
         liveShare = (double) now.liveBytes() / now.heapBytes();
         double pressure = now.pressure();
         heap =
@@ -139,6 +157,17 @@ public final class ResourceWatch implements AutoCloseable {
     } catch (InterruptedException closed) {
       LOG.debug("The node has stopped");
     }
+  }
+
+  private Usage usage(long dataBytes, HeapRoom heapRoom) {
+    long searchBytes = sizeOf(data.resolve(ShardIndexes.FOLDER));
+    return Usage.newBuilder()
+        .setStagingDisk(Math.max(0, dataBytes - searchBytes))
+        .setSearchDisk(searchBytes)
+        .setDiskLimit(Level.dataLimit(dataBytes + environment.disk().freeBytes()))
+        .setSearchHeap(heapRoom.itemBytes())
+        .setHeapLimit(heapRoom.itemLimit())
+        .build();
   }
 
   private static Level logged(String resource, Level was, Level is) {

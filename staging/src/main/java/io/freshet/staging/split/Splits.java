@@ -196,6 +196,7 @@ public final class Splits {
     Lineage lineage = shard.splits().lineage();
     ShardReport.Builder report = ShardReport.newBuilder();
     if (map().placement(term.number).serves()) {
+      replicas.reportItems(term.number, shard.items());
       report
           .setSequenceBound(
               Math.max(LEAST_SEQUENCE_BOUND, 2 * Long.highestOneBit(shard.sequence())))

@@ -22,6 +22,10 @@ import tools.jackson.databind.JsonNode;
 public final class Grow implements Scenario {
   private static final int FIRST_NODES = 3;
   private static final int LEAST_NODES = 5;
+
+  /** A smaller cluster splits only when asked. */
+  private static final int NODES_FOR_A_SPLIT = 18;
+
   private static final Duration PATIENCE = Duration.ofHours(2);
 
   /** The planner may rest between two steps, so one quiet moment is not the end. */
@@ -67,6 +71,10 @@ public final class Grow implements Scenario {
     http.call(0, "PUT", "/v1/shards", "{\"automatic\":true}".getBytes(UTF_8))
         .require("turn splits on");
     joiners.forEach(node -> drain(http, "DELETE", node));
+    if (FIRST_NODES + joiners.size() < NODES_FOR_A_SPLIT) {
+      http.call(0, "PUT", "/v1/shards", ("{\"shards\":" + 2 * FIRST_NODES + "}").getBytes(UTF_8))
+          .require("ask for a split");
+    }
     window.measurement().figure("grow_seconds", awaitQuiet(driver));
     JsonNode shards = Fences.insist(http, "/v1/status").path("shards");
     window.measurement().figure("shards", shards.size());

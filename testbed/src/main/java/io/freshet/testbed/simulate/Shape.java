@@ -42,9 +42,9 @@ record Shape(
     return new Shape(nodes, shards, 3, 3, false, heapBytes, Duration.ofSeconds(20));
   }
 
-  /** With no number of shards given, so that the cluster splits them by itself. */
+  /** With no number of shards or of search copies given, so that the cluster chooses them. */
   static Shape growing(int nodes) {
-    return plain(nodes, 0, 16 * TINY_HEAP);
+    return new Shape(nodes, 0, 3, 0, false, 16 * TINY_HEAP, Duration.ofSeconds(20));
   }
 
   Set<Role> rolesOf(int node) {
