@@ -76,7 +76,7 @@ final class Bundles {
     Set<String> taken = new HashSet<>();
     for (int kept = 0; kept < wanted && !heads.isEmpty(); kept++) {
       Integer head = Collections.min(heads, Comparator.comparingLong(at -> overlap(at, taken)));
-      heads.remove(head);
+      heads.remove(/* element */ head);
       taken.addAll(nodes(head));
     }
     for (int head : heads) {

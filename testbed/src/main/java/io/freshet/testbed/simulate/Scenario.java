@@ -29,7 +29,11 @@ public enum Scenario {
   /**
    * Three nodes begin and the rest join, while every write must stay fresh and no query may fail.
    */
-  GROW(3);
+  GROW(3),
+  /**
+   * A finely split cluster grows, and gathers its shards into columns, in peace or under faults.
+   */
+  REGROUP(9);
 
   private final int minimumNodes;
 
@@ -43,7 +47,8 @@ public enum Scenario {
 
   Shape shape(int nodes, RandomGenerator random) {
     return switch (this) {
-      case GROW -> Shape.growing(nodes);
+      case GROW -> Shape.growing(nodes, 0);
+      case REGROUP -> Shape.growing(nodes, 2 * (nodes / 3));
       case RANDOM, AMBUSH, REBUILD, SPLIT -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
@@ -65,6 +70,7 @@ public enum Scenario {
       case REBUILD -> new RebuildScript(simulation).play();
       case SPLIT -> new SplitScript(simulation).splitUnderFaults();
       case GROW -> new SplitScript(simulation).grow();
+      case REGROUP -> new SplitScript(simulation).regroup();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

@@ -42,9 +42,9 @@ record Shape(
     return new Shape(nodes, shards, 3, 3, false, heapBytes, Duration.ofSeconds(20));
   }
 
-  /** With no number of shards or of search copies given, so that the cluster chooses them. */
-  static Shape growing(int nodes) {
-    return new Shape(nodes, 0, 3, 0, false, 16 * TINY_HEAP, Duration.ofSeconds(20));
+  /** The cluster chooses its search copies, and its shards too if their number is 0. */
+  static Shape growing(int nodes, int shards) {
+    return new Shape(nodes, shards, 3, 0, false, 16 * TINY_HEAP, Duration.ofSeconds(20));
   }
 
   Set<Role> rolesOf(int node) {

@@ -1,16 +1,19 @@
 package io.freshet.testbed.simulate;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.control.wire.Split;
+import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Shards are split under load: by request and under faults, or because the cluster grows. */
 final class SplitScript {
@@ -100,38 +103,83 @@ final class SplitScript {
   /** Three nodes begin, and the others join at once. The cluster decides by itself. */
   void grow() {
     List<SimulatedNode> all = cluster.machines();
-    cluster.holdBack(all.subList(FOUNDERS, all.size()));
-    simulation.boot();
-    load(300);
-    world.runFor(Duration.ofSeconds(2));
+    beginWith(FOUNDERS);
     wanted = FOUNDERS;
     while (2 * wanted * cluster.shape().stagingCopies() <= all.size()) {
       wanted *= 2;
     }
     inPeace(() -> {
-      referee.tell(all.size() - FOUNDERS + " nodes join");
-      cluster.holdBack(List.of());
-      // A load balancer would not send requests to a node that has not joined yet.
-      simulation.clients.expectAnswers(false);
-      all.forEach(cluster::start);
-      simulation.await(() ->
-          all.stream()
-              .filter(machine -> cluster.mapOn(machine) == null)
-              .findAny()
-              .map(machine -> machine + " has not joined"));
-      simulation.clients.expectAnswers(true);
+      letTheOthersJoin();
       awaitShards();
+      simulation.await(this::idleMachine);
     });
     simulation.await(this::leftovers);
-    for (SimulatedNode machine : all) {
-      referee.require(
-          map().shards().stream()
-              .anyMatch(shard ->
-                  shard.staging().contains(machine.id()) && shard.search().contains(machine.id())),
-          Check.CONVERGES,
-          "%s has been given no shard",
-          machine);
+    Set<NodeId> staging =
+        map().shards().stream().flatMap(shard -> shard.staging().stream()).collect(toSet());
+    referee.require(
+        staging.size() == Math.min(all.size(), wanted * cluster.shape().stagingCopies()),
+        Check.CONVERGES,
+        "only %s hold staging copies",
+        staging);
+  }
+
+  /** The shards begin on few nodes, so that growth scatters them. */
+  void regroup() {
+    beginWith(FOUNDERS + 1);
+    inPeace(this::letTheOthersJoin);
+    if (world.random().nextBoolean()) {
+      inPeace(() -> {
+        simulation.await(this::scatteredShards);
+        simulation.await(this::idleMachine);
+        simulation.await(simulation.health::problem);
+      });
+      return;
     }
+    for (int round = 0; round < ROUNDS; round++) {
+      world.runFor(Duration.ofSeconds(world.random().nextInt(20, 35)));
+      simulation.nemesis.start();
+      world.runFor(ROUND);
+      simulation.heal();
+    }
+  }
+
+  private void beginWith(int founders) {
+    List<SimulatedNode> all = cluster.machines();
+    cluster.holdBack(all.subList(founders, all.size()));
+    simulation.boot();
+    load(300);
+    world.runFor(Duration.ofSeconds(2));
+  }
+
+  private void letTheOthersJoin() {
+    List<SimulatedNode> all = cluster.machines();
+    referee.tell("the other nodes join");
+    cluster.holdBack(List.of());
+    // A load balancer would not send requests to a node that has not joined yet.
+    simulation.clients.expectAnswers(false);
+    all.forEach(cluster::start);
+    simulation.await(() ->
+        all.stream()
+            .filter(machine -> cluster.mapOn(machine) == null)
+            .findAny()
+            .map(machine -> machine + " has not joined"));
+    simulation.clients.expectAnswers(true);
+  }
+
+  private Optional<String> idleMachine() {
+    return cluster.machines().stream()
+        .filter(machine ->
+            map().shards().stream().noneMatch(shard -> shard.search().contains(machine.id())))
+        .findFirst()
+        .map(machine -> machine + " has been given no shard");
+  }
+
+  private Optional<String> scatteredShards() {
+    long columns =
+        map().shards().stream().map(shard -> Set.copyOf(shard.staging())).distinct().count();
+    return columns == cluster.machines().size() / cluster.shape().stagingCopies()
+        ? Optional.empty()
+        : Optional.of("the shards are scattered: " + map().shards());
   }
 
   /** No query may fail, and every write must be served in time. */

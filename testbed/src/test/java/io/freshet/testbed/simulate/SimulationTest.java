@@ -29,7 +29,8 @@ class SimulationTest {
     "SPLIT, 3, 3",
     "SPLIT, 7, 2",
     "GROW, 6, 1",
-    "GROW, 18, 1",
+    "GROW, 19, 1",
+    "REGROUP, 10, 2",
     "FLEET, 12, 1"
   })
   void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {
