@@ -141,7 +141,20 @@ final class ColumnarView implements SearchView {
 
   @Override
   public long place(int ordinal) {
-    long location = ordinal < snapshot.items() ? locations.get(ordinal) : 0;
+    return placeAt(ordinal < snapshot.items() ? locations.get(ordinal) : 0);
+  }
+
+  @Override
+  public long[] places(int[] ordinals) {
+    long[] places = new long[ordinals.length];
+    locations.get(ordinals, ordinals.length, places);
+    for (int i = 0; i < places.length; i++) {
+      places[i] = placeAt(places[i]);
+    }
+    return places;
+  }
+
+  private long placeAt(long location) {
     int leaf = Ints.indexOf(segmentIds, TermIndex.segmentOf(location));
     int doc = TermIndex.docOf(location);
     return leaf >= 0 && segments.get(leaf).docs().contains(doc)

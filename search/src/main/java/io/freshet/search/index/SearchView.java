@@ -56,6 +56,9 @@ public interface SearchView extends IndexView {
   /** The item's place, or -1 if it is not visible in this view. Places rise with their docs. */
   long place(int ordinal);
 
+  /** The same for many items below the {@link #ordinalLimit}, whose cache misses then overlap. */
+  long[] places(int[] ordinals);
+
   static int leafAt(long place) {
     return (int) (place >>> Integer.SIZE);
   }

@@ -9,7 +9,7 @@ import org.apache.lucene.util.VectorUtil;
  * @param signs by word, and then by centre
  */
 record CentreTable(
-    byte[][] components,
+    byte[] components,
     float[] scales,
     float[] lengths,
     long[][] signs,
@@ -21,7 +21,7 @@ record CentreTable(
     int words = point.length / Long.SIZE;
     CentreTable all =
         new CentreTable(
-            new byte[count][],
+            new byte[count * point.length],
             new float[count],
             new float[count],
             new long[words][count],
@@ -30,7 +30,7 @@ record CentreTable(
     long[] sketch = new long[Sketch.words(point.length)];
     for (int i = 0; i < count; i++) {
       Code direction = centres[i].direction();
-      all.components[i] = direction.components();
+      System.arraycopy(direction.components(), 0, all.components, i * point.length, point.length);
       all.scales[i] = direction.scale();
       all.lengths[i] = centres[i].length();
       Sketch.write(direction, point, point, 0, sketch, 0);
@@ -43,9 +43,11 @@ record CentreTable(
     return all;
   }
 
-  float cosine(Code code, int centre) {
-    return VectorUtil.dotProduct(code.components(), components[centre])
-        * code.scale()
-        * scales[centre];
+  /**
+   * @param scratch as long as a code
+   */
+  float cosine(Code code, int centre, byte[] scratch) {
+    System.arraycopy(components, centre * scratch.length, scratch, 0, scratch.length);
+    return VectorUtil.dotProduct(code.components(), scratch) * code.scale() * scales[centre];
   }
 }

@@ -69,7 +69,19 @@ final class Pool {
 
   /** Replaces the band's entries with about so many of the best here, in the order they had. */
   void moveBest(int count, Pool band) {
-    float least = count >= size ? Float.NEGATIVE_INFINITY : cosineOfRank(count);
+    moveFrom(count >= size ? Float.NEGATIVE_INFINITY : cosineOfRank(count), band);
+  }
+
+  /** The same for the entries that are within a margin of the best one. */
+  void moveBestWithin(float margin, Pool band) {
+    float best = Float.NEGATIVE_INFINITY;
+    for (int i = 0; i < size; i++) {
+      best = Math.max(best, cosines[i]);
+    }
+    moveFrom(best - margin, band);
+  }
+
+  private void moveFrom(float least, Pool band) {
     band.clear();
     band.reserve(size);
     int kept = 0;

@@ -17,6 +17,7 @@ final class Probe {
   private final Code target;
   private final CentreTable centres;
   private final int count;
+  private final byte[] scratch;
 
   /** With each centre: exact where {@link #agreeing} is known, and otherwise the highest likely. */
   private final float[] cosines;
@@ -37,6 +38,7 @@ final class Probe {
     this.target = target;
     centres = clusters.table();
     count = clusters.count();
+    scratch = new byte[target.components().length];
     float[] apart = target.times(1);
     float[] origin = clusters.origin().point();
     for (int i = 0; i < apart.length; i++) {
@@ -126,7 +128,7 @@ final class Probe {
   private void compare(int cluster) {
     if (agreeing[cluster] == 0) {
       float length = centres.lengths()[cluster];
-      cosines[cluster] = centres.cosine(target, cluster);
+      cosines[cluster] = centres.cosine(target, cluster, scratch);
       bases[cluster] = cosines[cluster] * length;
       agreeing[cluster] = agreeing(bases[cluster], length, DEVIATIONS);
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -29,6 +30,12 @@ final class Training {
 
   /** New centres come from the one vector in so many that fits worst. */
   private static final int MISFITS = 4;
+
+  /** The mean of a single vector is at least so long. */
+  private static final float ALONE = 0.99999f;
+
+  /** A vector fits nowhere if it would be among the one in so many that fit worst. */
+  private static final int WORST_FITS = 100;
 
   private static final int MOST_TRIAL_TARGETS = 96;
   private static final int NEIGHBOURS_PER_TRIAL = 8;
@@ -74,7 +81,7 @@ final class Training {
       assign(origin, centres.toArray(Centre[]::new));
       centres = means(centres.size());
     }
-    Centre[] found = centres.toArray(Centre[]::new);
+    Centre[] found = withoutLoners(origin, centres);
     double[] shortfalls = trials(new CentreFinder(origin, found), found).sorted().toArray();
     double seen =
         shortfalls.length == 0
@@ -82,6 +89,34 @@ final class Training {
             : shortfalls[(int) (SHARE_OF_NEIGHBOURS_TO_REACH * shortfalls.length)];
     return new Clusters(
         origin, found, (float) Math.clamp(seen, LEAST_DEVIATIONS / Math.sqrt(width), 1));
+  }
+
+  /**
+   * A centre that was seeded inside a topic wins no vector but its own, since the topic's mean is
+   * nearer to the others. Such centres would be most of all, and every search and write pays for
+   * each. One stays only if its vector fits nowhere else.
+   */
+  private Centre[] withoutLoners(Centre origin, List<Centre> centres) {
+    Map<Boolean, List<Centre>> byLoneliness =
+        centres.stream().collect(Collectors.partitioningBy(centre -> centre.length() > ALONE));
+    List<Centre> kept = new ArrayList<>(byLoneliness.getOrDefault(false, List.of()));
+    double[] fits =
+        Arrays.stream(places)
+            .mapToDouble(Place::closeness)
+            .filter(fit -> fit <= ALONE)
+            .sorted()
+            .toArray();
+    if (kept.isEmpty() || fits.length == 0) {
+      return centres.toArray(Centre[]::new);
+    }
+    CentreFinder finder = new CentreFinder(origin, kept.toArray(Centre[]::new));
+    double poor = fits[fits.length / WORST_FITS];
+    for (Centre loner : byLoneliness.getOrDefault(true, List.of())) {
+      if (finder.place(loner.direction()).closeness() < poor) {
+        kept.add(loner);
+      }
+    }
+    return kept.toArray(Centre[]::new);
   }
 
   private void seed(List<Centre> centres, int upTo) {

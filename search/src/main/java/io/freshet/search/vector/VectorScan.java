@@ -28,14 +28,19 @@ public final class VectorScan {
   private static final int FEW_ACCEPTED = 256;
 
   /** The search begins with about so many centres. */
-  private static final int NEAREST_CENTRES = 48;
+  private static final int NEAREST_CENTRES = 24;
 
-  private static final int FIRST_CLUSTERS = 4;
+  /** Centres within this of the nearest are visited together: one topic's, in all the shards. */
+  private static final float FIRST_MARGIN = 0.1f;
+
+  private static final int SECOND_BAND = 2;
 
   /** The slots that wait are settled once so many have been read, and then ever more seldom. */
-  private static final int FIRST_ROUND = 2048;
+  private static final int FIRST_ROUND = 8192;
 
   private static final int LONGEST_ROUND = 1 << 15;
+
+  private static final int MOST_FROM_ACCEPTED = 1024;
 
   /** Finding every accepted item costs as much for each as scanning so many slots. */
   private static final int SLOTS_PER_ACCEPTED = 2;
@@ -173,25 +178,21 @@ public final class VectorScan {
   /** Visits those of the pool, the nearest first, until none is left or it is told to stop. */
   private void visitClusters(Funnel funnel, BooleanSupplier stop) throws IOException {
     Pool band = new Pool();
-    int read = 0;
-    for (int count = FIRST_CLUSTERS; clusters.size() > 0; count *= 2) {
-      clusters.moveBest(count, band);
+    clusters.moveBestWithin(FIRST_MARGIN, band);
+    for (int count = SECOND_BAND; band.size() > 0 && !stop.getAsBoolean(); count *= 2) {
+      int read = 0;
       for (int i = 0; i < band.size(); i++) {
-        if (read == 0 && stop.getAsBoolean()) {
-          return;
-        }
-        read +=
-            parts
-                .get(band.part(i))
-                .visit(band.number(i), funnel.threshold(), sketches, funnel.hopeful);
+        Part part = parts.get(band.part(i));
+        read += part.visit(band.number(i), funnel.threshold(), sketches, funnel.hopeful);
         if (read >= round) {
           funnel.settle();
           read = 0;
           round = Math.min(LONGEST_ROUND, 2 * round);
         }
       }
+      funnel.settle();
+      clusters.moveBest(count, band);
     }
-    funnel.settle();
   }
 
   /** Whether filling the shortlist from near slots would cost more than visiting all accepted. */
@@ -221,7 +222,7 @@ public final class VectorScan {
   private void visitAccepted(Funnel funnel) throws IOException {
     for (ShardScan shard : shards) {
       while (shard.visitAccepted(funnel.threshold(), sketches, funnel.hopeful)) {
-        if (funnel.hopeful.size() >= FIRST_ROUND / 2) {
+        if (funnel.hopeful.size() >= MOST_FROM_ACCEPTED) {
           funnel.settle();
         }
       }

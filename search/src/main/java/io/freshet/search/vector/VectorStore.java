@@ -196,10 +196,17 @@ final class VectorStore implements Closeable {
           || (changes > Math.max(leastLog, inRun) / RUN_PER_CALM_CHANGE
               && nowNanos - changedAt >= CALM_GAP.toNanos())) {
         startMerge();
-      } else if (run != null) {
+      } else if (run != null && !willSoonRetrain(run, nowNanos - changedAt)) {
         sortIfDue();
       }
     }
+  }
+
+  /** Whether the log, at its pace so far, will hurry a merge that finds new clusters. */
+  private boolean willSoonRetrain(Run current, long nanosOfChanges) {
+    int hurriedAt = current.size() / RUN_PER_HURRIED_LOG;
+    return current.untilTraining <= hurriedAt
+        && (double) changes * CALM_GAP.toNanos() >= (double) hurriedAt * nanosOfChanges;
   }
 
   private int sortedBlocks() {

@@ -109,8 +109,7 @@ final class Matcher {
       int[] ordinals,
       IOFunction<Segment, MatchCollector> collectors)
       throws IOException {
-    long[] places = new long[ordinals.length];
-    Arrays.setAll(places, i -> view.place(ordinals[i]));
+    long[] places = view.places(ordinals);
     Arrays.sort(places);
     for (int at = 0; at < places.length; ) {
       if (places[at] < 0) {
