@@ -86,7 +86,10 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
       if (check) {
         check(path, in);
       }
-      return new DiskSegment(path, in);
+      DiskSegment segment = new DiskSegment(path, in);
+      // Its pages are in memory now. Mapping them here spares queries a fault for each.
+      segment.file.load();
+      return segment;
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(in);
       throw e;
