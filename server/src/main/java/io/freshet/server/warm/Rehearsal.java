@@ -2,6 +2,7 @@ package io.freshet.server.warm;
 
 import io.freshet.model.json.Json;
 import io.freshet.search.query.QueryCoordinator;
+import io.freshet.search.query.SearchResult;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.NodeCredentials;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -34,6 +36,8 @@ final class Rehearsal {
 
   /** The JVM compiles a method fully once it has run about so often. */
   private static final int LEAST_SEARCHES = 5000;
+
+  private static final int RESTS_AN_OWN_SEARCH = 2;
 
   /** The requests that succeeded. */
   record Tally(long writes, long searches, long ownSearches) {}
@@ -89,7 +93,16 @@ final class Rehearsal {
         searches,
         () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
-    repeat(actors, ownSearches, () -> own.searchOwnShards(forOwn.next()).get());
+    repeat(
+        actors,
+        ownSearches,
+        () -> {
+          long sent = System.nanoTime();
+          SearchResult result = own.searchOwnShards(forOwn.next()).get();
+          // These run at the priority of real searches, so they keep to a small share of one core.
+          TimeUnit.NANOSECONDS.sleep(RESTS_AN_OWN_SEARCH * (System.nanoTime() - sent));
+          return result;
+        });
   }
 
   /** Sends one request after another. They fail while either cluster is still starting. */

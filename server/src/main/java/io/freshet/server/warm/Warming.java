@@ -5,6 +5,7 @@ import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.model.Row;
+import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.WarmUp;
@@ -35,6 +36,9 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final long LEAST_FREE_BYTES = 2L << 30;
   private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
 
+  private static final Duration CLEARING_UP = Duration.ofSeconds(5);
+  private static final int SLOWER_BESIDE_WORK = 3;
+
   /** Clients that have sent so many requests did not wait, and warm the node by themselves. */
   private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
 
@@ -55,7 +59,9 @@ public final class Warming implements WarmUp, AutoCloseable {
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Warmth warmth = Warmth.COLD;
   private volatile boolean open;
+  private volatile boolean closed;
   private volatile @Nullable Thread thread;
+  private volatile @Nullable Thread rehearsal;
 
   public Warming(Backend backend) {
     this.backend = backend;
@@ -111,10 +117,15 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   @Override
   public void close() throws InterruptedException {
+    closed = true;
     Thread running = thread;
     if (running != null) {
       running.interrupt();
       running.join();
+    }
+    Thread rehearsing = rehearsal;
+    if (rehearsing != null) {
+      var _ = rehearsing.join(CLEARING_UP);
     }
   }
 
@@ -129,7 +140,7 @@ public final class Warming implements WarmUp, AutoCloseable {
           Math.max(indexedItems.getAsLong(), whole ? fairShareOfItems() : 0) >= plan.leastItems();
       if (large) {
         enter.accept(Warmth.WARMING);
-        rehearse(plan);
+        rehearse(plan, plan.longest());
       }
     } finally {
       enter.accept(Warmth.READY);
@@ -141,7 +152,7 @@ public final class Warming implements WarmUp, AutoCloseable {
       while (indexedItems.getAsLong() < plan.leastItems()) {
         Thread.sleep(LOOK_PERIOD);
       }
-      rehearse(plan);
+      rehearse(plan, plan.longest().multipliedBy(SLOWER_BESIDE_WORK));
     }
   }
 
@@ -164,8 +175,20 @@ public final class Warming implements WarmUp, AutoCloseable {
         .orElse(0L);
   }
 
+  /**
+   * The rehearsal and all its threads get only the time that the compiler and real work leave. So
+   * on a busy machine it may be slow to end, and the node does not wait for that.
+   */
+  private void rehearse(Plan plan, Duration longest) throws InterruptedException {
+    Thread started =
+        BackgroundThreads.named("freshet-rehearsal").newThread(() -> tryToRehearse(plan, longest));
+    rehearsal = started;
+    started.start();
+    var _ = started.join(longest.plus(CLEARING_UP));
+  }
+
   /** A rehearsal that fails costs only speed. */
-  private void rehearse(Plan plan) throws InterruptedException {
+  private void tryToRehearse(Plan plan, Duration longest) {
     long started = System.nanoTime();
     try {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
@@ -177,7 +200,8 @@ public final class Warming implements WarmUp, AutoCloseable {
                   plan.folder(),
                   plan.credentials(),
                   () ->
-                      System.nanoTime() - started > plan.longest().toNanos()
+                      closed
+                          || System.nanoTime() - started > longest.toNanos()
                           || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
       LOG.info(
           "This node has rehearsed for {} s: {} writes and {} searches, and {} searches of its own shards",
@@ -185,7 +209,7 @@ public final class Warming implements WarmUp, AutoCloseable {
           tally.writes(),
           tally.searches(),
           tally.ownSearches());
-    } catch (IOException | ExecutionException | RuntimeException e) {
+    } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
       LOG.warn("This node could not rehearse, so it will be slow at first: {}", e.toString());
     }
   }
