@@ -81,6 +81,23 @@ class HubTest {
     assertThat(times).allMatch(time -> time.toMillis() < 250);
   }
 
+  @Test
+  void aWarmingNodeIsNoHubAndIsAskedOnlyAsALastResort() {
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    NodeId warming = requests(Hub.SEARCH.name()).findFirst().orElseThrow().to();
+    cluster.declareWarming(warming);
+    List<TestCluster.Node> others = new ArrayList<>(cluster.nodes.subList(0, NODES));
+    others.removeIf(node -> node.process.id().equals(warming));
+    sent.clear();
+    searchForASecond(others);
+    assertThat(Stream.concat(requests(Hub.SEARCH.name()), requests(Scatter.QUERY.name())))
+        .isNotEmpty()
+        .noneMatch(message -> message.to().equals(warming));
+
+    others.forEach(node -> cluster.declareWarming(node.process.id()));
+    searchForASecond(others);
+  }
+
   private Stream<Network.Message> requests(String method) {
     return sent.stream()
         .filter(message ->

@@ -8,6 +8,7 @@ import io.freshet.control.Cuts;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
+import io.freshet.control.Warmth;
 import io.freshet.control.wire.Split;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
@@ -333,9 +334,16 @@ final class TestCluster implements AutoCloseable, ClusterView {
   }
 
   void declareDead(Node node) {
+    declare(new NodeInfo(node.process.id(), Set.of(Role.GATEWAY), "", "", false, false));
+  }
+
+  void declareWarming(NodeId id) {
+    declare(new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false, 0, false, Warmth.WARMING));
+  }
+
+  private void declare(NodeInfo node) {
     TreeMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());
-    NodeId id = node.process.id();
-    members.put(id, new NodeInfo(id, Set.of(Role.GATEWAY), "", "", false, false));
+    members.put(node.id(), node);
     map =
         new ClusterMap(
             map.version() + 1, "test", members, map.shards(), CONFIGURATION, new TreeMap<>());
