@@ -5,7 +5,6 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
  * place among all the changes of its id. An amendment, and an event that names no version, keep
- * theirs among those of their group. Two events at one version keep theirs too: if they differ, it
- * is the later that must become the dead letter.
+ * theirs among those of their group. Two that differ at one version keep theirs too, since it is
+ * the later that must become the dead letter.
  */
 final class Batch {
   private static final int MAX_EVENTS = 4000;
@@ -41,7 +40,11 @@ final class Batch {
    */
   private record Slot(int wave, int index, boolean ordered, @Nullable Version highest) {}
 
-  private record Statement(Target target, Version version) {}
+  private record Statement(Target target, Version version) {
+    static Statement of(Change.Versioned change) {
+      return new Statement(Target.of(change), change.version());
+    }
+  }
 
   final List<Wave> waves = new ArrayList<>();
 
@@ -49,7 +52,7 @@ final class Batch {
   private final Map<ItemId, Integer> lastWave = new HashMap<>();
   private final Map<ItemId, Integer> lastDeleteOrCreation = new HashMap<>();
   private final Set<ItemId> ordered = new HashSet<>();
-  private final Set<Statement> statements = new HashSet<>();
+  private final Map<Statement, Change> statements = new HashMap<>();
   private int events;
   private long bytes;
 
@@ -57,7 +60,10 @@ final class Batch {
     events++;
     bytes += change instanceof Change.Valued value ? value.fields().bytes().length : 0;
     if (change instanceof Change.Versioned named) {
-      statements.add(new Statement(Target.of(change), named.version()));
+      Change first = statements.putIfAbsent(Statement.of(named), change);
+      if (first != null && !first.equals(change)) {
+        ordered.add(change.id());
+      }
     }
     if (!foldIntoNewest(change, event)) {
       append(change, event);
@@ -85,14 +91,36 @@ final class Batch {
     wave(wave).rejections().put(event, rejection);
   }
 
-  boolean isFull() {
-    return events >= MAX_EVENTS || bytes >= MAX_BYTES;
-  }
-
   boolean mustFollow(Batch earlier) {
     return ordered.stream().anyMatch(earlier.lastWave::containsKey)
         || earlier.ordered.stream().anyMatch(lastWave::containsKey)
-        || !Collections.disjoint(statements, earlier.statements);
+        || statements.values().stream().anyMatch(earlier::contradicts);
+  }
+
+  /** Whether a batch that held only this change would have to follow this one. */
+  boolean holdsUp(Change change, Event event) {
+    ItemId id = change.id();
+    return names(id) && (!commutes(change, event) || ordered.contains(id) || contradicts(change));
+  }
+
+  boolean names(ItemId id) {
+    return lastWave.containsKey(id);
+  }
+
+  /** How full it is, from 0 to 1. */
+  double fullness() {
+    return Math.min(1, Math.max((double) events / MAX_EVENTS, (double) bytes / MAX_BYTES));
+  }
+
+  private boolean contradicts(Change change) {
+    Change stated =
+        change instanceof Change.Versioned named ? statements.get(Statement.of(named)) : null;
+    return stated != null && !stated.equals(change);
+  }
+
+  private static boolean commutes(Change change, Event event) {
+    return (change instanceof Change.Put || change instanceof Change.Announce)
+        && event.doubtAboutVersion() == null;
   }
 
   private boolean foldIntoNewest(Change change, Event event) {
@@ -116,9 +144,7 @@ final class Batch {
   private int append(Change change, Event event) {
     ItemId id = change.id();
     Target target = Target.of(change);
-    boolean commutes =
-        (change instanceof Change.Put || change instanceof Change.Announce)
-            && event.doubtAboutVersion() == null;
+    boolean commutes = commutes(change, event);
     int wave = lastDeleteOrCreation.getOrDefault(id, -1) + 1;
     Slot slot = newest.get(target);
     if (slot != null) {

@@ -1,8 +1,10 @@
 package io.freshet.sources.stream;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -13,25 +15,50 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a connector's events to staging, with several batches in flight. A batch waits for an
- * earlier one only if their order matters to some id. One thread uses it.
+ * earlier one only if their order matters to some id. The events of such ids travel in a batch of
+ * their own, so that they hold up no others. One thread uses it.
  *
  * <p>After a batch has failed, so does every later flush. The connector then starts again from its
  * checkpoint, with a new sink.
  */
 public final class Sink implements AutoCloseable {
-  private static final int MAX_IN_FLIGHT = 6;
+  /** The room that a full batch takes. A small one takes 1, so a slow staging stops no trickle. */
+  private static final int FULL_BATCH = 12;
 
-  private record Flight(Batch batch, Thread thread, CompletableFuture<Boolean> done) {}
+  private static final int ROOM = 6 * FULL_BATCH;
+
+  /** Batches that wait go one after another, so a long line of small ones would only add delay. */
+  private static final int MOST_WAITING_FLIGHTS = 2;
+
+  /** A batch, from its first event until it is durable. */
+  private static final class Flight {
+    final Batch batch = new Batch();
+    final CompletableFuture<Boolean> done = new CompletableFuture<>();
+    final boolean waits;
+    @Nullable Thread thread;
+
+    Flight(boolean waits) {
+      this.waits = waits;
+    }
+
+    int room() {
+      return (int) Math.ceil(FULL_BATCH * batch.fullness());
+    }
+  }
 
   private final Delivery delivery;
-  private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+  private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
   private CompletableFuture<?> allSent = completedFuture(true);
-  private Batch open = new Batch();
+  private Flight open = new Flight(false);
+
+  /** It leaves after {@link #open}, so once an id is here, its later events come here too. */
+  private Flight waiting = new Flight(true);
 
   public Sink(Context context, Origin origin, Activity activity) {
     delivery = new Delivery(context, origin, activity);
@@ -39,13 +66,14 @@ public final class Sink implements AutoCloseable {
 
   /** Adds a change to a group that its source numbers. A full batch is sent. */
   public void add(Change change, Event event) throws InterruptedException {
-    open.add(change, event);
+    batchFor(change.id(), earlier -> earlier.holdsUp(change, event)).add(change, event);
     sendIfFull();
   }
 
   /** Keeps an event as a dead letter, and withholds the value that it should have replaced. */
   public void reject(Event event, Rejection rejection) throws InterruptedException {
-    open.reject(event, rejection);
+    ItemId id = rejection.id();
+    (id == null ? open.batch : batchFor(id, earlier -> earlier.names(id))).reject(event, rejection);
     sendIfFull();
   }
 
@@ -57,54 +85,80 @@ public final class Sink implements AutoCloseable {
   /** Returns once everything added is durable, in staging or as a dead letter. */
   public void flush() throws InterruptedException {
     try {
-      Task.await(send());
+      Task.await(send(true));
     } finally {
       close();
     }
   }
 
   /**
-   * Sends what was added, and waits only for room.
+   * Sends what was added, and waits only for room. Events that would have to stand in line may stay
+   * until a later call, so keep calling.
    *
-   * @return completes when {@link #flush} would return
+   * @return completes once everything added so far is durable
    */
   public CompletableFuture<?> send() throws InterruptedException {
-    if (open.waves.isEmpty()) {
-      return allSent;
+    return send(false);
+  }
+
+  private CompletableFuture<?> send(boolean all) throws InterruptedException {
+    if (!open.batch.waves.isEmpty()) {
+      launch(open);
+      allSent = CompletableFuture.allOf(allSent, open.done);
+      open = new Flight(false);
     }
-    room.acquire();
-    Batch batch = open;
-    open = new Batch();
-    // One that failed stays, so that nothing overtakes it.
-    flights.removeIf(flight -> flight.done().state() == Future.State.SUCCESS);
-    List<Flight> earlier = List.copyOf(flights);
-    CompletableFuture<Boolean> done = new CompletableFuture<>();
-    flights.add(
-        new Flight(batch, Thread.startVirtualThread(() -> deliver(batch, earlier, done)), done));
-    allSent = CompletableFuture.allOf(allSent, done);
+    if (!waiting.batch.waves.isEmpty()) {
+      allSent = CompletableFuture.allOf(allSent, waiting.done);
+      long inLine = flights.stream().filter(one -> one.waits && !one.done.isDone()).count();
+      if (all || inLine < MOST_WAITING_FLIGHTS || waiting.batch.fullness() == 1) {
+        launch(waiting);
+        waiting = new Flight(true);
+      }
+    }
     return allSent;
   }
 
-  private void deliver(Batch batch, List<Flight> earlier, CompletableFuture<Boolean> done) {
+  private Batch batchFor(ItemId id, Predicate<Batch> holdsUp) {
+    if (waiting.batch.names(id)) {
+      return waiting.batch;
+    }
+    for (Flight flight : flights) {
+      if (!flight.done.isDone() && holdsUp.test(flight.batch)) {
+        return waiting.batch;
+      }
+    }
+    return open.batch;
+  }
+
+  private void launch(Flight flight) throws InterruptedException {
+    room.acquire(flight.room());
+    // One that failed stays, so that nothing overtakes it.
+    flights.removeIf(other -> other.done.state() == Future.State.SUCCESS);
+    List<Flight> earlier = List.copyOf(flights);
+    flights.add(flight);
+    flight.thread = Thread.startVirtualThread(() -> deliver(flight, earlier));
+  }
+
+  private void deliver(Flight flight, List<Flight> earlier) {
     try {
-      for (Flight flight : earlier) {
-        if (batch.mustFollow(flight.batch())) {
-          Task.await(flight.done());
+      for (Flight other : earlier) {
+        if (flight.batch.mustFollow(other.batch)) {
+          Task.await(other.done);
         }
       }
-      for (Batch.Wave wave : batch.waves) {
+      for (Batch.Wave wave : flight.batch.waves) {
         delivery.deliver(wave);
       }
-      done.complete(true);
+      flight.done.complete(true);
     } catch (Throwable failure) {
-      done.completeExceptionally(failure);
+      flight.done.completeExceptionally(failure);
     } finally {
-      room.release();
+      room.release(flight.room());
     }
   }
 
   private void sendIfFull() throws InterruptedException {
-    if (open.isFull()) {
+    if (open.batch.fullness() == 1 || waiting.batch.fullness() == 1) {
       var _ = send();
     }
   }
@@ -112,6 +166,6 @@ public final class Sink implements AutoCloseable {
   /** Gives up the batches in flight. */
   @Override
   public void close() {
-    flights.forEach(flight -> flight.thread().interrupt());
+    flights.forEach(flight -> requireNonNull(flight.thread).interrupt());
   }
 }

@@ -49,9 +49,13 @@ class BatchTest {
   }
 
   @Test
-  void eventsAtOneVersionKeepTheirOrderAcrossBatches() {
-    assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 4), put(A, 1, 5)))).isTrue();
-    assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 0, 5), put(B, 1, 5)))).isFalse();
+  void eventsThatDifferAtOneVersionKeepTheirOrderAcrossBatches() {
+    Change other = new Change.Put(A, 1, Version.of(5), Fields.of("other"));
+    assertThat(of(other).mustFollow(of(put(A, 1, 4), put(A, 1, 5)))).isTrue();
+    assertThat(of(put(A, 1, 5), other).mustFollow(of(put(A, 1, 5)))).isTrue();
+    assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 5), other))).isTrue();
+    assertThat(of(other).mustFollow(of(put(A, 0, 5), put(B, 1, 5)))).isFalse();
+    assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 5)))).isFalse();
   }
 
   private static Batch of(Change... changes) {

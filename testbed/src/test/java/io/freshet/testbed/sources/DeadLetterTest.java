@@ -221,6 +221,25 @@ class DeadLetterTest extends KafkaFixture {
   }
 
   @Test
+  void slowWritesOfOneItemHoldUpNoOtherAndKeepTheirOrder() {
+    start("group: verdict");
+    CompletableFuture<Void> gate = rig.holdBack(change -> change.id().toString().equals("a"));
+    send(0, "a", "{'version':7,'fields':{'state':'ok'}}");
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+    for (int i = 0; i < 10; i++) {
+      send(0, "a", "{'version':7,'fields':{'state':'taken_down'}}");
+      send(0, "b" + i, "{'version':1,'fields':{'state':'ok'}}");
+      rig.expect("b" + i, "verdict", "{'state':'ok'}");
+    }
+
+    gate.complete(null);
+    awaitCommit(21);
+    assertThat(rig.letters("events"))
+        .hasSize(10)
+        .allMatch(letter -> letter.event().toString().contains("taken_down"));
+  }
+
+  @Test
   void slowLetterHoldsUpOnlyItsOwnItemAndTheCheckpoint() {
     start("group: catalog");
     CompletableFuture<Void> gate = rig.holdBack(change -> change instanceof Change.Withhold);
