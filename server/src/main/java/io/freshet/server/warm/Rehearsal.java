@@ -2,7 +2,6 @@ package io.freshet.server.warm;
 
 import io.freshet.model.json.Json;
 import io.freshet.search.query.QueryCoordinator;
-import io.freshet.search.query.SearchResult;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.NodeCredentials;
 import java.io.IOException;
@@ -31,13 +30,13 @@ final class Rehearsal {
   private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(50);
 
+  private static final Duration LONGEST_REST = Duration.ofMillis(100);
+
   /** It ends once the compiler has worked for under a quarter of this long. */
   private static final Duration WINDOW = Duration.ofSeconds(2);
 
   /** The JVM compiles a method fully once it has run about so often. */
   private static final int LEAST_SEARCHES = 5000;
-
-  private static final int RESTS_AN_OWN_SEARCH = 2;
 
   /** The requests that succeeded. */
   record Tally(long writes, long searches, long ownSearches) {}
@@ -93,26 +92,23 @@ final class Rehearsal {
         searches,
         () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
-    repeat(
-        actors,
-        ownSearches,
-        () -> {
-          long sent = System.nanoTime();
-          SearchResult result = own.searchOwnShards(forOwn.next()).get();
-          // These run at the priority of real searches, so they keep to a small share of one core.
-          TimeUnit.NANOSECONDS.sleep(RESTS_AN_OWN_SEARCH * (System.nanoTime() - sent));
-          return result;
-        });
+    repeat(actors, ownSearches, () -> own.searchOwnShards(forOwn.next()).get());
   }
 
-  /** Sends one request after another. They fail while either cluster is still starting. */
+  /**
+   * Sends one request after another, and rests for as long as each took, which leaves the compiler
+   * and real work their time. Requests fail while either cluster is still starting.
+   */
   private void repeat(ExecutorService actors, AtomicLong successes, Callable<?> request) {
     var _ =
         actors.submit(() -> {
           while (!over) {
             try {
+              long sent = System.nanoTime();
               request.call();
               successes.incrementAndGet();
+              TimeUnit.NANOSECONDS.sleep(
+                  Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
             } catch (Exception e) {
               LOG.debug("A made-up request failed", e);
               Thread.sleep(AFTER_FAILURE);

@@ -5,7 +5,6 @@ import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.model.Row;
-import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.WarmUp;
@@ -37,7 +36,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
 
   private static final Duration CLEARING_UP = Duration.ofSeconds(5);
-  private static final int SLOWER_BESIDE_WORK = 3;
+  private static final int SLOWER_BESIDE_WORK = 2;
 
   /** Clients that have sent so many requests did not wait, and warm the node by themselves. */
   private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
@@ -175,15 +174,14 @@ public final class Warming implements WarmUp, AutoCloseable {
         .orElse(0L);
   }
 
-  /**
-   * The rehearsal and all its threads get only the time that the compiler and real work leave. So
-   * on a busy machine it may be slow to end, and the node does not wait for that.
-   */
+  /** On a busy machine a rehearsal may be slow to end, and the node does not wait for that. */
   private void rehearse(Plan plan, Duration longest) throws InterruptedException {
     Thread started =
-        BackgroundThreads.named("freshet-rehearsal").newThread(() -> tryToRehearse(plan, longest));
+        Thread.ofPlatform()
+            .name("freshet-rehearsal")
+            .daemon()
+            .start(() -> tryToRehearse(plan, longest));
     rehearsal = started;
-    started.start();
     var _ = started.join(longest.plus(CLEARING_UP));
   }
 
