@@ -152,9 +152,9 @@ final class SplitScript {
   }
 
   private void letTheOthersJoin() {
-    List<SimulatedNode> all = cluster.machines();
     referee.tell("the other nodes join");
     cluster.holdBack(List.of());
+    List<SimulatedNode> all = cluster.machines();
     // A load balancer would not send requests to a node that has not joined yet.
     simulation.clients.expectAnswers(false);
     all.forEach(cluster::start);
