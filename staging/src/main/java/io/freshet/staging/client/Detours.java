@@ -40,6 +40,11 @@ final class Detours {
     return silent.contains(node);
   }
 
+  /** Whether a probe of the node is still unanswered. */
+  boolean isInDoubt(NodeId node) {
+    return probing.contains(node);
+  }
+
   /** Tells a node that is slow to answer a call from one that cannot be heard. */
   void probe(NodeId node) {
     if (node.equals(env.self()) || !probing.add(node)) {

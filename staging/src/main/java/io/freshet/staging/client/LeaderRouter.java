@@ -10,9 +10,12 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,7 @@ final class LeaderRouter {
   private final IntFunction<@Nullable NodeId> knownLocally;
   private final Map<Integer, NodeId> guesses = new HashMap<>();
   private final Set<Delivery<?, ?>> underWay = new LinkedHashSet<>();
+  private final Set<Integer> inquiring = new HashSet<>();
   private final Detours detours;
 
   LeaderRouter(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLocally) {
@@ -71,6 +75,40 @@ final class LeaderRouter {
     return delivery.result;
   }
 
+  /**
+   * Asks another replica whether a leader that does not answer has a successor. That news comes
+   * well before any timeout, and a node without a replica of the shard hears it no other way.
+   */
+  private void askWhoLeads(int shard, NodeId silent) {
+    List<NodeId> others =
+        requireNonNull(cluster.map()).placement(shard).staging().stream()
+            .filter(replica -> !replica.equals(silent))
+            .toList();
+    if (others.isEmpty() || !inquiring.add(shard)) {
+      return;
+    }
+    NodeId asked = others.get(env.loop().random().nextInt(others.size()));
+    ReadRequest head = ReadRequest.newBuilder().setShard(shard).build();
+    Futures.guard(
+        env.loop(),
+        env.rpc()
+            .call(asked, StagingMethods.HEAD, head, WATCH_PERIOD.multipliedBy(2))
+            .handle((reply, failure) -> {
+              inquiring.remove(shard);
+              if (failure == null) {
+                String leader =
+                    reply.hasRedirect() ? reply.getRedirect().getLeader() : asked.address();
+                if (!leader.isEmpty() && !leader.equals(silent.address())) {
+                  guesses.put(shard, new NodeId(leader));
+                  List.copyOf(underWay).stream()
+                      .filter(delivery -> delivery.call.shard() == shard)
+                      .forEach(delivery -> delivery.giveUpOn(silent));
+                }
+              }
+              return true;
+            }));
+  }
+
   /** One call's attempts. */
   private final class Delivery<Q extends MessageLite, R extends MessageLite> {
     final CompletableFuture<R> result = new CompletableFuture<>();
@@ -80,6 +118,7 @@ final class LeaderRouter {
     private NodeId target = env.self();
     private NodeId meant = env.self();
     private boolean relayFailed;
+    private boolean inDoubt;
     private @Nullable NodeId unreachable;
     private @Nullable NodeId leaderWhenSent;
     private boolean aliveWhenSent;
@@ -113,6 +152,7 @@ final class LeaderRouter {
         target = another(replicas);
         unreachable = null;
       }
+      inDoubt = false;
       aliveWhenSent = map.isAlive(meant);
       sentAtNanos = env.loop().nanoTime();
       reply = new CompletableFuture<>();
@@ -142,7 +182,11 @@ final class LeaderRouter {
 
     void watch() {
       if (env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos()) {
+        if (inDoubt && detours.isInDoubt(target) && call.repeatable()) {
+          askWhoLeads(call.shard(), target);
+        }
         detours.probe(target);
+        inDoubt = detours.isInDoubt(target);
         giveUpOnLostLeader();
       }
     }

@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import com.google.common.collect.Comparators;
 import io.freshet.model.Change;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
@@ -38,6 +39,7 @@ final class Clients {
   private final Cluster cluster;
   private boolean healthy;
   private boolean mustAnswer;
+  private Duration slowest = Duration.ZERO;
   private int unfinished;
   private long writes;
   private long reads;
@@ -62,6 +64,11 @@ final class Clients {
   /** How many changes still lack their answer, or the query that shows them fresh. */
   int unfinished() {
     return unfinished;
+  }
+
+  /** The longest that a timed write took from its sending to a query that showed it. */
+  Duration slowest() {
+    return slowest;
   }
 
   long writes() {
@@ -147,6 +154,7 @@ final class Clients {
               item.id,
               answer);
           if (served) {
+            slowest = Comparators.max(slowest, world.now().minus(answer.sentAt()));
             unfinished--;
           } else {
             awaitServed(item, answer);
