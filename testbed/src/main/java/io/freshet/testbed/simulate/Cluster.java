@@ -41,6 +41,7 @@ final class Cluster {
   private final Shape shape;
   private final List<SimulatedNode> machines;
   private final Map<SimulatedNode, Node> nodes = new HashMap<>();
+  private final Map<SimulatedNode, Duration> generationCosts = new HashMap<>();
   private final Set<SimulatedNode> destroyed = new HashSet<>();
   private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
   private int founders;
@@ -131,6 +132,11 @@ final class Cluster {
   /** Makes each record take this long to index. */
   void setIndexCost(Duration cost) {
     indexCost = cost;
+  }
+
+  /** Makes each generation take this much longer on one machine. */
+  void slowIndexDown(SimulatedNode machine, Duration cost) {
+    generationCosts.put(machine, cost);
   }
 
   /** Starts the machine's node, unless it runs already or the machine is gone. */
@@ -249,7 +255,10 @@ final class Cluster {
 
     @Override
     public void applied(int records) {
-      world.spend(indexCost.multipliedBy(records));
+      world.spend(
+          indexCost
+              .multipliedBy(records)
+              .plus(generationCosts.getOrDefault(machine, Duration.ZERO)));
     }
 
     @Override
