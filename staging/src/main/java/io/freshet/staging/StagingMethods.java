@@ -19,6 +19,9 @@ public final class StagingMethods {
   /** How long a leader lets a live write wait for the log before it is throttled. */
   public static final Duration LIVE_WAIT = Duration.ofMillis(400);
 
+  /** The same while nothing holds it back but the entry before it. */
+  public static final Duration SLOW_COMMIT_WAIT = Duration.ofMillis(1200);
+
   /** The same for bulk rows. */
   public static final Duration BULK_WAIT = Duration.ofSeconds(3);
 

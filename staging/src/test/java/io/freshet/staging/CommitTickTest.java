@@ -51,6 +51,7 @@ class CommitTickTest {
 
   @Test
   void aBusyShardMakesAboutOneRoundInATickThoughSomeChangesAreUrgent() {
+    double quiet = quietMillis();
     startPeak();
     List<Double> deletes = timeEvery(137, () -> new Change.Delete(anyItem(), 0, Version.of(1)));
     cluster.world.runFor(Duration.ofSeconds(1));
@@ -58,7 +59,7 @@ class CommitTickTest {
     cluster.world.runFor(Duration.ofSeconds(SECONDS));
 
     assertThat(rounds.size() / SECONDS).isBetween(25, 35);
-    assertThat(mean(deletes)).isLessThan(quietMillis() + 12);
+    assertThat(mean(deletes)).isLessThan(1.5 * quiet);
   }
 
   @Test

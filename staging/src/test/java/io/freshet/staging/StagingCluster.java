@@ -124,7 +124,9 @@ final class StagingCluster {
   boolean isSplitInto(int shards) {
     return map().shards().size() == shards
         && IntStream.range(0, 3)
-            .noneMatch(shard -> machine(shard).splits().lineage().hasLeftoverItems());
+            .allMatch(shard ->
+                machine(shard).splits().handovers() == map().sharding().splitsOf(shard)
+                    && !machine(shard).splits().lineage().hasLeftoverItems());
   }
 
   /** Node 0's replica. */

@@ -24,8 +24,9 @@ final class WriteSender {
    */
   CompletableFuture<WriteReply> send(WriteRequest request, boolean repeatable) {
     boolean bulk = request.getBatch().getBulk();
-    Duration timeout =
-        (bulk ? StagingMethods.BULK_WAIT : StagingMethods.LIVE_WAIT).plus(COMMIT_TIME);
+    // The router gives a repeatable call up early if its leader is frozen. Others can only wait.
+    Duration live = repeatable ? StagingMethods.SLOW_COMMIT_WAIT : StagingMethods.LIVE_WAIT;
+    Duration timeout = (bulk ? StagingMethods.BULK_WAIT : live).plus(COMMIT_TIME);
     return router.call(
         new LeaderRouter.Call<>(
             request.getShard(),

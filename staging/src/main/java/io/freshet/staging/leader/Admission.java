@@ -25,7 +25,12 @@ import java.util.stream.Stream;
  */
 final class Admission {
   /** A request and its reply. */
-  record Write(WriteRequest request, CompletableFuture<WriteReply> reply, long deadlineNanos) {
+  record Write(
+      WriteRequest request,
+      CompletableFuture<WriteReply> reply,
+      long arrivedNanos,
+      long deadlineNanos,
+      long takesBefore) {
     Batch batch() {
       return request.getBatch();
     }
@@ -64,6 +69,8 @@ final class Admission {
   /** By source, in the order of their turns. None is empty. */
   private final LinkedHashMap<String, Lane> live = new LinkedHashMap<>();
 
+  private long takes;
+
   Admission(long laneBytes) {
     this.laneBytes = laneBytes;
   }
@@ -83,7 +90,8 @@ final class Admission {
         batch.getBulk()
             ? StagingMethods.BULK_WAIT
             : allUrgent || request.getUrgent() == 0 ? StagingMethods.LIVE_WAIT : PARTLY_URGENT_WAIT;
-    Write write = new Write(request, new CompletableFuture<>(), nowNanos + wait.toNanos());
+    Write write =
+        new Write(request, new CompletableFuture<>(), nowNanos, nowNanos + wait.toNanos(), takes);
     lane.writes.add(write);
     lane.bytes += write.bytes();
     return write.reply();
@@ -99,6 +107,7 @@ final class Admission {
    * @param held whether a write that is not urgent must wait, and those behind it in its queue
    */
   List<Write> take(boolean liveOpen, long pacedRoom, boolean bulkOpen, Predicate<Batch> held) {
+    takes++;
     List<Write> taken = new ArrayList<>();
     long bytes = 0;
     while (!urgent.writes.isEmpty() && bytes < MAX_ENTRY_BYTES) {
@@ -146,9 +155,17 @@ final class Admission {
     return !bulk.writes.isEmpty() || !fanOut.writes.isEmpty();
   }
 
-  /** Throttles the writes that have waited too long. */
+  /**
+   * Throttles the writes that have waited too long. One that no entry has passed over waits only
+   * for a slow commit, and a resend would come later still, so it gets more time.
+   */
   void expire(long nowNanos) {
-    answer(write -> nowNanos - write.deadlineNanos() > 0, throttled("the index is catching up"));
+    answer(
+        write ->
+            nowNanos - write.deadlineNanos() > 0
+                && (write.takesBefore() < takes
+                    || nowNanos - write.arrivedNanos() > StagingMethods.SLOW_COMMIT_WAIT.toNanos()),
+        throttled("the index is catching up"));
   }
 
   void answerAll(WriteReply reply) {

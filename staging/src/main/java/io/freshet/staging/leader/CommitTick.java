@@ -14,7 +14,7 @@ import java.time.Duration;
 final class CommitTick {
   static final Duration TICK = Duration.ofMillis(40);
 
-  /** Takedowns and deletes are frequent in a large stream, so each cannot have its own round. */
+  /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
   private static final Duration URGENT_TICK = TICK.dividedBy(2);
 
   private static final Duration AWAITED_TICK = TICK.dividedBy(4);
@@ -25,6 +25,9 @@ final class CommitTick {
 
   private static final long CHANGES_WORTH_A_ROUND = 512;
 
+  /** More than a request's worth go only when the pacer has seen time to spare. */
+  private static final long PACED_ROWS_WORTH_A_ROUND = 300;
+
   private static final int FREE_ENTRIES_PER_IDLE_TICK = 2;
   private static final int FREE_ENTRIES_OF_AN_IDLE_SHARD = 16;
   private static final int MOST_FREE_ENTRIES = 256;
@@ -34,6 +37,7 @@ final class CommitTick {
 
   private int freeAfterSilence = 1;
   private long proposedAtNanos;
+  private long urgentAtNanos;
 
   // Of what has come for the next entry.
   private boolean isDueSet;
@@ -47,6 +51,7 @@ final class CommitTick {
 
   CommitTick(long nowNanos) {
     this.proposedAtNanos = nowNanos;
+    this.urgentAtNanos = nowNanos;
     this.arrivedAtNanos = nowNanos;
   }
 
@@ -55,7 +60,12 @@ final class CommitTick {
     arrivedAtNanos = nowNanos;
     bytes += request.getBatch().getSerializedSize();
     changes += request.getBatch().getCount();
-    if (request.getCompares() || bytes >= BYTES_WORTH_A_ROUND || changes >= CHANGES_WORTH_A_ROUND) {
+    boolean isLoneUrgent = request.getUrgent() > 0 && nowNanos - urgentAtNanos >= TICK.toNanos();
+    urgentAtNanos = request.getUrgent() > 0 ? nowNanos : urgentAtNanos;
+    if (isLoneUrgent
+        || request.getCompares()
+        || bytes >= BYTES_WORTH_A_ROUND
+        || changes >= CHANGES_WORTH_A_ROUND) {
       dueAtNext(Duration.ofNanos(1), nowNanos);
     } else {
       dueAtNext(stepOf(request), nowNanos);
@@ -69,7 +79,7 @@ final class CommitTick {
    */
   void mayTakePaced(long rows, boolean isFanOut, long nowNanos) {
     boolean ridesAlong =
-        rows < CHANGES_WORTH_A_ROUND && nowNanos - arrivedAtNanos < 2 * TICK.toNanos();
+        rows < PACED_ROWS_WORTH_A_ROUND && nowNanos - arrivedAtNanos < 2 * TICK.toNanos();
     dueAtNext(!ridesAlong ? Duration.ofNanos(1) : isFanOut ? AWAITED_TICK : TICK, nowNanos);
   }
 

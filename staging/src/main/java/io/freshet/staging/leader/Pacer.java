@@ -24,7 +24,7 @@ final class Pacer {
    */
   private static final int ENTRIES_PER_WINDOW = 3;
 
-  /** What bulk rows may add to the usual delay. */
+  /** The quiet delay is taken to be twice the shortest. Bulk rows may add this to it. */
   private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(30);
 
   // These are on top of the shortest delay ever seen.
@@ -33,11 +33,6 @@ final class Pacer {
 
   /** A first load waits for its slowest shard. A deep queue carries that one over its pauses. */
   private static final Duration TARGET_LONG_ALONE = Duration.ofMillis(1200);
-
-  /** A running job hides the usual delay. The last estimate then fades to the shortest. */
-  private static final Duration USUAL_FADES_IN = Duration.ofSeconds(30);
-
-  private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
   private static final Duration LIVE_MEMORY = Duration.ofSeconds(5);
   private static final Duration LONG_ALONE = Duration.ofSeconds(20);
@@ -56,14 +51,11 @@ final class Pacer {
   private double bulkWindow = MIN_BULK_WINDOW;
   private long lastLiveNanos;
   private long lastBulkNanos;
-  private long releasedAtNanos;
   private long shortestNanos = MAX_LAG.toNanos();
-  private double usualNanos;
 
   Pacer(long nowNanos) {
     this.lastLiveNanos = nowNanos;
     this.lastBulkNanos = nowNanos;
-    this.releasedAtNanos = nowNanos;
   }
 
   /**
@@ -77,6 +69,12 @@ final class Pacer {
   long bulkRoom() {
     return (long)
         Math.min(bulkWindow - (double) unreleasedBulkRows, bulkWindow / ENTRIES_PER_WINDOW);
+  }
+
+  /** The same for a fan-out, which need not wait for a window that bulk rows have filled. */
+  long fanOutRoom() {
+    boolean fits = (double) unreleasedBulkRows < bulkWindow + MODEST_BULK_WINDOW;
+    return Math.max(bulkRoom(), fits ? 1 : 0);
   }
 
   /** The same while searches wait: a request in a tick, and a window that must grow anew. */
@@ -113,32 +111,21 @@ final class Pacer {
       rows += unreleased.remove().rows();
     }
     long lagNanos = Math.max(1, nowNanos - oldest.atNanos());
-    learn(lagNanos, nowNanos);
+    shortestNanos = Math.min(shortestNanos, lagNanos);
     unreleasedBulkRows -= rows;
     if (rows > 0) {
       resize(lagNanos, wanted, nowNanos - lastLiveNanos);
     }
   }
 
-  private void learn(long lagNanos, long nowNanos) {
-    shortestNanos = Math.min(shortestNanos, lagNanos);
-    if (unreleasedBulkRows <= MIN_BULK_WINDOW) {
-      usualNanos += WEIGHT_OF_A_SAMPLE * ((double) Math.min(lagNanos, lateNanos()) - usualNanos);
-    } else {
-      usualNanos *=
-          StrictMath.exp((double) (releasedAtNanos - nowNanos) / USUAL_FADES_IN.toNanos());
-    }
-    usualNanos = Math.max(usualNanos, (double) shortestNanos);
-    releasedAtNanos = nowNanos;
-  }
-
   private void resize(long lagNanos, boolean wanted, long sinceLiveNanos) {
     Duration alone = sinceLiveNanos < LONG_ALONE.toNanos() ? TARGET_ALONE : TARGET_LONG_ALONE;
-    double target =
+    long target =
         sinceLiveNanos < LIVE_MEMORY.toNanos()
-            ? Math.min(usualNanos + (double) ADDED_BESIDE_LIVE.toNanos(), (double) lateNanos())
-            : (double) (shortestNanos + alone.toNanos());
-    double factor = Math.clamp(Math.sqrt(target / (double) lagNanos), 0.6, wanted ? 1.15 : 1);
+            ? Math.min(2 * shortestNanos + ADDED_BESIDE_LIVE.toNanos(), lateNanos())
+            : shortestNanos + alone.toNanos();
+    double headroom = (double) target / (double) lagNanos;
+    double factor = Math.clamp(Math.sqrt(headroom), 0.6, wanted ? 1.15 : 1);
     int least = lagNanos > lateNanos() ? MIN_BULK_WINDOW : MODEST_BULK_WINDOW;
     bulkWindow = Math.clamp(bulkWindow * factor, least, MAX_BULK_WINDOW);
   }

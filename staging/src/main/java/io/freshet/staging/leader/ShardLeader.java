@@ -268,7 +268,10 @@ public final class ShardLeader {
 
   /** A fan-out carries a live change, so it does not yield to searches. */
   private long bulkRoom() {
-    return admission.hasBulkWaiting() && !admission.hasFanOutWaiting() && crowding.isCrowded(number)
+    if (admission.hasFanOutWaiting()) {
+      return pacer.fanOutRoom();
+    }
+    return admission.hasBulkWaiting() && crowding.isCrowded(number)
         ? pacer.bulkRoomBesideSearches(env.loop().nanoTime())
         : pacer.bulkRoom();
   }

@@ -70,6 +70,15 @@ class AdmissionTest {
   }
 
   @Test
+  void aWriteThatWaitsOnlyForASlowCommitIsNotThrottledSoon() {
+    CompletableFuture<WriteReply> reply = offer("catalog", false, 400, 0);
+    admission.expire(Duration.ofSeconds(1).toNanos());
+    assertThat(reply).isNotDone();
+    admission.expire(Duration.ofMillis(1300).toNanos());
+    assertThat(reply.join().getThrottled()).isNotEmpty();
+  }
+
+  @Test
   void theBulkWindowFollowsWhatTheIndexCanTake() {
     Pacer pacer = new Pacer(0);
     long sequence = 0;
