@@ -47,4 +47,21 @@ taken it starts again later, and loses the 50 ms.
 
 ## Measured
 
-RESULTS
+Three nodes with 1 GB of heap each, on a 32-core machine whose load from other work was 28 to 50, so the times are rough. The
+bystander sends a cheap search 20 times a second, and times an edit until a get shows it. One run each.
+
+| Load | Before | After | Bystander's worst search; edit |
+|---|---|---|---|
+| The feed over 1,000 items of 500 KB | One request killed a node | 113 pages of 4 MB | Not watched |
+| 128 clients ask for 24 MB each | Two or three nodes died | 25 pages whole, 359 refused with 429 | 0.9 s; **1.4 s**. At a load of 50, 2.3 s and 2.2 s |
+| 300 clients never read 5 MB | HTTP stalled for up to 48 s | A reading client gets that page in 0.1 s | 0.09 s; 0.2 s |
+| 2,000 stalled uploads | Another client's 1,000 lines were all throttled | All applied | **1.04 s**; 0.5 s, while they connect to a cold node |
+| Eight costly searches, abandoned | Every search failed for 70 s | No error | 0.06 s; 0.2 s |
+| Eight costly searches that stay | | They end at their 5 s, and the cores are idle a second later | 0.16 s; 0.26 s |
+
+The first version still let the heap climb to 600 MB under the slow readers, with the budget at 85 MB. The handler that cancels a
+search when its client leaves held the search's future, and an idle connection keeps its last handler. So every page that had been
+sent in full stayed on the heap. The handler now lets go when the search ends.
+
+Cancelling had a side effect that an existing test caught. Unanswered calls to a frozen node used to pile up, and that count
+steered searches away from it. Cancelled, they no longer did. A call that is given up now counts as having taken at least that long.
