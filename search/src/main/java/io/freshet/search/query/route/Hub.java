@@ -3,8 +3,6 @@ package io.freshet.search.query.route;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
-import io.freshet.control.NodeInfo;
-import io.freshet.control.Role;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -13,8 +11,6 @@ import io.freshet.runtime.Rpc;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class Hub {
   public static final Rpc.Method<HandedSearch, Page> SEARCH =
       new Rpc.Method<>("query.hub", HandedSearch.parser(), Page.parser());
-
-  private static final int GATEWAYS_A_HUB = 6;
 
   /** With searches this close together, a gateway has batches of its own. */
   private static final double BUSY_GAP_NANOS = Duration.ofMillis(5).toNanos();
@@ -92,26 +86,12 @@ public final class Hub {
     call.thenRun(timer::cancel);
   }
 
-  /** All gateways form the same groups, zone by zone, so they agree without a message. */
   private void follow(ClusterMap map) {
     if (map.version() <= mapVersion) {
       return;
     }
     mapVersion = map.version();
-    NodeInfo self = map.nodes().get(environment.self());
-    List<NodeInfo> gateways =
-        map.nodes().values().stream()
-            .filter(each -> each.roles().contains(Role.GATEWAY))
-            .sorted(Comparator.comparing(NodeInfo::zone))
-            .toList();
-    int place = gateways.indexOf(self);
-    int first = Math.max(0, place) / GATEWAYS_A_HUB * GATEWAYS_A_HUB;
-    NodeId hub =
-        gateways.subList(first, Math.min(gateways.size(), first + GATEWAYS_A_HUB)).stream()
-            .filter(each -> each.isReady() && !each.draining())
-            .min(Comparator.comparing(NodeInfo::slow))
-            .map(NodeInfo::id)
-            .orElse(environment.self());
+    NodeId hub = Hubs.of(map).getOrDefault(environment.self(), environment.self());
     if (hub.equals(environment.self())) {
       node = null;
     } else if (node == null || !node.id().equals(hub)) {

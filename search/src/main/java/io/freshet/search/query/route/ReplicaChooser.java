@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which node answers for which shard, and when a call is worth hedging. */
@@ -44,6 +45,12 @@ public final class ReplicaChooser {
   private static final Duration REVIVAL_PERIOD = Duration.ofMillis(100);
 
   private static final int LEAST_WIDE_CALLS = 4;
+
+  /**
+   * Whatever delays a hub delays every step of its searches, so it ranks only if others are slow.
+   */
+  private static final double HUB_BURDEN = 4;
+
   private static final int KEPT_PLANS = 16;
 
   private final Environment environment;
@@ -51,6 +58,7 @@ public final class ReplicaChooser {
   private final Counter hedges;
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
+  private Set<NodeId> hubs = Set.of();
   private List<Integer> lagging = List.of();
   private double largestShare = 1;
   private long mapVersion = Long.MIN_VALUE;
@@ -165,6 +173,9 @@ public final class ReplicaChooser {
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
     double price = node.expectedNanos(now) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
+    if (hubs.contains(id)) {
+      price *= HUB_BURDEN;
+    }
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
     }
@@ -202,6 +213,7 @@ public final class ReplicaChooser {
     largestShare =
         placed.values().stream().mapToInt(BitSet::cardinality).max().orElse(0)
             / (double) map.shards().size();
+    hubs = largestShare * LEAST_WIDE_CALLS <= 1 ? Set.copyOf(Hubs.of(map).values()) : Set.of();
     lagging = map.shards().stream().filter(at -> lags(map, at)).map(Placement::shard).toList();
   }
 
