@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,13 @@ final class ReplicaLink {
   private static final Duration TRAILING = Duration.ofMillis(250);
 
   private static final Duration OVERDUE = Duration.ofMillis(800);
-  private static final Duration PROBE_PERIOD = Duration.ofMillis(400);
+
+  // A probe lets a replica do its upkeep, and finds one that has lost its index. The longer nothing
+  // has happened, the less there is of either.
+  private static final long SHORTEST_PROBE_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long LONGEST_PROBE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int PROBES_FOR_EACH_QUIET = 16;
+
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
   private static final int MAX_IN_FLIGHT = 32;
@@ -69,6 +76,7 @@ final class ReplicaLink {
   private long sentCount;
   private long answeredNumber;
   private long lastSentNanos;
+  private long changedAtNanos;
   private long pausedUntilNanos;
   private boolean fetching;
 
@@ -163,9 +171,14 @@ final class ReplicaLink {
     ReplicaState known = state;
     if (known != null && promised < front) {
       catchUp(known, front, pace != null);
-    } else if (known == null || now - lastSentNanos > PROBE_PERIOD.toNanos()) {
+    } else if (known == null || now - lastSentNanos > probePeriodNanos(now)) {
       send(ReplicaMethods.PUBLISH, publications.get().build());
     }
+  }
+
+  private long probePeriodNanos(long now) {
+    return Math.clamp(
+        (now - changedAtNanos) / PROBES_FOR_EACH_QUIET, SHORTEST_PROBE_NANOS, LONGEST_PROBE_NANOS);
   }
 
   private void catchUp(ReplicaState known, long front, boolean paced) {
@@ -263,6 +276,7 @@ final class ReplicaLink {
               answeredAtNanos = env.loop().nanoTime();
               if (sent.number() > answeredNumber) {
                 answeredNumber = sent.number();
+                changedAtNanos = Objects.equals(state, reply) ? changedAtNanos : answeredAtNanos;
                 state = reply;
               }
               if (failure != null || (publication.hasGeneration() && !reply.getAccepted())) {
