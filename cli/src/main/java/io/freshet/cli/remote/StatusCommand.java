@@ -65,6 +65,7 @@ public final class StatusCommand extends RemoteCommand {
                 "state",
                 node ->
                     liveness(status, node)
+                        + (node.path("slow").asBoolean() ? ", slow" : "")
                         + (node.path("draining").asBoolean() ? ", draining" : ""))
             .properties("url", "zone", "roles"));
     section(

@@ -3,6 +3,7 @@ package io.freshet.control.layout;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.Split;
 import io.freshet.control.wire.Usage;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -102,6 +103,11 @@ final class Capacity {
       }
     });
     widths = Widths.of(shards);
+    // Until a child serves, its parent still holds its items too.
+    shards.stream()
+        .filter(
+            shard -> shard.hasSplit() && shard.getSplit().getStage() != Split.Stage.STAGE_SERVING)
+        .forEach(child -> widths[child.getSplit().getParent()] += widths[child.getNumber()]);
     for (Shard shard : shards) {
       count(shard, Kind.STAGING, shard.getStaging());
       count(shard, Kind.SEARCH, shard.getSearch());
