@@ -48,7 +48,7 @@ public final class BestOfTerms extends WeightedDocs {
     if (terms.stream().mapToLong(Postings::size).sum() <= maxDoc / DOCS_PER_LISTED_POSTING) {
       return listOf(terms, ceiling);
     }
-    byte[] codes = new byte[Math.ceilDiv(maxDoc, Long.SIZE) * Long.SIZE];
+    byte[] codes = codesFor(maxDoc);
     for (Postings term : terms) {
       checkTime.run();
       term.forEachEntry(entry -> {
@@ -57,6 +57,26 @@ public final class BestOfTerms extends WeightedDocs {
       });
     }
     return new BestOfTerms(codes, ceiling);
+  }
+
+  /**
+   * @param entries one for each doc, in order
+   */
+  static WeightedDocs ofEntries(int[] entries, int maxDoc) {
+    int ceiling = Arrays.stream(entries).map(entry -> entry & CODE_MASK).max().orElse(0);
+    if (entries.length <= maxDoc / DOCS_PER_LISTED_POSTING) {
+      return new ListPostings(
+          PostingList.ofEntries(entries), entries.length, ceiling, NumberLists.NONE);
+    }
+    byte[] codes = codesFor(maxDoc);
+    for (int entry : entries) {
+      codes[entry >>> CODE_BITS] = (byte) entry;
+    }
+    return new BestOfTerms(codes, ceiling);
+  }
+
+  private static byte[] codesFor(int maxDoc) {
+    return new byte[Math.ceilDiv(maxDoc, Long.SIZE) * Long.SIZE];
   }
 
   private static WeightedDocs listOf(List<Postings> terms, int ceiling) {

@@ -48,7 +48,7 @@ final class StoredLists extends NumberLists {
         : file.get(LONG, skip) + file.get(LONG, Math.min(table, skip + CACHE_LINE));
   }
 
-  private long offsetOf(int index) {
+  long offsetOf(int index) {
     if (index == lists) {
       return table;
     }
@@ -65,8 +65,13 @@ final class StoredLists extends NumberLists {
 
   @Override
   void read(int index, IntsRefBuilder into) {
+    readAt(offsetOf(index), into);
+  }
+
+  /** Returns the offset of the next list. */
+  long readAt(long offset, IntsRefBuilder into) {
     into.clear();
-    long at = offsetOf(index);
+    long at = offset;
     for (int next = 0, number = 0, shift = 0; (next & END) == 0; ) {
       next = file.get(ValueLayout.JAVA_BYTE, at++);
       number |= (next & (MORE - 1)) << shift;
@@ -77,6 +82,7 @@ final class StoredLists extends NumberLists {
         shift = 0;
       }
     }
+    return at;
   }
 
   @Override

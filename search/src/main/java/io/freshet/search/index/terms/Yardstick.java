@@ -41,7 +41,11 @@ public final class Yardstick {
   private static final float MOST_FITTING_MEAN = 1.02f;
   private static final int LEAST_SAMPLES = 100;
 
-  public record Field(float weight, float meanLength) {}
+  public record Field(float weight, float meanLength) {
+    double earned(int occurrences, int length) {
+      return weight * share(occurrences, damping(length, meanLength));
+    }
+  }
 
   /** Each field's {@link Layout#key}, rising. */
   private final int[] keys;
@@ -111,10 +115,13 @@ public final class Yardstick {
         at++;
       }
       if (at > first) {
-        Field field = of(doc.field(place));
-        weight += field.weight * share(at - first, damping(doc.length(place), field.meanLength));
+        weight += of(doc.field(place)).earned(at - first, doc.length(place));
       }
     }
+    return code(weight);
+  }
+
+  int code(double weight) {
     return (int) Math.min(TOP_CODE, Math.ceil(weight / unit));
   }
 

@@ -1,12 +1,12 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.primitives.ImmutableIntArray;
-import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
+import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Layout;
-import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WeightedDocs;
@@ -21,11 +21,15 @@ abstract class Occurrences {
   /** What the forms of one segment share. */
   static final class Reader {
     private static final int POSITIONS_BETWEEN_CHECKS = 4096;
+    private static final int LEAST_DOCS_NARROWED = 64;
+
+    private record InFields(Term text, ImmutableIntArray fields) {}
 
     final WordQuery query;
     final Segment segment;
     final Layout layout;
     final float worth;
+    final boolean searchesEveryField;
     final IntsRefBuilder starts = new IntsRefBuilder();
     final IntsRefBuilder positions = new IntsRefBuilder();
     private int work;
@@ -35,6 +39,41 @@ abstract class Occurrences {
       this.segment = segment;
       this.layout = new Layout(segment.contents().dictionary());
       this.worth = query.fields.worth(segment.contents().dictionary().yardstick());
+      ImmutableIntArray fields = segment.view().textFields();
+      boolean all = true;
+      for (int i = 0; i < fields.length(); i++) {
+        all &= query.fields.isSearched(fields.get(i));
+      }
+      searchesEveryField = all;
+    }
+
+    /**
+     * The term's docs in just the searched fields. Null where it is cheaper to test each match, or
+     * the only way.
+     */
+    @Nullable WeightedDocs narrow(Term text, Postings term) {
+      if (searchesEveryField) {
+        return term;
+      }
+      if (term.size() < LEAST_DOCS_NARROWED
+          || !query.spansFit
+          || segment.contents().dictionary().identity() == null) {
+        return null;
+      }
+      ImmutableIntArray fields = query.fields.searched();
+      return query.cache.answer(
+          segment,
+          new InFields(text, fields),
+          () -> spans(fields).narrow(term, query.deadline::check),
+          BestOfTerms::bytes);
+    }
+
+    private FieldSpans spans(ImmutableIntArray fields) {
+      return query.cache.answer(
+          segment,
+          fields,
+          () -> new FieldSpans(segment.contents(), fields, query.deadline::check),
+          _ -> FieldSpans.bytes(segment.maxDoc(), fields.length()));
     }
 
     boolean read(Postings term, int doc, IntsRefBuilder into) {
@@ -73,11 +112,11 @@ abstract class Occurrences {
   /** As {@link FieldWeights#weigh} gives it. */
   abstract long weight(int doc);
 
-  /**
-   * @param inAnyField whether all fields that the segment has are searched
-   */
-  DocSet docs(boolean inAnyField) {
-    return inAnyField ? bounds : DocSets.all(List.of(bounds, weighty()));
+  /** Exactly the docs that have it in a searched field. */
+  abstract DocSet docs();
+
+  final DocSet docs(boolean boundsAreExact) {
+    return boundsAreExact ? bounds : DocSets.all(List.of(bounds, weighty()));
   }
 
   final DocSet weighty() {
@@ -99,40 +138,26 @@ abstract class Occurrences {
       }
       terms[i] = found;
     }
-    return terms.length == 1 ? new Word(reader, terms[0], form) : new Phrase(reader, terms, form);
+    return terms.length == 1
+        ? new Word(reader, terms[0], reader.narrow(form.terms()[0], terms[0]), form)
+        : new Phrase(reader, terms, form);
   }
 
   static final class Word extends Occurrences {
     private final Reader reader;
     final Postings term;
-    private final Term text;
+    private final boolean isNarrowed;
 
-    private record InFields(Term text, ImmutableIntArray fields) {}
-
-    Word(Reader reader, Postings term, WordQuery.Form form) {
-      super(reader, term, form.factor());
+    Word(Reader reader, Postings term, @Nullable WeightedDocs narrowed, WordQuery.Form form) {
+      super(reader, narrowed == null ? term : narrowed, form.factor());
       this.reader = reader;
       this.term = term;
-      this.text = form.terms()[0];
+      this.isNarrowed = narrowed != null;
     }
 
-    /** A count would read the positions of every match, so for a common word it is done once. */
     @Override
-    DocSet docs(boolean inAnyField) {
-      if (inAnyField || !reader.query.isCounted || term instanceof ListPostings) {
-        return super.docs(inAnyField);
-      }
-      return reader.query.cache.answer(
-          reader.segment,
-          new InFields(text, reader.query.fields.searched()),
-          this::inSearchedFields,
-          _ -> reader.segment.maxDoc() / Byte.SIZE);
-    }
-
-    private DocBits inSearchedFields() {
-      DocBits.Builder docs = new DocBits.Builder();
-      term.forEachDoc(doc -> docs.set(doc, weight(doc) > 0));
-      return docs.freeze();
+    DocSet docs() {
+      return bounds.size() == 0 ? DocSets.NONE : docs(isNarrowed);
     }
 
     @Override
@@ -163,7 +188,7 @@ abstract class Occurrences {
     }
 
     @Override
-    DocSet docs(boolean inAnyField) {
+    DocSet docs() {
       List<DocSet> parts = new ArrayList<>(Arrays.asList(terms));
       parts.add(weighty());
       return DocSets.all(parts);
@@ -210,6 +235,11 @@ abstract class Occurrences {
       super(reader, docs, form.factor());
       this.reader = reader;
       this.terms = highestFirst;
+    }
+
+    @Override
+    DocSet docs() {
+      return docs(reader.searchesEveryField);
     }
 
     @Override

@@ -42,6 +42,11 @@ public final class SegmentCache {
             .build();
   }
 
+  /** Whether answers of so many bytes would stay beside the others. */
+  boolean hasRoomFor(long bytes) {
+    return bytes <= entries.policy().eviction().orElseThrow().getMaximum() / 2;
+  }
+
   /**
    * A number that was sampled lately. It may be stale, so it may only decide what is tried first.
    */

@@ -29,7 +29,6 @@ final class SegmentWords {
 
   private final WordQuery query;
   private final Occurrences.Reader reader;
-  private final boolean searchesEveryField;
   private final List<Occurrences> earning = new ArrayList<>();
   private final DocSet wanted;
   private final float ceiling;
@@ -43,11 +42,6 @@ final class SegmentWords {
   SegmentWords(WordQuery query, Segment segment) {
     this.query = query;
     reader = new Occurrences.Reader(query, segment);
-    boolean all = true;
-    for (int i = 0; i < segment.view().textFields().length(); i++) {
-      all &= query.fields.isSearched(segment.view().textFields().get(i));
-    }
-    searchesEveryField = all;
     List<DocSet> clauses = new ArrayList<>();
     for (List<WordQuery.Form> forms : query.wanted) {
       clauses.add(anyOf(forms, earning));
@@ -72,7 +66,7 @@ final class SegmentWords {
       Occurrences occurrences = Occurrences.of(form, reader);
       if (occurrences != null) {
         found.add(occurrences);
-        sets.add(occurrences.docs(searchesEveryField));
+        sets.add(occurrences.docs());
       }
     }
     return DocSets.any(sets);

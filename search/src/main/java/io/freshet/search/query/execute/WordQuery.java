@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import io.freshet.search.index.terms.Dictionary;
+import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.request.Forms;
@@ -41,7 +42,9 @@ final class WordQuery {
 
   final FieldWeights fields;
   final boolean any;
-  final boolean isCounted;
+
+  /** Whether the cache can say where the searched fields lie in every doc. */
+  final boolean spansFit;
 
   /** For each clause, its forms. */
   final List<List<Form>> wanted = new ArrayList<>();
@@ -69,7 +72,11 @@ final class WordQuery {
   WordQuery(Search search, ShardSet shards, SegmentCache cache) {
     Words words = search.getWords();
     WordStatistics statistics = search.getStatistics();
-    isCounted = search.getCount() || search.getFacetsCount() > 0;
+    long spans = 0;
+    for (Segment segment : shards.segments()) {
+      spans += FieldSpans.bytes(segment.maxDoc(), words.getFieldsCount());
+    }
+    spansFit = cache.hasRoomFor(spans);
     this.cache = cache;
     deadline = shards.deadline();
     bySegment = new SegmentWords[shards.segments().size()];

@@ -1,0 +1,84 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.Postings.CODE_BITS;
+
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.Arrays;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Where some of the text fields lie in each doc of a stored segment, for any thread. With it, a
+ * term's postings are cut down to those fields in one pass over their positions.
+ */
+public final class FieldSpans {
+  private static final int STEPS_BETWEEN_CHECKS = 4096;
+
+  private final Yardstick yardstick;
+  private final Yardstick.Field[] fields;
+  private final int maxDoc;
+
+  /** For each doc and field, its first position and the one after its last. */
+  private final int[] spans;
+
+  public FieldSpans(SegmentView segment, ImmutableIntArray keys, Runnable checkTime) {
+    yardstick = segment.dictionary().yardstick();
+    fields = keys.stream().mapToObj(yardstick::of).toArray(Yardstick.Field[]::new);
+    maxDoc = segment.maxDoc();
+    spans = new int[2 * fields.length * maxDoc];
+    Layout layout = new Layout(segment.dictionary());
+    for (int doc = 0; doc < maxDoc; doc++) {
+      if (doc % STEPS_BETWEEN_CHECKS == 0) {
+        checkTime.run();
+      }
+      for (int place = layout.at(doc).fields() - 1; place >= 0; place--) {
+        int field = keys.indexOf(layout.field(place));
+        if (field >= 0) {
+          spans[2 * (doc * fields.length + field)] = layout.start(place);
+          spans[2 * (doc * fields.length + field) + 1] = layout.end(place);
+        }
+      }
+    }
+  }
+
+  public static long bytes(int maxDoc, int fields) {
+    return 2L * Integer.BYTES * maxDoc * fields;
+  }
+
+  /** The docs that have the term in these fields, with the codes that these alone give it. */
+  public WeightedDocs narrow(Postings term, Runnable checkTime) {
+    StoredLists lists = (StoredLists) term.gaps;
+    IntsRefBuilder gaps = new IntsRefBuilder();
+    IntsRefBuilder kept = new IntsRefBuilder();
+    int[] entries = new int[Math.min(term.count, STEPS_BETWEEN_CHECKS)];
+    long offset = lists.offsetOf(0);
+    for (int first = 0, doc = -1; first < term.count; ) {
+      checkTime.run();
+      int read = term.read(first, doc, entries);
+      for (int i = 0; i < read; i++) {
+        doc = entries[i] >>> CODE_BITS;
+        offset = lists.readAt(offset, gaps);
+        double weight = weight(doc, gaps);
+        if (weight > 0) {
+          kept.append(doc << CODE_BITS | yardstick.code(weight));
+        }
+      }
+      first += read;
+    }
+    return BestOfTerms.ofEntries(Arrays.copyOf(kept.ints(), kept.length()), maxDoc);
+  }
+
+  private double weight(int doc, IntsRefBuilder gaps) {
+    double weight = 0;
+    for (int field = 0; field < fields.length; field++) {
+      int start = spans[2 * (doc * fields.length + field)];
+      int end = spans[2 * (doc * fields.length + field) + 1];
+      int occurrences = 0;
+      for (int i = 0, position = 0; i < gaps.length(); i++) {
+        position += gaps.intAt(i);
+        occurrences += ((start - 1 - position) & (position - end)) >>> (Integer.SIZE - 1);
+      }
+      weight += occurrences == 0 ? 0 : fields[field].earned(occurrences, end - start);
+    }
+    return weight;
+  }
+}
