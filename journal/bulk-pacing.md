@@ -37,8 +37,23 @@ as fast as they are admitted. Each line is one run's phase of about 20 s after a
 - **Timing from the apply step missed most of the queue.** With the cores nearly full, the commit was the
   slowest stage, and the pacer did not see it.
 
+## On a fleet
+
+The target of 38 ms was less than a fleet's quiet round, so the window stayed at its floor: 25,000 rows a second on 8 shards. Five
+million rows in two minutes on 16 shards are only 104 rows a shard in each [tick](commit-tick.md).
+
+- **The target is now twice the shortest delay that the leader has seen, plus 30 ms.** The first version used a running mean of the
+  delays at times with few bulk rows. It was meant to follow a noisy fleet, but on three nodes that were still compiling, freshness p99 beside a bulk load rose
+  from 190 to 251 ms to 263 to 390 ms, and the rate fell from 87,000 to 134,000 to 63,000 to 92,000 rows a second. The likely cause is that the mean
+  learned the compiler's pauses. That build also held parts of up to 512 rows for the tick, which is about the size that three nodes settle at.
+- **A job keeps a window of 768 rows** unless changes are 150 ms later than the shortest. That is a request of 256 rows in each tick, or 6,400 a
+  second a shard, and it rides in an entry that live writes have paid for. Larger parts do not wait for the tick.
+- **Rows yield to searches.** The delay to the cut says nothing of searches that wait for a core. A node whose calls wait 5 ms on average tells its
+  shards' leaders, which go back to one request a tick for 5 s. Stopping altogether would starve a job on a cluster that is always busy.
+- **A fan-out may pass a window that bulk rows have filled,** by 768 rows. Otherwise each of its steps waited for a release.
+- **A job that has been alone for 20 s may queue 1.2 s deep.** In a first load on 16 shards, 12 had nothing to do while the sender's open batches waited for
+  the others. A deeper queue carries a shard over its pauses, and cannot help if one thread's indexing is the bound. The first live write after such a silence waits that long.
+
 ## What is left
 
-The target is absolute. Where a commit and a release alone take 20 ms, as between distant zones, the window
-stays near its floor, and a shard loads about 10,000 rows a second. A target relative to the quiet
-latency would fix that, but needs a quiet moment to measure it in, which a running job never gives.
+The shortest delay is never forgotten while a leader lasts. If the network becomes slower for good, its job stays at the least windows.

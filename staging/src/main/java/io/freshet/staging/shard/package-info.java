@@ -13,6 +13,6 @@
  *       backups, and {@code MovingKeys} for a split.
  * </ul>
  *
- * <p>It runs on the loop. Workers write batches to the store and scan it.
+ * <p>It runs on the loop. Workers write batches to the store, scan it, and {@code ReadAhead}.
  */
 package io.freshet.staging.shard;
