@@ -53,7 +53,6 @@ final class Batch {
   private final Map<ItemId, Integer> lastDeleteOrCreation = new HashMap<>();
   private final Set<ItemId> ordered = new HashSet<>();
   private final Map<Statement, Change> statements = new HashMap<>();
-  private final Map<ItemId, Integer> firstGroup = new HashMap<>();
   private int events;
   private long bytes;
 
@@ -95,18 +94,13 @@ final class Batch {
   boolean mustFollow(Batch earlier) {
     return ordered.stream().anyMatch(earlier.lastWave::containsKey)
         || earlier.ordered.stream().anyMatch(lastWave::containsKey)
-        || statements.values().stream().anyMatch(earlier::contradicts)
-        || newest.keySet().stream().anyMatch(earlier::hasOtherGroupOf);
+        || statements.values().stream().anyMatch(earlier::contradicts);
   }
 
   /** Whether a batch that held only this change would have to follow this one. */
   boolean holdsUp(Change change, Event event) {
     ItemId id = change.id();
-    return names(id)
-        && (!commutes(change, event)
-            || ordered.contains(id)
-            || contradicts(change)
-            || hasOtherGroupOf(Target.of(change)));
+    return names(id) && (!commutes(change, event) || ordered.contains(id) || contradicts(change));
   }
 
   boolean names(ItemId id) {
@@ -116,13 +110,6 @@ final class Batch {
   /** How full it is, from 0 to 1. */
   double fullness() {
     return Math.min(1, Math.max((double) events / MAX_EVENTS, (double) bytes / MAX_BYTES));
-  }
-
-  /**
-   * Across batches an id's groups keep their order, so that a mended title precedes its release.
-   */
-  private boolean hasOtherGroupOf(Target target) {
-    return firstGroup.getOrDefault(target.id(), target.group()) != target.group();
   }
 
   private boolean contradicts(Change change) {
@@ -182,8 +169,7 @@ final class Batch {
   private void note(Target target, Slot slot) {
     newest.put(target, slot);
     lastWave.merge(target.id(), slot.wave(), Math::max);
-    firstGroup.putIfAbsent(target.id(), target.group());
-    if (slot.ordered() || hasOtherGroupOf(target)) {
+    if (slot.ordered()) {
       ordered.add(target.id());
     }
   }

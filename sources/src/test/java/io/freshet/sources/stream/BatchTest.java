@@ -45,7 +45,6 @@ class BatchTest {
     assertThat(of(put(A, 0, 2)).mustFollow(of(put(A, 0, 1)))).isFalse();
     assertThat(of(put(B, 0, 2)).mustFollow(of(create(1)))).isFalse();
     assertThat(of(put(A, 1, 2)).mustFollow(of(create(1)))).isTrue();
-    assertThat(of(put(A, 1, 2)).mustFollow(of(put(A, 0, 1)))).isTrue();
     assertThat(of(create(2)).mustFollow(of(put(A, 1, 1)))).isTrue();
   }
 
@@ -55,7 +54,7 @@ class BatchTest {
     assertThat(of(other).mustFollow(of(put(A, 1, 4), put(A, 1, 5)))).isTrue();
     assertThat(of(put(A, 1, 5), other).mustFollow(of(put(A, 1, 5)))).isTrue();
     assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 5), other))).isTrue();
-    assertThat(of(other).mustFollow(of(put(A, 1, 4), put(B, 1, 5)))).isFalse();
+    assertThat(of(other).mustFollow(of(put(A, 0, 5), put(B, 1, 5)))).isFalse();
     assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 5)))).isFalse();
   }
 
