@@ -1,0 +1,103 @@
+# A cold start
+
+## The problem
+
+Three nodes of two cores hold 500,000 items. Warm, they take 20,000 changes and 300 searches a second with a freshness of 0.1 s.
+From the moment that restarted nodes said ready, it was 7 to 8 s on a quiet machine and 12 to 22 s on slower or shared ones, mostly
+before the acknowledgement. Admission of searches was already in place for the first figure, and refused a third of them.
+
+CPU by thread showed why. In the first 20 s of load a node's compilers took 17 of its 40 core-seconds, and the rest ran code that
+was interpreted or still counting its branches.
+
+**The bound.** The optimizing compiler needs about 30 s of CPU for the paths of a change and a search, and has one thread on two cores.
+That work must be done before the traffic, beside it, or not at all. So a node is either late or slow, and the least lateness
+that buys a warm node is about 25 s.
+
+## What was built
+
+The earlier rehearsal ran searches only, after ready, and on the node's own shards. A write cannot be rehearsed on real shards.
+
+| Way to rehearse writes | Verdict |
+|---|---|
+| Call the parser, the rules and the indexer directly | Not built. It misses Raft, RPC, HTTP and the assembler, and goes stale with every change to them. |
+| A hidden shard in the real cluster | Not built. Every part would have to know of it, and a slip would touch real data. |
+| The simulator's world | Not built. The compiler would specialise on the simulated loop, disk and network, and throw that code away. |
+| **Three throwaway nodes in the same process** | Chosen. It is the real code on real sockets and files, and needs no hook in any of it. With two search copies, it covers searches over several nodes too. |
+
+Values come from 400 real rows, so that types, analyzers and sizes match. The state is published with the heartbeat. It is obeyed in four
+places: `ReplicaChooser`, `Hub`, `ShardHost.yieldToPreferred`, and the report that lets an old search copy go.
+
+## Measurements
+
+A quiet machine of 32 cores ran two or three clusters at once, each node pinned to two cores. All three nodes were restarted, and
+`bench --resume 0 --items 500000 --rate 20000 --queries 300 --warm-up 0` began when all were ready. Every run passed its checks. Each figure is one run.
+
+First round, at about `bcbe868`, 20 s of load:
+
+| Variant | Ready after, s | Freshness p99, s | Search p99, s | Failed searches of 6,000 |
+|---|---|---|---|---|
+| No rehearsal | 11, 12 | 6.9, 8.3 | 3.5, 3.8 | 1,979; 2,478 |
+| None, and only the quick compiler | 7 | 5.0 | 3.8 | 1,139 |
+| None, `Tier3DelayOn=1` | 11 | 7.0 | 3.4 | 2,001 |
+| 15 s, flat out | 26 | 1.6 | 0.38 | 0 |
+| 25 s, flat out | 36, 36, 39 | 1.2, 1.3, 2.1 | 0.29, 0.27, 0.54 | 0 |
+| 40 s, flat out | 52 | 0.54 | 0.15 | 0 |
+| 25 s, 4 ms between requests | 35 | 0.84 | 0.22 | 0 |
+| Four compiler threads: 15 s; 25 s; 25 s with the 4 ms | 26; 36; 37 | 3.3; 2.2; 1.1 | 1.07; 0.54; 0.29 | 0 |
+| 25 s, lower thresholds for the optimizing compiler | 36 | 1.6 | 0.34 | 0 |
+
+Second round, at about `b460241`, 15 s of load. Other work had made changes and searches cheaper in between.
+
+| Variant | Ready after, s | Freshness p99, s | Search p99, s | Failed searches of 4,500 |
+|---|---|---|---|---|
+| No rehearsal | 11 | 7.0 | 4.1 | 1,203 |
+| None, with the ahead-of-time cache | 12 | 6.0 | 3.7 | 1,414 |
+| 25 s, flat out | 38, 39 | 0.69, 0.85 | 0.17, 0.21 | 0 |
+| **25 s, resting as long as each request took** | 39, 38, 37 | **0.32, 0.55, 0.57** | 0.08, 0.12, 0.12 | 0 |
+| The same, resting three times as long | 39 | 0.66 | 0.12 | 0 |
+| With the cache: 25 s; 15 s | 35; 27 | 0.62; 0.76 | 0.13; 0.13 | 0 |
+
+- **More rehearsal is not more warmth.** I expected to need 5,000 calls of each path. A node manages 500 writes and 2,400 searches, and that is
+  enough, since the compiler's queue is full throughout. Flat out, the compiler got 11 s of the 25; with rests it got 16.
+- **No option of the compiler paid,** so `node.options` is unchanged. More threads were worse in all three pairs.
+- **The ahead-of-time cache did not pay.** It was recorded over a first load. It belongs to one build of the JDK and one class path, so each node would have
+  to make its own. I did not find out how much of it the incubating vector module turns off.
+- **A low priority was unsafe** (`755a428`, taken back in `b460241`). Threads inherit it, and `ps` showed three carriers of virtual threads,
+  which connectors run on, left at that priority for good. It was never timed.
+- **Rows and filters are not saved for a restart.** The page cache survives one, and the searches of the node's own shards fill its caches. A start with an empty page cache was not timed.
+
+**After a first load,** with the peak begun at once: 4.3 s and 792 failed searches without a rehearsal, and 0.42 s and 0.34 s with none failed. The load
+of 500,000 items fell from 10,000 a second to 7,800 and 7,200. That cost is at most 50 s of rehearsal a node, whatever the size of the load.
+
+**One node restarted under the peak.** Answered searches had a p99 of 45 and 39 ms, and the slowest took 214 and 150 ms. Without a rehearsal
+it was 194 ms and 2.3 s. Freshness p99 was 1.2 s in both runs, against 1.9 s. But `bench` counted 7,444 and 5,755 failed searches, against 2,028, and acknowledgements took
+1 to 2 s for just as long as the node was not ready. Its client picks the gateway with the fewest open requests and ignores readiness, so a
+gateway that refuses at once draws its traffic. That is from reading the client; no run without that gateway was made.
+Replacement and growth were tested only in the simulator.
+
+## Small clusters, and Kafka
+
+A node below 100,000 items does not rehearse, or every test and trial would wait half a minute. There the fault test found Kafka's events taking 5 to 10 s
+in the first seconds of load, when one call to staging takes a second.
+
+The sink allowed six batches in flight, but each poll made a batch of one or two events, and a dead letter held its place for several calls. My own fix of
+the same morning made it worse: it ordered any two batches that named one version of an item, and the test sends events twice. The six then ran one after another.
+
+Now a small batch takes a twelfth of a full one's room, only events that differ are ordered, and those that must wait travel apart (`965d3b7`). At most two such
+batches stand in line, or a hot row would queue 72 calls deep. The worst times of `faults --fault none --seed 41` on 8 cores, alternated:
+
+| | Before | After |
+|---|---|---|
+| Kafka, s | 3.0, 2.3, 3.8 | 1.9, 2.2, 2.1 |
+| PostgreSQL, s | 2.1, 1.7, 1.9 | 2.1, 2.3, 2.1 |
+
+In the runs after, PostgreSQL's reader also read on while a flush was under way. That gained nothing, and it needs a rule to keep the order of an item's groups
+across batches, so it was taken back. It is commit `PGCOMMIT`, and is worth a try on slower machines: this one passed the test before the change too.
+
+## Three wrong values in sources
+
+- **Two contents at one version, in two batches,** could swap, so that the earlier became the dead letter. They now keep their order.
+- **A lookup's other content at the stored version** was dropped. Nothing says which is later, since the replica may lag. Always taking the lookup's could lift a takedown, and
+  a hold needs a dead letter, which a lookup does not have. So the content that hides wins, as a correction.
+- **`ALTER COLUMN ... USING` to the same type.** The table's file changes, but so it does for `VACUUM FULL` and `TRUNCATE`. The column's row in the catalog changes, but so it does for
+  `SET DEFAULT`. Either in the fingerprint would cost needless snapshots, so the epoch remembers both, and ends when both have changed between two looks.
