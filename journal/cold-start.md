@@ -92,7 +92,7 @@ batches stand in line, or a hot row would queue 72 calls deep. The worst times o
 | PostgreSQL, s | 2.1, 1.7, 1.9 | 2.1, 2.3, 2.1 |
 
 In the runs after, PostgreSQL's reader also read on while a flush was under way. That gained nothing, and it needs a rule to keep the order of an item's groups
-across batches, so it was taken back. It is commit `PGCOMMIT`, and is worth a try on slower machines: this one passed the test before the change too.
+across batches, so it was taken back. It is commit `ab1717e`, and is worth a try on slower machines: this one passed the test before the change too.
 
 ## Three wrong values in sources
 
