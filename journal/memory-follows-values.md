@@ -74,5 +74,5 @@ On real processes, with heaps of 1 GB unless stated:
 | The same with ten million items | Throttled at 6.7 million, and the new values too. Edits go on, and the nodes restart whole |
 | 2,000 fields | 300,000 items in 156 MB. Offered 3 million, it took 820,000 in the load's 60 s |
 | 16,000 fields | Alive, but throttled at 208,000 items, and a change took 4 s to show. Not tried again with the newer text index |
-| Long texts of distinct words | No node dies. A bystander's slowest search took 0.4 s and its slowest write 1.1 s. On a later build and a busier machine, searches waited up to 5 s; the cause is not known |
+| Long texts of distinct words | No node dies. A bystander's slowest search took 0.4 s and its slowest write 1.1 s. With tables of word statistics, searches then waited up to 5 s while each new table walked every word. Segments of such texts are now left out of the count: 0.3 s and 0.7 s, in one run on a less busy machine |
 | Ids created and deleted | The live heap is flat through 9 million ids, and through 6 million with 256 MB |

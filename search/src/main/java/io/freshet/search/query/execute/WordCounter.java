@@ -30,6 +30,14 @@ final class WordCounter {
   /** Past this many, a segment's words that only one doc has are passed over. */
   private static final int MANY_WORDS = 100_000;
 
+  /**
+   * No language has so many different words for each doc, beyond a first vocabulary. Such a segment
+   * holds codes. It is left out, since searches may wait while its words are walked.
+   */
+  private static final int MOST_WORDS_PER_DOC = 1000;
+
+  private static final int FIRST_VOCABULARY = 50_000;
+
   private static final int MOST_WORDS = 300_000;
   private static final int WORDS_BETWEEN_CHECKS = 1024;
 
@@ -51,8 +59,12 @@ final class WordCounter {
     WordCounter counter = new WordCounter(shards.deadline());
     long counted = 0;
     for (int i = 0; i < all.size() && counted < Math.max(ENOUGH_DOCS, ENOUGH_SHARE * docs); i++) {
-      counter.count(all.get(i));
-      counted += all.get(i).docs().size();
+      SegmentView segment = all.get(i);
+      long usual = FIRST_VOCABULARY + (long) MOST_WORDS_PER_DOC * segment.maxDoc();
+      if (segment.dictionary().termCount() <= usual) {
+        counter.count(segment);
+        counted += segment.docs().size();
+      }
     }
     Census census = new Census(docs, FieldLengths.sample(all, DOCS_SAMPLED_FOR_LENGTHS));
     for (int id = 0; id < counter.words.size(); id++) {
