@@ -60,5 +60,5 @@ cluster, and a poor clustering costs time only. That allows a cheap assignment: 
 
 ## Left
 
-Each node finds a whole page of neighbours, though on a large cluster it holds only one or two of the final hits. Asking it for fewer would
-raise its threshold. Widths are still rounded up to a power of two, which wastes a third more at 384 or 768 dimensions.
+[A later entry](vector-funnel.md) sorts the log too, and asks each node of a large cluster for fewer neighbours.
+Widths are still rounded up to a power of two, which wastes a third more at 384 or 768 dimensions.
