@@ -20,6 +20,11 @@ public interface Dictionary {
   /** A cursor before the first term. */
   TermCursor terms();
 
+  /** A cursor that cannot seek, and may give the terms in any order. It sorts nothing. */
+  default TermCursor termsInAnyOrder() {
+    return terms();
+  }
+
   long termCount();
 
   /** By doc, what {@link Layout} reads. Keywords have none. */

@@ -2,6 +2,7 @@ package io.freshet.search.index.terms;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,13 @@ final class OverlayTerms implements Dictionary {
 
   @Override
   public TermCursor terms() {
-    return new Cursor();
+    return new Cursor(order.covering(extent.termIds(), extent.termCount(), lexiconSize));
+  }
+
+  @Override
+  public TermCursor termsInAnyOrder() {
+    return new Cursor(
+        Arrays.stream(extent.termIds(), 0, extent.termCount()).map(lexicon::entryOf).toArray());
   }
 
   @Override
@@ -68,7 +75,7 @@ final class OverlayTerms implements Dictionary {
   }
 
   private final class Cursor extends TermCursor {
-    private final int[] sorted = order.covering(extent.termIds(), extent.termCount(), lexiconSize);
+    private final int[] sorted;
     private final BytesRefBuilder term = new BytesRefBuilder();
     private int id;
 
@@ -81,6 +88,10 @@ final class OverlayTerms implements Dictionary {
     /** Keeps the compiler from dropping reads that are made only to fill the cache. */
     @SuppressWarnings("unused")
     private int touched;
+
+    Cursor(int[] entries) {
+      this.sorted = entries;
+    }
 
     @Override
     void moveBefore(long[] key) {

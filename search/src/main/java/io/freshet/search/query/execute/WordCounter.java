@@ -6,6 +6,7 @@ import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.statistics.Census;
 import io.freshet.search.query.wire.WordCounts;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -39,6 +40,7 @@ final class WordCounter {
   private static final int FIRST_VOCABULARY = 50_000;
 
   private static final int MOST_WORDS = 300_000;
+  private static final int MOST_WORDS_OFFERED = 25_000;
   private static final int WORDS_BETWEEN_CHECKS = 1024;
 
   private final Deadline deadline;
@@ -66,8 +68,12 @@ final class WordCounter {
         counted += segment.docs().size();
       }
     }
+    float least = counter.leastCountOffered();
     Census census = new Census(docs, FieldLengths.sample(all, DOCS_SAMPLED_FOR_LENGTHS));
     for (int id = 0; id < counter.words.size(); id++) {
+      if (counter.counts[id] <= least) {
+        continue;
+      }
       census.add(
           counter.words.get(id, new BytesRef()).utf8ToString(),
           Math.round((double) counter.counts[id] * docs / counted));
@@ -75,12 +81,19 @@ final class WordCounter {
     return census.commonest();
   }
 
+  /** A word must have more than this to be among the few that a table could hold. */
+  private float leastCountOffered() {
+    float[] rising = Arrays.copyOf(counts, words.size());
+    Arrays.sort(rising);
+    return rising.length > MOST_WORDS_OFFERED ? rising[rising.length - MOST_WORDS_OFFERED - 1] : 0;
+  }
+
   private void count(SegmentView segment) {
     int least =
         Math.max(
             segment.maxDoc() / MOST_DOCS_PER_POSTING,
             segment.dictionary().termCount() > MANY_WORDS ? 2 : 1);
-    TermCursor cursor = segment.dictionary().terms();
+    TermCursor cursor = segment.dictionary().termsInAnyOrder();
     int walked = 0;
     for (BytesRef term = cursor.next(); term != null; term = cursor.next()) {
       if (walked++ % WORDS_BETWEEN_CHECKS == 0) {
