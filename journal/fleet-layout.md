@@ -51,6 +51,8 @@ everything. Leaders stay independent within a column, which spreads them better.
 | Check | Result |
 |---|---|
 | Ten real processes, grown by 0.2.0 with six scattered shards, then restarted on this code under 500 changes and 30 searches a second | Three columns and two further copies within the 90 s run; every answer right. The machine was overloaded, so it shows nothing about freshness. |
+| `bench --scenario drain --nodes 4 --cores 0 --items 30000 --rate 500 --queries 20`, one run | Passed, with freshness p99 at 626 ms |
+| The same with `--scenario grow --nodes 5`, one run | Every answer right, but **freshness failed**: p99 4.1 s, worst 6.1 s. Other work kept 30.6 of the machine's 32 cores busy, and the run was not repeated on cores of its own, so the cause is not known. |
 | Simulator: `regroup` 12 seeds, `grow` 9, `fleet` on 48 nodes 1, `split` 30, `ambush` 60, `random` 180 | One failure, below |
 | `FleetLayoutTest`: 100 histories of speeds, sizes and failures | Each comes to rest with every copy |
 

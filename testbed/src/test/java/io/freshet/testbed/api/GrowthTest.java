@@ -50,6 +50,8 @@ class GrowthTest {
 
       Load load = new Load(nodes, fence, feedSaw);
       try (LocalCluster grown = builder.nodes(5).start()) {
+        // So few nodes split only when asked.
+        assertThat(node.command("split", 6).exitCode()).isZero();
         JsonNode status = awaitSettled(node, 6, load);
         assertThat(
                 status.path("shards").findValues("search").stream()
