@@ -99,6 +99,11 @@ final class RaftTransport implements Transport {
     switch (out.getKindCase()) {
       case APPEND -> {
         Append.Builder append = out.getAppendBuilder().setEveryoneHas(everyoneHas());
+        long last = lastEntryFor(target);
+        while (append.getEntriesCount() > 0
+            && append.getEntries(append.getEntriesCount() - 1).getIndex() > last) {
+          append.removeEntries(append.getEntriesCount() - 1);
+        }
         if (append.getFlow() != 0) {
           awaited.put(target, append.getFlow());
         } else if (canDoWithout(target)) {
@@ -134,6 +139,18 @@ final class RaftTransport implements Transport {
     if (!isBarredCandidacy(built)) {
       sendAfter(batch, target, built);
     }
+  }
+
+  /**
+   * A learner gets only committed entries. It cannot stand for election, but a former leader that
+   * had begun to promote it needs its vote. With a newer log than any voter's it would refuse that
+   * for ever, and nobody could be elected.
+   */
+  private long lastEntryFor(RaftEndpoint member) {
+    RaftState state = node.get().state();
+    return state.isVotingMember(member)
+        ? state.log().lastLogOrSnapshotIndex()
+        : state.commitIndex();
   }
 
   /** Whether an append without entries can be left out. News of the members never waits. */
@@ -299,7 +316,7 @@ final class RaftTransport implements Transport {
   private void sendMissingEntries(Member member) {
     RaftNodeImpl raft = node.get();
     FollowerState follower = follower(member);
-    if (follower != null && follower.nextIndex() <= raft.state().log().lastLogOrSnapshotIndex()) {
+    if (follower != null && follower.nextIndex() <= lastEntryFor(member)) {
       raft.sendAppendEntriesRequest(member);
     }
   }

@@ -5,15 +5,63 @@ import static io.freshet.consensus.TestCluster.id;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.consensus.wire.Entry;
+import io.freshet.consensus.wire.Envelope;
+import io.freshet.consensus.wire.MembershipChange.Kind;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.rpc.Lane;
+import io.freshet.simulation.Network;
 import io.freshet.simulation.World;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
   private final TestCluster cluster = TestCluster.ofThree();
   private final World world = cluster.world;
+
+  /** The old leader counts the learner as a voter, and needs its vote. The learner cannot stand. */
+  @Test
+  void aGroupElectsAfterAPromotionWasCutShortAndTheNextLeaderWasLost() {
+    NodeId old = cluster.leader();
+    NodeId learner = id(3);
+    AtomicBoolean promoting = new AtomicBoolean();
+    AtomicReference<NodeId> successor = new AtomicReference<>();
+    world
+        .network()
+        .drop(message -> {
+          List<Entry> entries = entriesOf(message);
+          if (entries.stream().anyMatch(entry -> entry.getChange().getKind() == Kind.PROMOTE)) {
+            promoting.set(true);
+          }
+          if (!promoting.get() || message.from().equals(old) || message.to().equals(old)) {
+            return promoting.get();
+          }
+          if (!entries.isEmpty()) {
+            successor.set(message.from());
+          }
+          return !entries.isEmpty() && !message.to().equals(learner);
+        });
+    cluster.start(learner);
+    cluster.reconcile(List.of(id(0), id(1), id(2), learner));
+    world.runUntil(() -> successor.get() != null);
+    world.runFor(ofSeconds(1));
+
+    cluster.node(successor.get()).crash();
+    world.network().heal();
+    world.runUntil(() -> !cluster.leaders(GROUP).isEmpty(), ofSeconds(5));
+    cluster.write(1);
+    assertThat(cluster.violations).isEmpty();
+  }
+
+  private static List<Entry> entriesOf(Network.Message message) {
+    return message.body() instanceof Envelope envelope
+        ? envelope.getMessagesList().stream()
+            .flatMap(inner -> inner.getAppend().getEntriesList().stream())
+            .toList()
+        : List.of();
+  }
 
   @Test
   void replicaThatIsALittleBehindCatchesUpFromTheLog() {
