@@ -104,3 +104,33 @@ The election took half a second, but a gateway with no replica of the shard lear
 leader timed out, after 0.8 to 0.9 s. Now, once that probe has been open for 100 ms, it asks another replica who leads.
 A shorter timeout would not do: a follower would pass the write on to the same frozen leader, and wait longer still.
 
+On real processes the gain is smaller. Six nodes shared six cores of a busy machine, which they nearly filled, 20 s after
+their start, at 1,000 changes a second. One node that clients did not use was frozen for 3 s, and later killed. Runs alternated,
+and the later build (`f2bc793`) has the other changes of its day too.
+
+| | 0.2.0 | `f2bc793` |
+|---|---|---|
+| Frozen: worst acknowledgement, ms | 1,016, 1,012, 1,109 | 587, 723, 613 |
+| Frozen: worst freshness, ms | 1,219, 1,189, 1,290 | 974, 1,037, 976 |
+| Median freshness of the whole run, ms | 152, 174, 154 | 168, 248, 213 |
+| Cores that the nodes used | 5.2, 5.1, 4.8 | 5.2, 5.4, 5.3 |
+
+A kill did not stand out from the noise in either. One earlier pair at 3,000 changes a second showed no gain: 1,138 ms
+for 0.2.0 and 1,223 for the new code. The last two rows are worse, and I did not find out why. More generations at a low rate,
+and the wait for every copy on starved cores, would both do that.
+
+## A group that never elected again
+
+One simulator seed in 294 left a shard without a leader for good. A leader appended a learner's promotion and was cut off.
+Its successor's first entry reached only the learner, and then the successor lost its log. The first leader now needed three
+votes of four, but the learner's log was newer, so it refused. The third voter needed the first leader, whose log was longer.
+The learner could have won, but may not stand.
+
+Letting learners stand is the textbook cure, and would mean changing the library's elections. Instead a learner is sent only
+committed entries. Whatever it holds is then also on a majority of voters, one of which can stand. It costs a learner one commit of lag.
+`MembershipTest` builds the case, and fails without this.
+
+## Not done
+
+A new search copy still fills by a scan, not from a peer's files. The simulator still sends only reads by id. A release still
+goes to every keeper.
