@@ -1,5 +1,7 @@
 # Matching, boosts and pruning
 
+This describes release 0.2.0. [Postings of our own](postings-of-our-own.md) and [the same scores through every node](scores-at-the-cut.md) replaced it.
+
 ## The problem
 
 Viewers' queries have 1 to 3 words drawn by Zipf's law over four text fields, a filter that keeps a twentieth of the items,

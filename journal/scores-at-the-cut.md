@@ -1,0 +1,54 @@
+# The same scores through every node
+
+## The problem
+
+On seven nodes, 100 of 100 searches ranked differently by the node asked. Each node took rarities and mean lengths from the segments
+that it happened to search, replaced docs included. Scores had to become a function of the item, the query and the cut, with no round
+trip added to a search and no work that grows with the fleet.
+
+## The options
+
+Only the last was built. The others fell on paper.
+
+| Option | Why not |
+|---|---|
+| Each shard's own exact counts | Repeatable, but equal items score differently in small or skewed shards, and counting live docs costs a pass over each list |
+| Ask all shards for counts first | A round trip for each search |
+| Guess, and have the replies confirm the guess | A second round for every word that is new to the gateway, or near a rounding edge |
+| A table whose number the cut's keepers carry | The table could change while no sequence does, so two replies with the same `cut` could differ. A search just after a small load would meet the table from before it |
+| **A table for each range of the cut's age** (`c782f55`) | Chosen |
+
+A sequence counts a shard's changes, so the sum of a cut's sequences is a clock that all nodes read alike. Each table says for which range
+of it it holds, and starts where the one before it ends. The cut needs nothing added. A gateway puts a search's few numbers into the search,
+so search nodes hold no table, and a cursor carries the same numbers.
+
+Whichever gateway first needs the next table counts a few shards and stores the result by compare-and-set. The count may be rough and
+unrepeatable, since only the stored one is used. Gateways fetch or make it at 50 to 90% of the present table's life, each at its own point.
+A table lives for a quarter of the cluster's age, so a young cluster has fresh tables, and their number grows with the logarithm of its age.
+Tables are made only on demand, so a load followed by a search gets one of the whole load.
+
+## What it costs
+
+- A search that outruns its table waits for the next. That happens in a young cluster, and at a gateway's first search.
+- Searches must go on without the control group. After 3 s a gateway uses its last table, and says `provisional_scores`.
+- An old cluster's table can be a million changes stale. Words that are new since then count as rare.
+
+**A wrong guess:** that counting is always quick. Under texts of 100,000 distinct words each, a bystander's search waited 3 to 5 s for a
+table. Segments of such codes are now left out (`ec44c69`), and an overlay is no longer sorted to be counted (`deb813d`). One run afterwards had a longest search of 406 ms.
+
+## A field that is the query
+
+BM25 alone put an exact package name first 721 times in 1,000. A bonus for a whole field would loosen every bound, and a term for each whole field
+would fill the dictionary with terms that occur once. So a field of up to 16 words gets one of 4,096 marker terms, from its length and its first and last
+word. A search ranks the marker's few docs in a pass of their own, and checks them by their positions. The main pass's bounds need not allow for the bonus.
+On Debian's 63,000 packages, 1,000 of 1,000 random names now come first. That is another sample than the 721's.
+
+Weights are summed as whole numbers, since replicas may hold a doc's fields in different orders. Rarities use `StrictMath`.
+
+## Checks
+
+`AgainstBruteForceTest` compares every node's reply and the brute-force scores while items change and indexes are reopened, on replicas
+with different segments. `SameRankingTest` compares four real nodes across a crash. By hand, five real nodes took a load while one was killed
+and restarted and another frozen for 4 s. Of 8,226 replies, 541 pairs of query and cut were seen through several nodes. None disagreed, and none was provisional.
+
+Relevance on Cranfield and CISI was not measured again.
