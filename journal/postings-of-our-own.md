@@ -64,7 +64,7 @@ weights. No benchmark had such a search until one was added.
 
 ## Wrong guesses
 
-- That long lists would dominate. The median search costs three quarters of the mean, and ten times the bound's median. It is dependent cache misses: some
+- That long lists would dominate. The median search costs three quarters of the mean, and ten times the bound's median. It is dependent cache misses: by estimate
   eighteen dictionaries, thirty exact scores and ten records.
 - That those were page faults. On this machine there were a few hundred a second. On the fleet's machines first touches did show, so a segment is now mapped by its writer (`2d1dadf`, not measured).
 - That keeping bit sets costs the writer nothing. On 48 machines it was 15% of that thread, as every change of a counter looked up its doc. Now only a change that crosses an edge does (`5cfc8c4`, not measured again).
