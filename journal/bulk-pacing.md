@@ -56,4 +56,7 @@ million rows in two minutes on 16 shards are only 104 rows a shard in each [tick
 
 ## What is left
 
+On three nodes with no core to spare, the present rule loaded 37,000 to 46,000 rows a second where the old loaded 25,000 to 41,000, and freshness p99 was 350 to 540 ms
+against 278 to 429 ([the runs](commit-tick.md#measured)). It was not measured on warm nodes.
+
 The shortest delay is never forgotten while a leader lasts. If the network becomes slower for good, its job stays at the least windows.

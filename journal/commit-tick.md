@@ -51,7 +51,21 @@ each commit. The compiler was still busy, so the counts are sound and the CPU fi
 | Acknowledgement of a batch, median | 10 to 11 ms | 35 to 36 ms |
 | Freshness p99, ms | 99, 92, 155 | 121, 92, 281 |
 | Flat out, changes a second | 99,500; 95,000; one run could not start | 75,000; 95,700; 98,500 |
-| First load, items a second (the 8 and 9 loads that ran) | 3,400 to 5,600 | 4,500 to 6,800 |
+| First load, items a second (8 and 9 loads) | 3,400 to 5,600 | 4,500 to 6,800 |
+
+The final rule (`f28f22f`) was compared in the same way, with 100,000 items, 20 s of warm-up and two clusters at once. In both builds the nodes
+now used 5.6 of their 6 cores at 7,500 changes a second, for a reason outside these changes that was not profiled. So these runs show nodes with no core to spare.
+
+| | Without | With |
+|---|---|---|
+| 7,500 changes/s: fsyncs a change | 0.084, 0.098, 0.126 | 0.033, 0.035, 0.034 |
+| Messages a change | 0.40, 0.44, 0.53 | 0.34, 0.35, 0.37 |
+| A takedown's median freshness, ms | 70, 58, 42 | 60, 57, 50 |
+| Freshness p99, ms | 439, 336, 194 | 406, 364, 221 |
+| 4,444 changes/s, 100 searches/s and a bulk load: rows a second | 24,800; 25,700; 41,100 | 37,100; 37,800; 45,600 |
+| Freshness p99 beside it, ms | 429, 318, 278 | 350, 540, 479 |
+
+Beside a bulk load on full cores, the tail is worse in two runs of three, and the load is faster. The larger least window is the likely cause of both.
 
 ## Fewer messages into staging
 
