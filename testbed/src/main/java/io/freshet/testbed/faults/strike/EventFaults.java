@@ -31,8 +31,11 @@ final class EventFaults {
    *     unless they are the same node
    */
   void strikeInMoves(Consumer<List<Integer>> strike) throws IOException {
+    int previous = -1;
     for (String step : STEPS_OF_A_MOVE) {
-      int drained = victims.withStagingReplica();
+      // The node of the last round may hold only a copy that is still on its way, and move nothing.
+      int drained = victims.stagingOtherThan(previous);
+      previous = drained;
       LogWatch logs = new LogWatch(nodes, nodes.all());
       operator.drain(nodes.address(drained), true);
       blows.note("drain", drained);

@@ -45,10 +45,6 @@ final class Victims {
         .toList();
   }
 
-  int withStagingReplica() {
-    return any(nodes.withRole("staging").stream().filter(this::holdsStagingReplica).toList());
-  }
-
   boolean holdsStagingReplica(int node) {
     return operator
         .awaitAnswer("/v1/status")
