@@ -185,7 +185,7 @@ shared machine with a load average above 40, where reads already took 1 to 6 s b
 | A flood of bad events must be kept whole, where a cap was asserted | Stricter |
 | An audit test loses its rows another way; another turns the background audit off; a refusal's text grew | As strict |
 
-## The last check: 91f3164, seed 41
+## The check of 0.2.0: 91f3164, seed 41
 
 **47 of 52 runs passed, and 5 failed.** The runs were the 40 faults, the 8 kills and freezes again on 11 nodes, and four
 with TLS or more load (one with seed 1). Each had a virtual machine of 8 cores to itself. They held 11.7 million applied changes,
@@ -232,6 +232,89 @@ Two cores each, in three zones, with TLS, and the recorder on a seventh. 9ffa455
 In the last run the longest query stall through an unstruck node was 0.6 s. The node whose power was cut showed as dead again for 6 s
 just after its restart; that was not traced.
 
+## The promises after 0.2.0
+
+The promises were listed afresh from the brief, the design's rules and the docs, again by an author of none of the product.
+These were new, or had never been tried:
+
+| Promise | How it is now checked | Does the check bite? |
+|---|---|---|
+| A withdrawal keeps the groups, and no resend or old export ends it. Only a creation uses an id again, with no old value but the takedown | `reuse`: six ids follow a script of 14 steps | Seven made-up histories. Without `PERMANENT_TOMBSTONES`: 184 findings |
+| At one cut, every node gives the same hits, order and scores | `ranking`: one search to all nodes at once | On e340aa0, before scores came from shared tables, it failed all four runs: 5 to 57 times each |
+| More than half commit, also in a move | Four faults that strike on a leader's log line for each step of a move, and one on each election | Not shown on real processes. The fork needs one exact order of three blows, which the simulator finds |
+| One old disk loses nothing, even if no peer saw the copy made | `old-unseen`, with and without the note in memory; `reboot-all` | On 0.2.0 the old disk and the stale peer elected leaders, and the cluster had not recovered when the run was stopped after 10 minutes |
+| A bad store heals, and shows in `status` | `damaged-store`, `failing-store` | Each fails unless the node copies the store, or the status names it |
+| Searches cannot spend freshness, and no legal request stops a node | `search-flood`, `large-replies`, both timed | `search-flood` failed; see below |
+
+A reused id does not fit floors and ceilings, since its groups may rightly vanish. Loosening those rules for some items would have
+weakened them for all. So such an id has one writer and a fixed script, and the number of its last step says what must be served.
+The first script expected an item to vanish when its owner group is announced. It is pending then, as the docs say, and the script was corrected.
+
+These are still unchecked here: corrections, withdrawals by a sweep, a drain that outlasts a restart, and that a cold node gets no
+traffic. Each has tests of its own. Answers marked `provisional_scores` are not compared.
+
+Two changes to the check itself loosen it, and another author reviewed them. `upgrade` stops all nodes at once, since releases no longer
+run together. And it accepts that a cursor which is ordered by score is refused across the upgrade, which the changelog states.
+
+### Other tests' changes, reviewed
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Of four voters, three take the writes, where two did | Yes: it asserted the fork's cause | Stricter. It also counts the history, and new tests show that half neither commit nor read |
+| A restarted node and one other go on alone only after a kill, not a power cut | Yes: that let an old disk lose writes | It promises less availability, on purpose. A new test asserts the wait |
+| The PostgreSQL failover stopped its connector first | Only in expecting a tombstone, which races with the new slot | **No:** no test was left in which a running connector follows a failover. Both orders run now |
+| The hand-computed BM25 score moved to a title of mean length | Yes, since an exact name now earns more | **No:** it lost the effect of length. That is asserted again |
+| Sweeps, TRUNCATE, partitions, the audit and a lookup's 404 withdraw, where they deleted or paused. An insert starts a new item | Yes, by the new rule | Stricter: rows must also come back |
+| The test of a slot lost during a pause was removed | Its pause no longer exists | The remaining pause, for takedowns, has the same test |
+| The simulator accepts a tombstone's end after a creation, and bounds a reused id's counters | Yes | Exact for ids that are used once. For the others an inherited count is caught, but a lost add only by its version |
+| A rollback brings values back; keys are restored only when asked; a backup counts cells | Yes, or a new format | As strict, or stricter |
+| Followers apply an entry by the next heartbeat, not within a round trip | No, but those messages were removed on purpose | Looser, and no promise rests on it. The new bound is asserted, and so is the count of messages |
+| Fewer shards for a number of nodes; the simulator's growth | The policy changed | As strict: growth to 6 nodes no longer splits, so 19 were added. 18 pass too |
+| Tests of 0.1.0's nodes beside newer ones, and of its index files, were removed | Those features are gone | A test shows that an earlier index starts empty |
+| The growth of real processes to five nodes asks for its split | The policy changed | **Looser:** only the simulator still sees a cluster split by itself |
+| A staging test waits until its replica has applied the seal of a split | Yes: it could look too early | As strict |
+| A test of short-lived text has 2.5 MiB of heap, not 3 | Not traced | Its assertions are the same, and less heap makes it harder to write nothing |
+| Dead-letter, analyzer and rehearsal tests moved; a Debezium tombstone has its delete's key; ports to new index classes | No | As strict |
+
+### Runs on a shared machine
+
+Seed 51, on 8 cores that others used too, with a load average of 17 to 65 for 32 cores.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| e340aa0 | `none`, `kill-all`, `old-snapshot`, `lose-slot`, `crash-in-split`, `random`, `damaged-log`, `crash-in-transfer` | With the new clients: `none`, `search-flood`, `large-replies` and `damaged-store`, by the rankings and the first script. The flood also took 11.4 s (load 50) |
+| 11800e2 | `failing-store`, `reboot-all`, both `old-unseen`, `partition-in-election`, and `partition-`, `mute-` and `crash-in-move` | `search-flood`: 10.0 s (load 39). `upgrade`: two cursors were refused, as above |
+| 1621c3a | `crash-in-transfer`, `kill-postgres`, `kill-kafka`, `crash-in-rebuild` | |
+| 13c7044 | `crash-in-rebuild` | `upgrade` was still throttling after 120 s (load 61). `large-replies --tls` answered no query for 23 s as the load began (load 61) |
+
+That last run also reported 98 s for one delete. The item was deleted before any query had shown it, so its absence proved nothing
+until the delete was sent again. That can fail a run wrongly, but never pass one.
+
+### The first full pass: f44808d, seed 41
+
+Each run had a virtual machine of 8 cores to itself. Of 63 runs, 59 had ended when the machines were given back: **37 passed, and 22 failed.**
+None had a wrong answer or a lost write.
+
+| Failed | Why |
+|---|---|
+| 17 runs that judge freshness, `none` among them | A connector's change took 5.0 to 10.7 s, in the first seconds of load. With separate roles all 8 failed |
+| `search-flood` | Kafka took 10.4 s, and a linked group 7.8 s from its acknowledgement |
+| `crash-in-split`, `mute-leader`, `large-replies` | A node could not listen: the test's ports lay in the machine's range of outgoing ports. Later runs use lower ones |
+| `freeze-control-leader` | The test's broker did not start |
+
+0.2.0 had failed 5 such runs, so this was a regression. Connectors had begun to keep six batches in flight, to be faster. But each poll
+became a small batch, and with repeated events nearly each had to follow the last. So an event waited for six slow round trips, where it had waited for two.
+
+### The second: 261cabf, seed 41
+
+Connectors now let small batches pass each other (965d3b7). Again 59 runs had ended: **54 passed, and 5 failed.** `search-flood` passed, at 4.1 s.
+
+| Failed | Why |
+|---|---|
+| `kill-connector`, `freeze-connector`, `kill-assembler`, `freeze-assembler` | A change in PostgreSQL took 6.5, 5.4, 5.3 and 5.1 s from its commit, in the first seconds of load |
+| `mute-in-move` | The test drained one node twice in a row, so nothing moved, and it said that the fault did not happen. It now drains another node each time (b8785c9) |
+
+
 ## What it does not show
 
 - The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
@@ -240,4 +323,4 @@ just after its restart; that was not traced.
 - Runs on several machines have no connectors, since the test servers listen only on loopback.
 - A stage of a split may be over before the blow that was aimed at it lands.
 - With separate roles, the assembler or search node that is struck is drawn at random.
-- `docs/guarantees.md` lists the features that this check leaves out.
+- `docs/fault-tests.md` lists the features that this check leaves out.
