@@ -69,7 +69,7 @@ class MonitoringTest {
     String token =
         node.write(
                 put(MARKUP, "catalog", Long.MAX_VALUE, "{'title':'bagel " + MARKUP + "'}"),
-                "{'id':'" + MARKUP + "','group':'quality','announce':5}")
+                "{'id':'" + MARKUP + "','group':'moderation','announce':5}")
             .token();
     node.get("/v1/cut?timeout_ms=60000&wait_for=" + token);
     open("search");
@@ -78,7 +78,7 @@ class MonitoringTest {
     browser.click("main h2 a");
     browser.await("Announced");
     assertThat(browser.texts("main td"))
-        .containsSubsequence("catalog", "9223372036854775807", "quality", "5", "source");
+        .containsSubsequence("catalog", "9223372036854775807", "moderation", "5", "source");
     assertThat(browser.texts("main img")).isEmpty();
   }
 
