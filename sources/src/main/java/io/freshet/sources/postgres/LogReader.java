@@ -10,29 +10,41 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 
 /**
- * Takes a slot's changes to staging, in commit order and in bounded batches.
+ * Takes a slot's changes to staging, in bounded batches, and each item's in commit order.
  *
  * <p>A change that does not carry its whole row may leave the group owed. Its version then has the
  * transaction's id as a fourth part, so that {@link RowFetcher} can wait until the row shows it.
  */
 final class LogReader implements AutoCloseable {
-  private static final long SHORTEST_BATCH_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long LONGEST_BATCH_NANOS = Duration.ofMillis(50).toNanos();
+  private static final Duration BATCH = Duration.ofMillis(20);
+  private static final Duration LOOK_PERIOD = Duration.ofMillis(3);
 
+  /**
+   * What was read up to a commit's end.
+   *
+   * @param proven whether the log was known to be the true one by then
+   */
+  private record Sent(Future<?> staged, long through, boolean proven) {}
+
+  private final Deque<Sent> sent = new ArrayDeque<>();
   private final Session session;
   private final Epoch epoch;
   private final Continuity continuity;
@@ -53,28 +65,38 @@ final class LogReader implements AutoCloseable {
     deletes = new HeldDeletes(session);
   }
 
-  /** Reads until something fails. */
+  /** Reads until something fails. It reads on while earlier changes are being staged. */
   void run(PGReplicationStream stream) throws SQLException, IOException, InterruptedException {
-    long batchNanos = SHORTEST_BATCH_NANOS;
     while (true) {
-      ByteBuffer message = stream.read();
-      if (message == null) {
+      ByteBuffer message = sent.isEmpty() ? stream.read() : stream.readPending();
+      if (message == null && sent.isEmpty()) {
         throw new SQLException("the server ended the stream");
       }
+      boolean idle = message == null;
       long began = System.nanoTime();
       while (message != null) {
         apply(PgOutput.read(message));
-        message = System.nanoTime() - began < batchNanos ? stream.readPending() : null;
+        message = System.nanoTime() - began < BATCH.toNanos() ? stream.readPending() : null;
       }
-      long read = System.nanoTime();
-      sink.flush();
+      Future<?> staged = sink.send();
+      if (!idle) {
+        sent.add(new Sent(staged, committed, continuity.isProven()));
+      } else if (!sent.element().staged().isDone()) {
+        Thread.sleep(LOOK_PERIOD);
+      }
+      acknowledge(stream);
+    }
+  }
+
+  private void acknowledge(PGReplicationStream stream) throws InterruptedException {
+    while (!sent.isEmpty() && sent.element().staged().isDone()) {
+      Sent oldest = sent.remove();
+      Task.await(oldest.staged());
       session.outbid(sink);
-      // With a backlog, reading for as long as a flush takes keeps a slow staging from halving us.
-      batchNanos = Math.clamp(System.nanoTime() - read, SHORTEST_BATCH_NANOS, LONGEST_BATCH_NANOS);
-      if (continuity.isProven()) {
-        session.advance(committed);
-        stream.setFlushedLSN(LogSequenceNumber.valueOf(committed));
-        stream.setAppliedLSN(LogSequenceNumber.valueOf(committed));
+      if (oldest.proven()) {
+        session.advance(oldest.through());
+        stream.setFlushedLSN(LogSequenceNumber.valueOf(oldest.through()));
+        stream.setAppliedLSN(LogSequenceNumber.valueOf(oldest.through()));
       }
     }
   }

@@ -5,12 +5,14 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
  * place among all the changes of its id. An amendment, and an event that names no version, keep
  * theirs among those of their group. Two that differ at one version keep theirs too, since it is
- * the later that must become the dead letter.
+ * the later that must become the dead letter. Amendments that leave the same fields unchanged take
+ * nothing from each other, so their batches need no order.
  */
 final class Batch {
   private static final int MAX_EVENTS = 4000;
@@ -46,6 +49,22 @@ final class Batch {
     }
   }
 
+  /** The fields of a group that an amendment leaves unchanged. */
+  private record Unchanged(int group, BitSet fields) {
+    /** Null for any other change. */
+    static @Nullable Unchanged of(Change change, Event event) {
+      if (!(change instanceof Change.Amend amend) || event.doubtAboutVersion() != null) {
+        return null;
+      }
+      @Nullable Object[] values = amend.fields().toArray(0);
+      BitSet fields = new BitSet();
+      for (int field = 0; field < values.length; field++) {
+        fields.set(field, values[field] == Fields.Marker.KEEP);
+      }
+      return new Unchanged(amend.group(), fields);
+    }
+  }
+
   final List<Wave> waves = new ArrayList<>();
 
   private final Map<Target, Slot> newest = new HashMap<>();
@@ -53,6 +72,11 @@ final class Batch {
   private final Map<ItemId, Integer> lastDeleteOrCreation = new HashMap<>();
   private final Set<ItemId> ordered = new HashSet<>();
   private final Map<Statement, Change> statements = new HashMap<>();
+  private final Map<ItemId, Integer> firstGroup = new HashMap<>();
+
+  /** The ids whose events here are all amendments that leave the same fields unchanged. */
+  private final Map<ItemId, Unchanged> onlyAmended = new HashMap<>();
+
   private int events;
   private long bytes;
 
@@ -65,6 +89,12 @@ final class Batch {
         ordered.add(change.id());
       }
     }
+    Unchanged unchanged = Unchanged.of(change, event);
+    if (unchanged != null && !names(change.id())) {
+      onlyAmended.put(change.id(), unchanged);
+    } else if (!onlyAmends(change.id(), unchanged)) {
+      onlyAmended.remove(change.id());
+    }
     if (!foldIntoNewest(change, event)) {
       append(change, event);
     }
@@ -73,6 +103,7 @@ final class Batch {
   void reject(Event event, Rejection rejection) {
     events++;
     ItemId id = rejection.id();
+    onlyAmended.remove(id);
     int wave = 0;
     if (id != null && rejection.version() != null) {
       // The value before it is staged too, and not folded away: later events are judged by it.
@@ -92,15 +123,22 @@ final class Batch {
   }
 
   boolean mustFollow(Batch earlier) {
-    return ordered.stream().anyMatch(earlier.lastWave::containsKey)
-        || earlier.ordered.stream().anyMatch(lastWave::containsKey)
-        || statements.values().stream().anyMatch(earlier::contradicts);
+    return Stream.concat(ordered.stream(), earlier.ordered.stream())
+            .anyMatch(id ->
+                names(id) && earlier.names(id) && !earlier.onlyAmends(id, onlyAmended.get(id)))
+        || statements.values().stream().anyMatch(earlier::contradicts)
+        || newest.keySet().stream().anyMatch(earlier::hasOtherGroupOf);
   }
 
   /** Whether a batch that held only this change would have to follow this one. */
   boolean holdsUp(Change change, Event event) {
     ItemId id = change.id();
-    return names(id) && (!commutes(change, event) || ordered.contains(id) || contradicts(change));
+    if (!names(id)) {
+      return false;
+    }
+    boolean needsOrder =
+        !commutes(change, event) || ordered.contains(id) || hasOtherGroupOf(Target.of(change));
+    return contradicts(change) || (needsOrder && !onlyAmends(id, Unchanged.of(change, event)));
   }
 
   boolean names(ItemId id) {
@@ -110,6 +148,17 @@ final class Batch {
   /** How full it is, from 0 to 1. */
   double fullness() {
     return Math.min(1, Math.max((double) events / MAX_EVENTS, (double) bytes / MAX_BYTES));
+  }
+
+  /**
+   * Across batches an id's groups keep their order, so that a mended title precedes its release.
+   */
+  private boolean hasOtherGroupOf(Target target) {
+    return firstGroup.getOrDefault(target.id(), target.group()) != target.group();
+  }
+
+  private boolean onlyAmends(ItemId id, @Nullable Unchanged unchanged) {
+    return unchanged != null && unchanged.equals(onlyAmended.get(id));
   }
 
   private boolean contradicts(Change change) {
@@ -169,7 +218,8 @@ final class Batch {
   private void note(Target target, Slot slot) {
     newest.put(target, slot);
     lastWave.merge(target.id(), slot.wave(), Math::max);
-    if (slot.ordered()) {
+    firstGroup.putIfAbsent(target.id(), target.group());
+    if (slot.ordered() || hasOtherGroupOf(target)) {
       ordered.add(target.id());
     }
   }

@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 class BatchTest {
   private static final ItemId A = ItemId.of("a");
   private static final ItemId B = ItemId.of("b");
+  private static final Event EVENT = new AnyEvent("", Json.MAPPER.nullNode(), false);
 
   private record AnyEvent(String position, JsonNode content, boolean canBeReadAgain)
       implements Event {}
@@ -45,6 +46,7 @@ class BatchTest {
     assertThat(of(put(A, 0, 2)).mustFollow(of(put(A, 0, 1)))).isFalse();
     assertThat(of(put(B, 0, 2)).mustFollow(of(create(1)))).isFalse();
     assertThat(of(put(A, 1, 2)).mustFollow(of(create(1)))).isTrue();
+    assertThat(of(put(A, 1, 2)).mustFollow(of(put(A, 0, 1)))).isTrue();
     assertThat(of(create(2)).mustFollow(of(put(A, 1, 1)))).isTrue();
   }
 
@@ -54,14 +56,40 @@ class BatchTest {
     assertThat(of(other).mustFollow(of(put(A, 1, 4), put(A, 1, 5)))).isTrue();
     assertThat(of(put(A, 1, 5), other).mustFollow(of(put(A, 1, 5)))).isTrue();
     assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 5), other))).isTrue();
-    assertThat(of(other).mustFollow(of(put(A, 0, 5), put(B, 1, 5)))).isFalse();
+    assertThat(of(other).mustFollow(of(put(A, 1, 4), put(B, 1, 5)))).isFalse();
     assertThat(of(put(A, 1, 5)).mustFollow(of(put(A, 1, 5)))).isFalse();
+  }
+
+  @Test
+  void amendmentsNeedNoOrderOnlyIfTheyLeaveTheSameFieldsUnchanged() {
+    Change first = amend(1, 1, Fields.of("x", Fields.Marker.KEEP));
+    Change alike = amend(1, 3, Fields.of("y", Fields.Marker.KEEP));
+    Change unlike = amend(1, 2, Fields.of(Fields.Marker.KEEP, "z"));
+
+    assertThat(of(alike).mustFollow(of(first))).isFalse();
+    assertThat(of(first).holdsUp(alike, EVENT)).isFalse();
+    assertThat(of(first).holdsUp(unlike, EVENT)).isTrue();
+    assertThat(of(unlike).mustFollow(of(first))).isTrue();
+    assertThat(of(alike).mustFollow(of(first, unlike))).isTrue();
+    assertThat(of(unlike, alike).mustFollow(of(first))).isTrue();
+    assertThat(of(alike).mustFollow(of(put(A, 1, 0), first))).isTrue();
+    assertThat(of(alike).mustFollow(of(first, put(A, 1, 2)))).isTrue();
+    assertThat(of(amend(0, 3, Fields.of("y", Fields.Marker.KEEP))).mustFollow(of(first))).isTrue();
+    assertThat(of(amend(1, 1, Fields.of("y", Fields.Marker.KEEP))).mustFollow(of(first))).isTrue();
+
+    Batch withLetter = of(first);
+    withLetter.reject(EVENT, new Rejection(A, 1, Version.of(2), "unusable"));
+    assertThat(of(alike).mustFollow(withLetter)).isTrue();
+  }
+
+  private static Change amend(int group, long version, Fields fields) {
+    return new Change.Amend(A, group, Version.of(version), fields);
   }
 
   private static Batch of(Change... changes) {
     Batch batch = new Batch();
     for (Change change : changes) {
-      batch.add(change, new AnyEvent("", Json.MAPPER.nullNode(), false));
+      batch.add(change, EVENT);
     }
     return batch;
   }
