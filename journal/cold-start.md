@@ -92,7 +92,32 @@ batches stand in line, or a hot row would queue 72 calls deep. The worst times o
 | PostgreSQL, s | 2.1, 1.7, 1.9 | 2.1, 2.3, 2.1 |
 
 In the runs after, PostgreSQL's reader also read on while a flush was under way. That gained nothing, and it needs a rule to keep the order of an item's groups
-across batches, so it was taken back. It is commit `ab1717e`, and is worth a try on slower machines: this one passed the test before the change too.
+across batches, so it was taken back. It is commit `ab1717e`. This machine passed the test before the change too, and the next section brings it back.
+
+## PostgreSQL on slower machines
+
+On slow machines of 8 cores, four runs of 59 found a commit taking 5.1 to 6.5 s in the first seconds of load, where Kafka's events took 3.0 to 4.3 s.
+I suspected row reads, fences, checkpoints and dead letters. None is on this traffic's path. A trace of each batch (the age of its first commit, its time in line, its write) showed three waits:
+
+1. **The flush under way.** A commit's age when it was read equalled the write before it, such as 1,530 ms after a write of 1,524 ms.
+2. **Further flushes.** The reader read for at most 50 ms between two flushes. On a starved node that was 24 to 62 changes, about as many as arrived during the next flush, so a backlog stood for eight rounds.
+3. **Its own write,** the only one needed.
+
+A longer time to read would end only the second, and two rounds and the index's delay already make 5 s. So the reader reads on, as in `ab1717e`. That commit alone
+puts a hot row with a large value in line, since the log leaves the value out and each update is an amendment: by the sink's rules it can wait three rounds, where it used to wait two.
+Amendments that leave the same fields unchanged give the same row in either order, so their batches now go side by side. In the one trace that I counted, none of 606 batches stood in line.
+
+The worst times of `faults --fault none --seed 41`, with each pair run at once on 8 cores each, the cores swapped between pairs, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| PostgreSQL, s | 15.8, 3.3, 3.2, 2.2 | 11.3, 2.2, 1.9, 1.6 |
+| Kafka, which did not change, s | 10.4, 2.6, 2.6, 1.9 | 10.6, 2.5, 1.9, 1.6 |
+| PostgreSQL less Kafka, s | 5.4, 0.7, 0.7, 0.3 | 0.7, -0.2, 0.0, 0.0 |
+
+Both runs of the first pair failed the test. The machine's load was about 65 on 32 cores, and single writes took 13 to 15 s in both clusters at the same moment. I did not find the cause of that stall.
+A pair on 4 cores did not finish in 150 s, and gave only the traces. The slow machines were not tried again, and neither was the rate of a large backlog.
+A change that must follow another of its id, such as an update just after the insert that creates the item, can still take two or three rounds.
 
 ## Three wrong values in sources
 
