@@ -97,7 +97,7 @@ public final class RecordStore implements Closeable {
     this.space = space;
     vacancies = new Vacancies(space.columns());
     hashes = space.columns().column("id hash");
-    packed = log("records", new Policy(0.8, 0.4, 4 << 20, this::repack));
+    packed = log("records", new Policy(0.8, 0.4, 1 << 20, this::repack));
     // Amendments are small and every change writes one, so they get more room and less copying.
     amendments = log("amendments", new Policy(0.5, 0.2, 256 << 10, LogCleaner.AS_THEY_ARE));
     values = log("values", new Policy(0.7, 0.33, 1 << 20, LogCleaner.AS_THEY_ARE));
