@@ -40,10 +40,12 @@ class MonitoringTest {
     String source =
         "sources:\n  scores: {type: postgres, url: \"%s\", tables: [{table: scores, group: quality}]}\n"
             .formatted(postgres.url(PostgresServer.DATABASE));
+    // No connector feeds this group, so what is announced for it stays owed.
+    String pushedGroup = "  rating:\n    fields: {stars: long}\n";
     cluster =
         LocalCluster.builder(dir)
             .nodes(1)
-            .yaml(Caller.YAML + source)
+            .yaml(Caller.YAML + pushedGroup + source)
             .jvmOptions("-Xmx256m")
             .start();
     node = new Caller(cluster.url(0));
@@ -69,7 +71,7 @@ class MonitoringTest {
     String token =
         node.write(
                 put(MARKUP, "catalog", Long.MAX_VALUE, "{'title':'bagel " + MARKUP + "'}"),
-                "{'id':'" + MARKUP + "','group':'moderation','announce':5}")
+                "{'id':'" + MARKUP + "','group':'rating','announce':5}")
             .token();
     node.get("/v1/cut?timeout_ms=60000&wait_for=" + token);
     open("search");
@@ -78,7 +80,7 @@ class MonitoringTest {
     browser.click("main h2 a");
     browser.await("Announced");
     assertThat(browser.texts("main td"))
-        .containsSubsequence("catalog", "9223372036854775807", "moderation", "5", "source");
+        .containsSubsequence("catalog", "9223372036854775807", "rating", "5", "source");
     assertThat(browser.texts("main img")).isEmpty();
   }
 
