@@ -274,6 +274,7 @@ run together. And it accepts that a cursor which is ordered by score is refused 
 | The growth of real processes to five nodes asks for its split | The policy changed | **Looser:** only the simulator still sees a cluster split by itself |
 | A staging test waits until its replica has applied the seal of a split | Yes: it could look too early | As strict |
 | A test of short-lived text has 2.5 MiB of heap, not 3 | Not traced | Its assertions are the same, and less heap makes it harder to write nothing |
+| The console's test owes a group that no connector fills | Yes: PostgreSQL now pays that debt | As strict |
 | Dead-letter, analyzer and rehearsal tests moved; a Debezium tombstone has its delete's key; ports to new index classes | No | As strict |
 
 ### Runs on a shared machine
@@ -286,8 +287,10 @@ Seed 51, on 8 cores that others used too, with a load average of 17 to 65 for 32
 | 11800e2 | `failing-store`, `reboot-all`, both `old-unseen`, `partition-in-election`, and `partition-`, `mute-` and `crash-in-move` | `search-flood`: 10.0 s (load 39). `upgrade`: two cursors were refused, as above |
 | 1621c3a | `crash-in-transfer`, `kill-postgres`, `kill-kafka`, `crash-in-rebuild` | |
 | 13c7044 | `crash-in-rebuild` | `upgrade` was still throttling after 120 s (load 61). `large-replies --tls` answered no query for 23 s as the load began (load 61) |
+| b8785c9 | `upgrade`, and `random --items 150000 --seconds 20` | |
+| ed102a0, seed 41 | `upgrade`; `damaged-index --items 150000 --seconds 40`, which killed a node in its rehearsal; `freeze-control-leader`, whose broker had not started below | |
 
-That last run also reported 98 s for one delete. The item was deleted before any query had shown it, so its absence proved nothing
+The run with TLS also reported 98 s for one delete. The item was deleted before any query had shown it, so its absence proved nothing
 until the delete was sent again. That can fail a run wrongly, but never pass one.
 
 ### The first full pass: f44808d, seed 41
@@ -314,6 +317,21 @@ Connectors now let small batches pass each other (965d3b7). Again 59 runs had en
 | `kill-connector`, `freeze-connector`, `kill-assembler`, `freeze-assembler` | A change in PostgreSQL took 6.5, 5.4, 5.3 and 5.1 s from its commit, in the first seconds of load |
 | `mute-in-move` | The test drained one node twice in a row, so nothing moved, and it said that the fault did not happen. It now drains another node each time (b8785c9) |
 
+
+### The third: ed102a0, seed 41
+
+PostgreSQL's reader now reads on during a flush (674cb4c). All 63 runs ended: **57 passed, and 6 failed.** They held 13.3 million applied changes,
+725,000 answered reads, 15,600 steps of reused ids and 6,700 compared rankings. None had a wrong answer or a lost write.
+
+| Failed | Worst time |
+|---|---|
+| `kill-assembler`; `freeze-control-leader --separate-roles` | PostgreSQL, from its commit: 5.9 s; 7.1 s |
+| `kill-control-leader --separate-roles` | Kafka, from its commit: 7.0 s |
+| `kill-search --separate-roles` | A linked group, **from its acknowledgement:** 5.03 s |
+| `search-flood` | An edit, **from its acknowledgement:** 7.2 s. That includes up to 4.4 s in which a node answered none of the watchers' queries |
+| `freeze-control-leader` | The test's broker did not start, as in the first pass. That was not traced |
+
+Of the five runs that 0.2.0 failed, `kill-control-leader`, `freeze-search` and `freeze-connector` passed, and the other two failed again.
 
 ## What it does not show
 
