@@ -10,51 +10,74 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
 | [The baseline](baseline.md) | How fast was the first working version? Right, and too slow for the 5 s. |
+| [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | **Writes** | |
 | [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
+| [Withdrawals and corrections](write-rules.md) | How does an item come back without a delete being undone? What is inferred only withdraws, and a served version sits beside the source's. |
+| [The commit tick](commit-tick.md) | How does a busy shard stop paying for each small write? One commit every 40 ms, which urgent writes skip. |
+| [Reading ahead](reading-ahead.md) | How do disk reads stay off the loop? Workers read rows first, and such a row cannot be stale. |
 | [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Each row lives once in pages of bytes, beside a log of notices. |
 | [Staging's packages](staging-packages.md) | Where can fifty files be cut apart? Around the state machine, so that what changes rows stays private. |
 | [Bulk pacing](bulk-pacing.md) | How many bulk rows may enter beside live edits? A window that adapts to their delay. |
 | [Linked groups](linked-groups.md) | How does one ban reach 150,000 items? One home row, and paced rounds. |
 | [The gateway](the-gateway.md) | How is JSON read strictly and cheaply, within a bounded heap? Streamed, with no tree. |
+| [Memory for clients](memory-for-clients.md) | What stops requests within the limits from filling the heap? One budget for all that clients make a node hold. |
 | **Replication and the cluster** | |
 | [The Raft library](raft-library.md) | Ratis, SOFAJRaft or MicroRaft? MicroRaft, which a simulator can drive. |
+| [A true majority](true-majority.md) | How did an ordinary move make two leaders, and why did no seed show it? Half of four could commit, and faults never hit the millisecond. |
+| [The log's hash](log-hash.md) | How is a fork noticed at any sequence? A running hash, remembered wherever the leader changes. |
 | [The shared log](shared-log.md) | One log for each group, or for the node? One for the node, with numbered frames. |
 | [Empty and old disks](disk-check.md) | How is a restored disk kept from voting? Peers witness a rising count. |
+| [Bad stores](bad-stores.md) | How is a damaged or failing store found? And why does its replica keep its log while it heals? |
 | [Placement and healing](placement-and-healing.md) | Who decides where replicas run? One planner, run again and again. |
 | [Splitting shards](splitting-shards.md) | How do three shards become a hundred while serving? A new shard imports its half as a bulk job, and one delta switches the map with the cut. |
 | [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. And what broke on 96 machines? |
+| [Laying a fleet out](fleet-layout.md) | How many shards, on which machines, and when do further copies pay? One copy a machine, and two wrong guesses about speed. |
+| [Messages](messages.md) | What does a round cost between nodes? Four messages a commit, native TLS, and shared reads of the cut. |
 | **Reads** | |
 | [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |
 | [The cut](the-cut.md) | In the control log, or in leaderless registers? Both were built, and the registers won. |
 | [Replicas and hedging](choosing-replicas-and-hedging.md) | Is a silent node frozen or busy? A probe tells them apart. |
-| [An overload that fed itself](query-overload.md) | Why did searches fail after a load? Slow ones started over for ever. That is fixed; the cold half minute is not. |
+| [An overload that fed itself](query-overload.md) | Why did searches fail after a load? Slow ones started over for ever. |
+| [Search admission](search-admission.md) | Who refuses a search that cannot be answered in time? The gateway, by the wait that the nodes report. |
+| [Hubs](hubs.md) | Why did a search cost 44 ms on a fleet? Packets. Six gateways now batch through one. |
+| [A search's budget](search-budget.md) | Where do the microseconds go outside ranking? And how is Solr compared? |
+| [The same scores through every node](scores-at-the-cut.md) | Where do rarities come from? From a stored table, which the sum of the cut picks. |
 | [Matching and pruning](matching-and-boost-pruning.md) | How is a boosted query ranked without scoring every match, and alike on every replica? |
 | **The index** | |
 | [Its layout](index-layout.md) | One Lucene document an item, or columns and a log? Both were built, and the columns won. |
 | [Fresh text](fresh-text.md) | A refresh for each generation, or an overlay in memory? The overlay, at a tenth of the CPU. |
 | [Text by term ids](text-by-term-ids.md) | How does a change of text cost half? One lookup a word, and no rewriting of what is about to be replaced. |
 | [The record log](record-log.md) | What must a change read, and how tight are the files kept? Nothing for a number; tighter the quieter it is. |
+| [Packed records](packed-records.md) | How do more items fit in a GiB? One compressed entry a record, at a price in CPU. |
+| [Memory follows values](memory-follows-values.md) | What does a sparse field cost? What it holds, and heap is reserved before a write. |
+| [Postings of our own](postings-of-our-own.md) | Lucene's postings, or bits and bytes? Our own: a third of the CPU, in nearly three times the disk. |
+| [Words as people write them](words-as-written.md) | How does `wifi` find `Wi-Fi`? Other forms at the same position, found once for each distinct run. |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
 | [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |
+| [The vector funnel](vector-funnel.md) | How does a vector search read less? A sorted log, and the best clusters first. |
 | [Facets and slow requests](facets-and-slow-requests.md) | Who pays for a doc's list of keywords? The first query that needs it. And what does an idle node spend? |
 | [A second index](second-index.md) | How does a field change its type while serving? A second replica of each shard, under the same cut. |
 | **Sources** | |
 | [PostgreSQL](postgres-snapshot-and-stream.md) | How does a snapshot run beside the change log? With versions from commit positions. |
+| [PostgreSQL's continuity](postgres-continuity.md) | How is it known that the log told the whole story? Epochs, which start when it may not have. |
 | [Kafka and dead letters](kafka-and-dead-letters.md) | What happens to an unreadable event? It is kept, and the value that it replaces is withheld. |
+| [Kafka's deletes and order](kafka-deletes-and-order.md) | What of deletes with no version, reused ids and expired tombstones? And how many batches may be in flight? |
 | [What the connectors assume](connector-assumptions.md) | Do PostgreSQL, Kafka and the Parquet reader behave as the code expects? Seven mismatches, and what was sound. |
 | [Lookups](fenced-lookups.md) | How is a lagging replica survived? By the version in its reply, and a budget for the primary. |
 | [Importing files](importing-files.md) | Where is a file read, and what of ambiguous values? By the command, which never guesses. |
 | **Running and testing** | |
 | [The runtime](runtime.md) | How many threads does a message cross? Logic and sockets share one. |
 | [The JVM on two cores](jvm-on-two-cores.md) | Which compiler and collector flags pay? Less inlining, G1, and huge pages. |
+| [A cold start](cold-start.md) | How is a node fast from its first request? It rehearses on a throwaway cluster. |
 | [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
 | [Analyzers](analyzers.md) | How do fields of different languages share one query? The same words everywhere, and a marked stem beside each. |
 | [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |
 | [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load into any number of shards, from one snapshot a shard. |
+| [Restores and rollbacks](restores-and-rollbacks.md) | How does going back lose nothing? Epochs of fences, dated points, and values that outlast their group. |
 | [Running short](running-short.md) | Who refuses new items when heap or disk runs out? The shard's leader, before the log, and imports first. |
 | [Trying the package](trying-the-package.md) | Do the unit, the alerts, the tutorial and an upgrade work when they are run? What was run, and what was not. |
 | [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Ten times they did not. |

@@ -59,4 +59,8 @@ million rows in two minutes on 16 shards are only 104 rows a shard in each [tick
 On three nodes with no core to spare, the present rule loaded 37,000 to 46,000 rows a second where the old loaded 25,000 to 41,000, and freshness p99 was 350 to 540 ms
 against 278 to 429 ([the runs](commit-tick.md#measured)). It was not measured on warm nodes.
 
+Warm, on three nodes, the rule is timid: 82,000 to 90,000 rows a second at a freshness p99 of 119 to 155 ms, where 0.2.0 loaded 170,000 to 262,000 at 157 to 176 ms on the same
+four machines. Allowing 55 ms in place of 30 (`369006b`, with [lazier packing](packed-records.md), which by itself went from 76,000 to 105,000 on one machine and from 99,000 to 86,000 on another) loaded 138,000, 143,000, 186,000 and 53,000 rows a second, at a p99 of
+238, 226, 217 and 292 ms. Freshness is the main job, so that was taken back. It also shows that the delay is not all that was lost: at 0.2.0's freshness the rate is still far below 0.2.0's.
+
 The shortest delay is never forgotten while a leader lasts. If the network becomes slower for good, its job stays at the least windows.

@@ -89,3 +89,12 @@ seven minutes. It now waits five minutes and takes a tenth. Until it has passed,
 
 A heap of 3.2 GB with 1.1 GB live keeps all of it from the page cache. `GCTimeRatio=4` with free ratios of 15 and 40 took a node from 3.74 to 2.78 GB in one pair,
 and from 3.59 to 3.55 in another, at the same CPU. The collector shrinks the heap only after marking, so the gain is luck. It was not kept.
+
+## Packing again was paid for too generously
+
+On three nodes flat out, the whole product took 80,000 to 102,000 changes a second at `ec44c69`, where 0.2.0 took 121,000 to 174,000 on the same eight machines.
+The index's own benchmark had shown only a third more for each change. A profile put two fifths of the index's thread in packing amended records again. "Only time pays" was
+true, but the pace of 4 MiB a second dated from when cleaning was a plain copy. Flat out nearly every record is amended, so all of that was decompressed and compressed.
+
+At 1 MiB a second (`c30b774`), by itself, alternated on four machines: 77,600 to 102,200; 98,700 to 123,600; 106,300 to 165,800; 90,900 to 101,600 changes a second.
+The disk's level over a long run was not measured again.
