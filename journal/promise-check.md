@@ -333,6 +333,25 @@ PostgreSQL's reader now reads on during a flush (674cb4c). All 63 runs ended: **
 
 Of the five runs that 0.2.0 failed, `kill-control-leader`, `freeze-search` and `freeze-connector` passed, and the other two failed again.
 
+### The last: d1a6afe, seed 41
+
+This is the final code. It differs from ed102a0 by one constant of the pacer. **58 of 63 runs passed, and 5 failed.** They held 12.9 million applied changes
+and 721,000 answered reads. None had a wrong answer or a lost write.
+
+| Failed | Worst from the acknowledgement | Worst from a connector's commit |
+|---|---|---|
+| `freeze-control-leader --separate-roles` | **9.1 s** for an edit | **12.7 s**, Kafka |
+| `cut-one-link` | **5.9 s** for a linked group | 3.6 s |
+| `kill-control-leader` | **5.8 s** for a linked group | **5.01 s**, PostgreSQL |
+| `freeze-search` | 3.4 s | **5.2 s**, PostgreSQL |
+| `old-unseen-rebooted` | The test's broker did not start, so nothing was tested. It passed on ed102a0 | |
+
+Of the five runs that 0.2.0 failed, `kill-assembler` and `freeze-connector` passed, and three failed. Only `freeze-control-leader --separate-roles` failed in both of the last two
+passes, each time on the same machine, so a pass by the others is no proof of a cure. Each worst miss was a change from the first seconds of load, on nodes too small to rehearse.
+Unlike in the check of 0.2.0, some missed from the acknowledgement, which **breaks promise 3 itself**. The new clients add about 50 small requests a second, and the machines differ in speed, so the two checks are not quite alike.
+
+With no fault the worst time was 2.1 s. `search-flood` passed at 4.4 s, and `large-replies` at 2.8 s. In that one a node answered no query for 1.5 s, where 1 s is the aim.
+
 ## What it does not show
 
 - The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
