@@ -54,6 +54,8 @@ A change costs 622 µs, of which 240 are outside the process. Compressing cold t
   same numbers to get past them, again found the flood's rows at just the version that was predicted.
 - Full traffic at the moment of ready broke the 5 s on 48 machines (12.4 s), where three nodes take 0.6 s. A rehearsal compiles the paths of a cluster of three. It opens no
   connection to a peer or client, and runs no hub. The load's own JVMs were cold as well. Which of these it was is not known.
+- Twice the machines and items do not keep what 48 do. A search there is 101 messages against 56, and 26 ms of CPU against 14, as expected. But at the same 55% of the cores, 2.3% of 2,000 searches
+  a second failed and freshness p99 was 1.1 s, and no more than 2,400 a second were answered. Three machines were marked slow, and a search waits for the slowest of 32.
 
 ## What to try next
 
