@@ -38,7 +38,7 @@ held other work on the tree, so a row says what was found, and not what one chan
 ## Where it stands
 
 At `261cabf` the changes alone keep 24.9 cores busy, and the searches add 27.4: **13.7 ms a search**, a third of 0.2.0's, and nearly three times the ranking alone.
-Query threads are 16.5 cores of that, and most of the rest is the loop threads and the kernel's packets: a search is still 45 messages.
+Query threads are 16.5 cores of that, and most of the rest is the loop threads and the kernel's packets: a search is still 45 messages of its own, and 56 with all others counted.
 
 A change costs 622 µs, of which 240 are outside the process. Compressing cold tables alone was taking 4.2 cores.
 
@@ -49,12 +49,12 @@ A change costs 622 µs, of which 240 are outside the process. Compressing cold t
 - The next run was started from the same change number, because the run that gave up printed none. Its final check found the first run's bulk rows, of version 3.6 million
   (45 s of warm-up at 80,000 a second), where it had written 2.4 million (30 s). The higher version had rightly won. That run's figures were thrown away.
 - At `ed102a0` the flood gave up again, on another shard, and **all ten load processes gave up on that one shard**. That is too regular for a lottery. Its leader was a weak machine
-  (a sixth of the usual writes in its rehearsal) that was not marked slow, had been given a further copy of another shard, and at times did not answer. Its thread that drains the
+  (its rehearsal made a sixth of the writes that it had made at its start before) that was not marked slow, had been given a further copy of another shard, and at times did not answer. Its thread that drains the
   overlay ran at nice 12. A guess, untested: on a machine with no idle time that thread starves, the copy falls behind, and the shard throttles. The run after it, which replayed the
   same numbers to get past them, again found the flood's rows at just the version that was predicted.
 - Full traffic at the moment of ready broke the 5 s on 48 machines (12.4 s), where three nodes take 0.6 s. A rehearsal compiles the paths of a cluster of three. It opens no
   connection to a peer or client, and runs no hub. The load's own JVMs were cold as well. Which of these it was is not known.
-- Twice the machines and items do not keep what 48 do. A search there is 101 messages against 56, and 26 ms of CPU against 14, as expected. But at the same 55% of the cores, 2.3% of 2,000 searches
+- Twice the machines and items do not keep what 48 do. A search there is 101 messages against 56, and 27 ms of CPU against 14, as expected. But at the same 55% of the cores, 2.3% of 2,000 searches
   a second failed and freshness p99 was 1.1 s, and no more than 2,400 a second were answered. Three machines were marked slow, and a search waits for the slowest of 32.
 
 ## What to try next
