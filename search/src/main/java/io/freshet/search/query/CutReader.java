@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class CutReader {
   private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
-  /** Wide searches that start together share their packets, which are most of their cost. */
-  private static final Duration BATCH_PERIOD = Duration.ofMillis(10);
+  /**
+   * A batch costs its hub two round trips for each node that it asks, or about 0.27 ms. With so
+   * long between batches, packets take under half a core of it at any load.
+   */
+  private static final double PERIOD_NANOS_A_NODE = 600_000;
+
+  private static final long LONGEST_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
 
   private final Loop loop;
   private final Cuts cuts;
@@ -24,17 +29,23 @@ final class CutReader {
   CutReader(Loop loop, Cuts cuts) {
     this.loop = loop;
     this.cuts = cuts;
-    this.batchNanos = loop.nanoTime() - BATCH_PERIOD.toNanos();
+    this.batchNanos = loop.nanoTime() - LONGEST_PERIOD_NANOS;
   }
 
   CompletableFuture<Fence> now() {
     return cuts.read();
   }
 
-  /** A read that begins at once, unless the last of its kind began only just now. */
-  CompletableFuture<Fence> inBatch() {
+  /**
+   * A read that begins at once, unless the last of its kind began only just now. Wide searches that
+   * start together share their packets, which are most of their cost.
+   *
+   * @param nodes about how many a search asks
+   */
+  CompletableFuture<Fence> inBatch(double nodes) {
     if (nextBatch == null) {
-      long left = Math.max(0, batchNanos + BATCH_PERIOD.toNanos() - loop.nanoTime());
+      long period = Math.min(LONGEST_PERIOD_NANOS, (long) (nodes * PERIOD_NANOS_A_NODE));
+      long left = Math.max(0, batchNanos + period - loop.nanoTime());
       nextBatch =
           Futures.delay(loop, Duration.ofNanos(left))
               .thenCompose(_ -> {

@@ -2,7 +2,6 @@ package io.freshet.search.query;
 
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
@@ -25,8 +24,15 @@ final class HandedSearches {
         && request.waitFor().sequences().isEmpty();
   }
 
-  static boolean fits(Page page) {
-    return page.getSerializedSize() <= MOST_PAGE_BYTES;
+  /** What a hub replies with. */
+  static Page reply(@Nullable Page found) {
+    return found != null && found.getSerializedSize() <= MOST_PAGE_BYTES
+        ? found
+        : declined(Page.Declined.UNSUITED);
+  }
+
+  static Page declined(Page.Declined why) {
+    return Page.newBuilder().setDeclined(why).build();
   }
 
   static HandedSearch write(SearchRequest request, Duration remaining) {
@@ -40,10 +46,13 @@ final class HandedSearches {
     return (request.fetch() == null ? search : search.setFetch(request.fetch())).build();
   }
 
-  /** It has no facet requests, since the gateway makes the buckets from the page's counts. */
-  static SearchRequest read(HandedSearch search, @Nullable Configuration known) {
-    if (known == null || known.version() != search.getConfiguration()) {
-      throw new UnavailableException("the hub has another configuration");
+  /**
+   * It has no facet requests, since the gateway makes the buckets from the page's counts. Null for
+   * a probe, and if the hub has another configuration.
+   */
+  static @Nullable SearchRequest read(HandedSearch search, @Nullable Configuration known) {
+    if (!search.hasSearch() || known == null || known.version() != search.getConfiguration()) {
+      return null;
     }
     return new SearchRequest(
         known,

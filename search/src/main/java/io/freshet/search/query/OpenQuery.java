@@ -40,7 +40,7 @@ final class OpenQuery<T> {
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
   private boolean isRanking;
-  private boolean batched;
+  private Supplier<CompletableFuture<Fence>> read;
 
   /** What to report if the deadline comes now. */
   private Supplier<UnavailableException> obstacle =
@@ -55,7 +55,7 @@ final class OpenQuery<T> {
     this.loop = loop;
     this.cluster = cluster;
     this.cuts = cuts;
-
+    this.read = cuts::now;
     this.timeout = timeout;
     this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
     this.work = work;
@@ -65,9 +65,20 @@ final class OpenQuery<T> {
     return result;
   }
 
-  /** Makes it set off together with other wide searches. */
-  void batch() {
-    batched = true;
+  /** Makes it set off together with other searches that ask so many nodes. */
+  void batch(double nodes) {
+    read = () -> cuts.inBatch(nodes);
+  }
+
+  /** Notes that a hub is working on it. */
+  void handOver() {
+    isRanking = true;
+    obstacle = () -> late("the search replicas were too slow");
+  }
+
+  /** Whether it has had no cut so far, or has had to start over. */
+  boolean isStuck() {
+    return !isRanking || failedAttempts > 0;
   }
 
   /** Whether it ended at its deadline although every node was working on it. */
@@ -115,11 +126,12 @@ final class OpenQuery<T> {
   private void awaitCut(Fence fence) {
     waitFor = fence;
     obstacle = () -> late("the cut could not be read");
-    useCut(batched ? cuts.inBatch() : cuts.now());
+    isRanking = false;
+    useCut(read.get());
   }
 
-  private void useCut(CompletableFuture<Fence> read) {
-    read.thenAccept(this::atCut)
+  private void useCut(CompletableFuture<Fence> cut) {
+    cut.thenAccept(this::atCut)
         .exceptionally(failure -> {
           if (cause(failure) instanceof UnavailableException unread) {
             startOver("the cut could not be read: " + unread.getMessage());
@@ -175,7 +187,7 @@ final class OpenQuery<T> {
         pause,
         () -> {
           if (!result.isDone()) {
-            useCut(cuts.now());
+            useCut(read.get());
           }
         });
   }

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class PageFetch {
   private static final int HOLD_MILLIS = 1000;
 
   private final ReplicaChooser replicas;
+  private final @Nullable SearchBatches batches;
   private final Attempt attempt;
   private final Reservation memory;
   private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
@@ -44,7 +46,15 @@ final class PageFetch {
   /** The size of the next round's replies; 0 if no replica has left anything out. */
   private long messageBytes;
 
-  PageFetch(ReplicaChooser replicas, Attempt attempt, Reservation memory) {
+  /**
+   * @param batches null if it fetches alone
+   */
+  PageFetch(
+      ReplicaChooser replicas,
+      @Nullable SearchBatches batches,
+      Attempt attempt,
+      Reservation memory) {
+    this.batches = batches;
     this.replicas = replicas;
     this.attempt = attempt;
     this.memory = memory;
@@ -97,15 +107,19 @@ final class PageFetch {
             .setFetch(fetch.toBuilder().setMaxBytes((int) messageBytes))
             .setHoldMillis(messageBytes > 0 ? HOLD_MILLIS : 0)
             .build();
-    return new Scatter(
-            replicas,
-            attempt,
-            some ->
-                round.toBuilder()
-                    .addAllItems(
-                        lacking.stream().filter(item -> some.get(item.getShard())).toList()),
-            false)
-        .ask(shards)
+    Function<BitSet, QueryRequest.Builder> question =
+        some -> {
+          QueryRequest.Builder call = round.toBuilder();
+          for (ShardItem item : lacking) {
+            if (some.get(item.getShard())) {
+              call.addItems(item);
+            }
+          }
+          return call;
+        };
+    return (batches != null && messageBytes == 0
+            ? batches.fetch(attempt, shards, question)
+            : new Scatter(replicas, attempt, question, /* partial= */ false).ask(shards))
         .thenCompose(gathered -> {
           take(gathered.whole());
           return messageBytes == 0 ? completedFuture(this) : fetch(fetch, lacking);

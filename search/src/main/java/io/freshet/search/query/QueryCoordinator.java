@@ -60,6 +60,9 @@ import tools.jackson.databind.JsonNode;
 public final class QueryCoordinator {
   private static final int MAX_OPEN_QUERIES = 8192;
 
+  /** Longer than a lost replica or keeper keeps a search from going on. */
+  private static final Duration STUCK_AFTER = Duration.ofMillis(300);
+
   private final Loop loop;
   private final MemoryBudget budget;
   private final NodeId self;
@@ -68,6 +71,7 @@ public final class QueryCoordinator {
   private final Tokens tokens;
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
+  private final SearchBatches batches;
   private final WordTables statistics;
   private final SearchAdmission admission;
   private final Hub hub;
@@ -93,9 +97,10 @@ public final class QueryCoordinator {
     this.cuts = new CutReader(loop, cuts);
     this.replicas = new ReplicaChooser(environment);
     this.leases = new ViewLeases(replicas);
+    this.batches = new SearchBatches(replicas, leases);
     this.statistics = new WordTables(environment, metadata, replicas);
     this.admission = new SearchAdmission(environment);
-    this.hub = new Hub(environment);
+    this.hub = new Hub(environment, replicas::spare);
     environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);
   }
@@ -188,14 +193,14 @@ public final class QueryCoordinator {
       OpenQuery<Answer> query,
       Reservation memory) {
     ClusterMap map = requireNonNull(cluster.map());
-    if (!replicas.isWide(map)
-        || shards.apply(request.search(), map).cardinality() < map.shards().size()) {
+    if (!isWide(shards.apply(request.search(), map), map)) {
       return completedFuture(true);
     }
-    query.batch();
+    query.batch(1 / replicas.largestShare(map));
     if (!HandedSearches.suits(request)) {
       return completedFuture(true);
     }
+    query.handOver();
     CompletableFuture<Optional<Page>> offer =
         hub.offer(map, HandedSearches.write(request, query.remaining()));
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
@@ -208,33 +213,46 @@ public final class QueryCoordinator {
     });
   }
 
-  /** Whatever goes wrong, the gateway is only told to run the search itself. */
+  private boolean isWide(BitSet shards, ClusterMap map) {
+    return replicas.isWide(map) && shards.cardinality() == map.shards().size();
+  }
+
+  /** Whatever goes wrong, the gateway is only told to turn elsewhere. */
   private CompletableFuture<Page> runAsHub(HandedSearch handed) {
     ClusterMap map = cluster.map();
     SearchRequest request = HandedSearches.read(handed, map == null ? null : map.configuration());
-    CompletableFuture<Answer> answer =
-        briefly(memory -> {
-          OpenQuery<Answer> query =
-              new OpenQuery<>(
-                  loop,
-                  cluster,
-                  cuts,
-                  request.timeout(),
-                  attempt ->
-                      attempt.index() == request.configuration().index()
-                          ? answer(request, attempt, ShardsInPlay::of, memory)
-                          : failedFuture(new UnavailableException("the index has changed")));
-          query.batch();
-          return start(query, Fence.NONE, () -> completedFuture(true));
-        });
-    return Futures.cancelling(
-        answer,
-        answer.handle((found, failure) -> {
-          if (failure != null || !HandedSearches.fits(found.page())) {
-            throw new UnavailableException("the hub has no page for this search");
-          }
-          return found.page();
-        }));
+    if (map == null || request == null) {
+      return completedFuture(HandedSearches.reply(null));
+    }
+    Reservation memory = budget.open();
+    OpenQuery<Answer> query =
+        new OpenQuery<>(
+            loop,
+            cluster,
+            cuts,
+            request.timeout(),
+            attempt ->
+                attempt.index() == request.configuration().index()
+                    ? answer(request, attempt, ShardsInPlay::of, memory)
+                    : failedFuture(new UnavailableException("the index has changed")));
+    query.batch(1 / replicas.largestShare(map));
+    CompletableFuture<Answer> answer = start(query, Fence.NONE, () -> completedFuture(true));
+    CompletableFuture<Page> page =
+        answer.handle((found, _) -> HandedSearches.reply(found == null ? null : found.page()));
+    Loop.Timer patience =
+        loop.schedule(
+            STUCK_AFTER,
+            () -> {
+              if (query.isStuck() && !handed.getPersist()) {
+                page.complete(HandedSearches.declined(Page.Declined.STUCK));
+              }
+            });
+    page.whenComplete((_, _) -> {
+      patience.cancel();
+      answer.cancel(false);
+      memory.close();
+    });
+    return page;
   }
 
   private CompletableFuture<Answer> answer(
@@ -243,10 +261,12 @@ public final class QueryCoordinator {
       BiFunction<Search, ClusterMap, BitSet> shards,
       Reservation memory) {
     BitSet asked = shards.apply(request.search(), attempt.map());
+    SearchBatches shared = isWide(asked, attempt.map()) && !request.partial() ? batches : null;
     return statistics
         .complete(request.search(), attempt)
         .thenCompose(search ->
-            new SearchRun(request.with(search), replicas, leases, attempt, asked, memory).run())
+            new SearchRun(request.with(search), replicas, leases, shared, attempt, asked, memory)
+                .run())
         .thenApply(page -> new Answer(request, page));
   }
 
@@ -292,7 +312,7 @@ public final class QueryCoordinator {
     int shard = attempt.map().shardOf(id);
     ShardItem item =
         ShardItem.newBuilder().setShard(shard).setId(ByteString.copyFrom(id.utf8())).build();
-    return new PageFetch(replicas, attempt, memory)
+    return new PageFetch(replicas, null, attempt, memory)
         .fetch(fetch, List.of(item))
         .thenApply(page -> {
           FetchedItem found = page.get(item.getId());

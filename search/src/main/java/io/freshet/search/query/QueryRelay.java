@@ -1,6 +1,8 @@
 package io.freshet.search.query;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
@@ -13,11 +15,13 @@ import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,9 +74,23 @@ final class QueryRelay {
   }
 
   private static RelayedReplies pack(Gathered gathered, int depth) {
+    List<QueryReply> replies = gathered.replies();
     return RelayedReplies.newBuilder()
-        .addAllReplies(Rankings.withOnlyTheBest(gathered.replies(), depth))
+        .addAllReplies(
+            replies.stream().anyMatch(reply -> reply.getMembersCount() > 0)
+                ? List.of(mergeBatch(replies, depth))
+                : Rankings.withOnlyTheBest(replies, depth))
         .addAllMissingShards(gathered.missing().stream().boxed().toList())
         .build();
+  }
+
+  private static QueryReply mergeBatch(List<QueryReply> replies, int depth) {
+    QueryReply.Builder all = QueryReply.newBuilder();
+    replies.stream()
+        .flatMap(reply -> reply.getMembersList().stream())
+        .collect(groupingBy(QueryReply::getMember, TreeMap::new, toList()))
+        .values()
+        .forEach(ofOne -> all.addAllMembers(Rankings.withOnlyTheBest(ofOne, depth)));
+    return all.build();
   }
 }

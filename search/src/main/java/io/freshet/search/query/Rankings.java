@@ -1,11 +1,12 @@
 package io.freshet.search.query;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Merges the rankings of several nodes into one page. */
 final class Rankings {
@@ -74,22 +76,31 @@ final class Rankings {
   }
 
   /**
-   * Whether no node can have kept back one of the best. A node that was asked for few neighbours
-   * adds one more, which stands for the rest.
+   * Tells which of these replies may have kept back one of the best, their nodes having been asked
+   * for few. A node that was asked for few neighbours adds one more, which stands for the rest.
    */
-  static boolean areComplete(List<QueryReply> replies, int hits, int neighbours, int depth) {
-    return withOnlyTheBest(replies, depth).stream()
-        .allMatch(reply ->
-            (hits == depth || reply.getHitsCount() < hits)
-                && reply.getNeighboursCount() <= neighbours);
+  static Predicate<QueryReply> mayKeepBack(
+      List<QueryReply> replies, int hits, int neighbours, int depth) {
+    List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
+    List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
+    return reply ->
+        (hits < depth && hasAmong(reply.getHitsList(), hits, byWords))
+            || hasAmong(reply.getNeighboursList(), neighbours + 1, byVector);
   }
 
+  private static boolean hasAmong(List<RankedItem> own, int count, List<RankedItem> best) {
+    int among = 0;
+    for (int i = 0; i < own.size() && own.size() - i >= count - among; i++) {
+      among += BY_KEY.compare(own.get(i), best.getLast()) <= 0 ? 1 : 0;
+    }
+    return among >= count;
+  }
+
+  /** Most items are turned away by one comparison with the worst of those kept. */
   private static List<RankedItem> merge(
       List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
-    List<RankedItem> merged = new ArrayList<>();
-    replies.forEach(reply -> merged.addAll(ranking.apply(reply)));
-    merged.sort(BY_KEY);
-    return merged.subList(0, Math.min(depth, merged.size()));
+    return Ordering.from(BY_KEY)
+        .leastOf(Iterables.concat(Lists.transform(replies, ranking::apply)), depth);
   }
 
   /**

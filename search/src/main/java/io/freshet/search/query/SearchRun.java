@@ -21,9 +21,11 @@ import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,23 +37,29 @@ final class SearchRun {
 
   private final SearchRequest request;
   private final ReplicaChooser replicas;
+  private final @Nullable SearchBatches batches;
   private final Attempt attempt;
   private final BitSet shards;
   private final PageFetch fetched;
   private final ViewLeases.Lease lease;
 
+  /**
+   * @param batches null if it makes its calls alone
+   */
   SearchRun(
       SearchRequest request,
       ReplicaChooser replicas,
       ViewLeases leases,
+      @Nullable SearchBatches batches,
       Attempt attempt,
       BitSet shards,
       Reservation memory) {
     this.request = request;
     this.replicas = replicas;
+    this.batches = batches;
     this.attempt = attempt;
     this.shards = shards;
-    this.fetched = new PageFetch(replicas, attempt, memory);
+    this.fetched = new PageFetch(replicas, batches, attempt, memory);
     this.lease = leases.new Lease(attempt, shards);
   }
 
@@ -62,23 +70,53 @@ final class SearchRun {
     double share = asksAll ? replicas.largestShare(attempt.map()) : 1;
     int few = Rankings.depthForShare(depth, share);
     int nearest = Rankings.neighboursForShare(depth, share);
-    return rank(few, nearest)
+    Search search = searchFor(few, nearest);
+    return (batches == null
+            ? scatter(search).askThroughRelays(shards)
+            : batches.rank(attempt, shards, search, depth, some -> callFor(search, some)))
         .thenCompose(first ->
-            nearest == depth || Rankings.areComplete(first.replies(), few, nearest, depth)
-                ? completedFuture(first)
-                : rank(depth, depth))
+            nearest == depth ? completedFuture(first) : deepen(first, new BitSet(), few, nearest))
         .whenComplete((_, _) -> lease.end())
         .thenCompose(this::fetchPage);
   }
 
-  private CompletableFuture<Gathered> rank(int depth, int nearest) {
+  /**
+   * Asks again, for all their hits, just those shards that may have kept one of the best back.
+   *
+   * @param deep the shards that have given all already
+   */
+  private CompletableFuture<Gathered> deepen(Gathered sofar, BitSet deep, int few, int nearest) {
+    int depth = request.search().getDepth();
+    Predicate<QueryReply> mayKeepBack = Rankings.mayKeepBack(sofar.replies(), few, nearest, depth);
+    BitSet again = new BitSet();
+    List<QueryReply> kept = new ArrayList<>(sofar.replies().size());
+    for (QueryReply reply : sofar.replies()) {
+      if (mayKeepBack.test(reply) && !deep.get(reply.getShards(0))) {
+        reply.getShardsList().forEach(again::set);
+      } else {
+        kept.add(reply);
+      }
+    }
+    if (again.isEmpty()) {
+      return completedFuture(sofar);
+    }
+    deep.or(again);
+    Gathered rest = new Gathered(kept, sofar.missing(), sofar.obstacle());
+    return scatter(searchFor(depth, depth))
+        .ask(again)
+        .thenCompose(more -> deepen(rest.plus(more), deep, few, nearest));
+  }
+
+  private Search searchFor(int depth, int nearest) {
     Search.Builder asked = request.search().toBuilder().setDepth(depth);
     if (asked.hasVector()) {
       asked.getVectorBuilder().setNeeded(nearest);
     }
-    Search search = asked.build();
-    return new Scatter(replicas, attempt, some -> callFor(search, some), request.partial())
-        .askThroughRelays(shards);
+    return asked.build();
+  }
+
+  private Scatter scatter(Search search) {
+    return new Scatter(replicas, attempt, some -> callFor(search, some), request.partial());
   }
 
   private QueryRequest.Builder callFor(Search search, BitSet some) {
@@ -86,7 +124,7 @@ final class SearchRun {
         QueryRequest.newBuilder()
             .setSearch(search)
             .setMergedDepth(request.search().getDepth())
-            .setLot(lot());
+            .setLot(lot(attempt));
     Fetch fetch = request.fetch();
     if (fetch == null) {
       return call;
@@ -97,7 +135,7 @@ final class SearchRun {
   }
 
   /** As good as random, and the same for every attempt. */
-  private int lot() {
+  static int lot(Attempt attempt) {
     return Hashing.murmur3_32_fixed().hashLong(attempt.deadlineNanos()).asInt();
   }
 

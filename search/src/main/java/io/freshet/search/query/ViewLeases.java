@@ -55,7 +55,9 @@ final class ViewLeases {
     int millisForCall() {
       Duration first = inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
       if (timer == null && !ended) {
-        timer = loop.schedule(first, () -> renew(first));
+        // A member of a batch makes its first call of its own late.
+        long left = Math.max(0, beganNanos + first.toNanos() - loop.nanoTime());
+        timer = loop.schedule(Duration.ofNanos(left), () -> renew(first));
       }
       return inAdvance ? withMargin(first) : 0;
     }

@@ -40,7 +40,7 @@ public record Gathered(List<QueryReply> replies, BitSet missing, Obstacle obstac
         : new ShardsUnansweredException(message);
   }
 
-  Gathered plus(Gathered other) {
+  public Gathered plus(Gathered other) {
     List<QueryReply> both = new ArrayList<>(replies);
     both.addAll(other.replies);
     BitSet lacking = (BitSet) missing.clone();

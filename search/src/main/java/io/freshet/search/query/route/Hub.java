@@ -1,8 +1,8 @@
 package io.freshet.search.query.route;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
+import io.freshet.control.NodeInfo;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -10,80 +10,125 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's way to its hub: the one of a few neighbouring gateways that runs the wide searches of
- * them all. Alone, each would have too few at a time to batch their calls. A hub holds no state, so
- * whatever it fails to answer the gateway simply runs itself. On the loop only.
+ * A gateway's way to its hub: one of the few gateways that run the wide searches of them all.
+ * Alone, each would have too few at a time to batch their calls.
+ *
+ * <p>A hub holds no state. What one fails to answer goes to another that is in use, which has its
+ * connections and its compiled code. Only then does the gateway run it itself. On the loop only.
  */
 public final class Hub {
   public static final Rpc.Method<HandedSearch, Page> SEARCH =
       new Rpc.Method<>("query.hub", HandedSearch.parser(), Page.parser());
 
-  /** With searches this close together, a gateway has batches of its own. */
-  private static final double BUSY_GAP_NANOS = Duration.ofMillis(5).toNanos();
-
-  /** With searches this far apart, a hub would have no batches either. */
-  private static final double QUIET_GAP_NANOS = Duration.ofMillis(100).toNanos();
-
-  private static final double RECENCY = 1.0 / 16;
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(20);
-  private static final Duration QUIET_BEFORE_A_PROBE = Duration.ofMillis(60);
+  private static final int MOST_HUBS_TRIED = 3;
 
   private final Environment environment;
   private final Loop loop;
+  private final Consumer<Set<NodeId>> hubsInUse;
+  private final HubCount count;
+  private final Map<NodeId, HubLink> links = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
+  private List<NodeId> hubs = List.of();
+  private int gateways;
 
-  /** Null if this node is its own hub. */
-  private @Nullable SearchNode node;
+  /** This gateway's place among the gateways. */
+  private int seat;
 
-  private double gapNanos = 2 * QUIET_GAP_NANOS;
-  private long lastSearchNanos;
+  private int inUse = -1;
 
-  public Hub(Environment environment) {
+  /** The hubs in use, this gateway's own first. */
+  private List<NodeId> order = List.of();
+
+  /**
+   * @param hubsInUse is told of each change
+   */
+  public Hub(Environment environment, Consumer<Set<NodeId>> hubsInUse) {
     this.environment = environment;
     this.loop = environment.loop();
-    this.lastSearchNanos = loop.nanoTime();
+    this.hubsInUse = hubsInUse;
+    this.count = new HubCount(loop.nanoTime());
   }
 
-  /** The hub's page; empty if this gateway must run the search. Cancelling it stops the hub. */
+  /** A hub's page; empty if this gateway must run the search. Cancelling it stops the hub. */
   public CompletableFuture<Optional<Page>> offer(ClusterMap map, HandedSearch search) {
-    long now = loop.nanoTime();
-    gapNanos +=
-        RECENCY * (Math.min((double) (now - lastSearchNanos), 2 * QUIET_GAP_NANOS) - gapNanos);
-    lastSearchNanos = now;
     follow(map);
-    SearchNode hub = node;
-    if (hub == null || gapNanos < BUSY_GAP_NANOS || gapNanos > QUIET_GAP_NANOS) {
-      return completedFuture(Optional.empty());
-    }
-    if (hub.isDown()) {
-      hub.probeIfQuietFor(QUIET_BEFORE_A_PROBE);
-      return completedFuture(Optional.empty());
-    }
-    CompletableFuture<Page> call =
-        hub.delegate(SEARCH, search, Duration.ofMillis(search.getTimeoutMillis()));
-    watch(hub, call, QUIET_BEFORE_A_PROBE);
-    return Futures.cancelling(call, call.handle((page, _) -> Optional.ofNullable(page)));
+    use(count.searched(loop.nanoTime(), gateways, hubs.size()));
+    Offer offer = new Offer(search, count.isBusy() ? List.of() : order);
+    offer.tryNext();
+    return offer.page;
   }
 
-  private void watch(SearchNode hub, CompletableFuture<Page> call, Duration after) {
-    Loop.Timer timer =
-        loop.schedule(
-            after,
-            () -> {
-              if (hub.isDown()) {
-                call.cancel(false);
-              } else if (!call.isDone()) {
-                hub.probeIfQuietFor(QUIET_BEFORE_A_PROBE);
-                watch(hub, call, CHECK_PERIOD);
-              }
-            });
-    call.thenRun(timer::cancel);
+  /** One search, on its way from hub to hub. */
+  private final class Offer {
+    final CompletableFuture<Optional<Page>> page = new CompletableFuture<>();
+    private final HandedSearch search;
+    private final List<NodeId> choices;
+    private final long beganNanos = loop.nanoTime();
+    private final List<NodeId> tried = new ArrayList<>(1);
+
+    Offer(HandedSearch search, List<NodeId> choices) {
+      this.search = search;
+      this.choices = choices;
+    }
+
+    void tryNext() {
+      NodeId hub = tried.size() < MOST_HUBS_TRIED ? next() : null;
+      long left =
+          search.getTimeoutMillis() - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - beganNanos);
+      if (hub == null || hub.equals(environment.self()) || left <= 0) {
+        page.complete(Optional.empty());
+        return;
+      }
+      // If a second hub is stuck too, the fault is the cluster's, and moving on would not help.
+      HandedSearch handed =
+          tried.isEmpty()
+              ? search
+              : search.toBuilder().setTimeoutMillis((int) left).setPersist(true).build();
+      tried.add(hub);
+      CompletableFuture<Page> call = link(hub).call(handed);
+      Futures.cancelling(call, page);
+      call.whenComplete((answer, _) -> take(answer));
+    }
+
+    private void take(@Nullable Page answer) {
+      if (page.isDone()) {
+        return;
+      }
+      switch (answer == null ? Page.Declined.STUCK : answer.getDeclined()) {
+        case NO -> page.complete(Optional.ofNullable(answer));
+        case STUCK -> tryNext();
+        case UNSUITED, UNRECOGNIZED -> page.complete(Optional.empty());
+      }
+    }
+
+    private @Nullable NodeId next() {
+      NodeId lastResort = null;
+      for (NodeId hub : choices) {
+        if (!tried.contains(hub) && link(hub).isUp()) {
+          if (!link(hub).isAvoided()) {
+            return hub;
+          }
+          lastResort = lastResort == null ? hub : lastResort;
+        }
+      }
+      return lastResort;
+    }
+  }
+
+  private HubLink link(NodeId hub) {
+    return links.computeIfAbsent(hub, _ -> new HubLink(hub, environment));
   }
 
   private void follow(ClusterMap map) {
@@ -91,11 +136,29 @@ public final class Hub {
       return;
     }
     mapVersion = map.version();
-    NodeId hub = Hubs.of(map).getOrDefault(environment.self(), environment.self());
-    if (hub.equals(environment.self())) {
-      node = null;
-    } else if (node == null || !node.id().equals(hub)) {
-      node = new SearchNode(hub, environment);
+    List<NodeId> all = Lists.transform(Hubs.gateways(map), NodeInfo::id);
+    gateways = all.size();
+    seat = Math.max(0, all.indexOf(environment.self()));
+    hubs = Hubs.of(map);
+    links.keySet().retainAll(hubs);
+    inUse = -1;
+  }
+
+  /** The gateways of one hub have different second choices, so that its loss is shared. */
+  private void use(int number) {
+    if (number == inUse) {
+      return;
     }
+    inUse = number;
+    List<NodeId> left = new ArrayList<>(hubs.subList(0, number));
+    hubsInUse.accept(Set.copyOf(left));
+    List<NodeId> ordered = new ArrayList<>();
+    if (left.remove(environment.self())) {
+      ordered.add(environment.self());
+    }
+    for (int rest = seat; !left.isEmpty(); rest /= left.size() + 1) {
+      ordered.add(left.remove(rest % left.size()));
+    }
+    order = ordered;
   }
 }

@@ -1,44 +1,71 @@
 package io.freshet.search.query.route;
 
-import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
+import io.freshet.control.Placement;
 import io.freshet.control.Role;
 import io.freshet.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Works out from the map which node is whose hub, so that all nodes agree without a message. */
+/**
+ * Works out from the map which gateways may be hubs, so that all nodes agree without a message. A
+ * hub that moves must connect to every search node anew, so the order rests on nothing that is
+ * measured but the mark of a slow machine.
+ */
 final class Hubs {
-  private static final int GATEWAYS_A_HUB = 6;
+  /** One stands in for the other. */
+  static final int FEWEST = 2;
+
+  private static final int LEAST_GATEWAYS_A_HUB = 6;
 
   private Hubs() {}
 
-  /** Each gateway's hub. A gateway has none while no node of its group is ready. */
-  static Map<NodeId, NodeId> of(ClusterMap map) {
-    Set<NodeId> leaders =
-        map.shards().stream()
-            .flatMap(shard -> shard.staging().stream().limit(1))
-            .collect(Collectors.toSet());
-    List<NodeInfo> gateways =
-        map.nodes().values().stream()
-            .filter(node -> node.roles().contains(Role.GATEWAY))
-            .sorted(Comparator.comparing(NodeInfo::zone))
-            .toList();
-    Map<NodeId, NodeId> hubs = new HashMap<>();
-    for (List<NodeInfo> group : Lists.partition(gateways, GATEWAYS_A_HUB)) {
-      group.stream()
-          .filter(node -> node.isReady() && !node.draining())
-          .min(
-              Comparator.comparing(NodeInfo::slow)
-                  .thenComparing(node -> leaders.contains(node.id()))
-                  .thenComparing(NodeInfo::speed, Comparator.reverseOrder()))
-          .ifPresent(hub -> group.forEach(gateway -> hubs.put(gateway.id(), hub.id())));
+  /** In the order in which they are taken into use. Empty while no gateway is ready. */
+  static List<NodeId> of(ClusterMap map) {
+    Set<NodeId> leaders = new HashSet<>();
+    Map<NodeId, BitSet> shards = new HashMap<>();
+    for (Placement at : map.shards()) {
+      at.staging().stream().limit(1).forEach(leaders::add);
+      at.search().forEach(node -> shards.computeIfAbsent(node, _ -> new BitSet()).set(at.shard()));
+    }
+    List<NodeInfo> gateways = gateways(map);
+    List<NodeInfo> fit =
+        new ArrayList<>(gateways.stream().filter(at -> at.isReady() && !at.draining()).toList());
+    fit.sort(Comparator.comparingInt(Hubs::lot));
+
+    // Hubs are spared the ranking, so two of them should not hold copies of the same shard.
+    BitSet spared = new BitSet();
+    BitSet none = new BitSet();
+    Comparator<NodeInfo> bestFirst =
+        Comparator.comparing(NodeInfo::slow)
+            .thenComparing(node -> shards.getOrDefault(node.id(), none).intersects(spared))
+            .thenComparing(node -> leaders.contains(node.id()))
+            .thenComparing(node -> shards.containsKey(node.id()));
+    List<NodeId> hubs = new ArrayList<>();
+    while (!fit.isEmpty()
+        && hubs.size() < Math.max(FEWEST, gateways.size() / LEAST_GATEWAYS_A_HUB)) {
+      NodeInfo hub = fit.stream().min(bestFirst).orElseThrow();
+      fit.remove(hub);
+      spared.or(shards.getOrDefault(hub.id(), none));
+      hubs.add(hub.id());
     }
     return hubs;
+  }
+
+  static List<NodeInfo> gateways(ClusterMap map) {
+    return map.nodes().values().stream().filter(at -> at.roles().contains(Role.GATEWAY)).toList();
+  }
+
+  /** Spreads hubs over zones and racks, which addresses tend to follow. */
+  private static int lot(NodeInfo node) {
+    return Hashing.murmur3_32_fixed().hashUnencodedChars(node.id().address() + " as hub").asInt();
   }
 }

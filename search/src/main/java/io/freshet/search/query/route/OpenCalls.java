@@ -22,7 +22,7 @@ public final class OpenCalls {
     return abandoned;
   }
 
-  <T> CompletableFuture<T> add(CompletableFuture<T> call) {
+  public <T> CompletableFuture<T> add(CompletableFuture<T> call) {
     calls.add(call);
     return call;
   }

@@ -81,6 +81,11 @@ public final class ReplicaChooser {
     return largestShare;
   }
 
+  /** Names the hubs that are in use, which are spared the ranking. */
+  public void spare(Set<NodeId> hubsInUse) {
+    hubs = hubsInUse;
+  }
+
   /** A number that differs from gateway to gateway, and never changes. */
   public int seat() {
     return environment.self().address().hashCode();
@@ -173,7 +178,7 @@ public final class ReplicaChooser {
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
     double price = node.expectedNanos(now) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
-    if (hubs.contains(id)) {
+    if (hubs.contains(id) && isWide(map)) {
       price *= HUB_BURDEN;
     }
     if (!map.isReady(id)) {
@@ -213,7 +218,6 @@ public final class ReplicaChooser {
     largestShare =
         placed.values().stream().mapToInt(BitSet::cardinality).max().orElse(0)
             / (double) map.shards().size();
-    hubs = largestShare * LEAST_WIDE_CALLS <= 1 ? Set.copyOf(Hubs.of(map).values()) : Set.of();
     lagging = map.shards().stream().filter(at -> lags(map, at)).map(Placement::shard).toList();
   }
 

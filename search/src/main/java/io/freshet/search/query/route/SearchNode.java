@@ -172,7 +172,7 @@ final class SearchNode {
         lacks.remove(cut.getShard());
       }
     }
-    boolean worked = request.hasSearch() || request.hasFetch();
+    boolean worked = request.hasSearch() || request.hasFetch() || reply.getMembersCount() > 0;
     if (worked && reply.getMissingShardsCount() < request.getShardsCount()) {
       timed(tookNanos, ahead);
       roundTripNanos =

@@ -1,0 +1,214 @@
+package io.freshet.search.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.Fence;
+import io.freshet.runtime.Futures;
+import io.freshet.search.query.route.Attempt;
+import io.freshet.search.query.route.Gathered;
+import io.freshet.search.query.route.OpenCalls;
+import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.Search;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the questions of the searches that share a read of the cut, so that each node gets one call
+ * for them all and gives one reply. Such searches rank in one turn of the loop, and so they also
+ * fetch their hits in one.
+ *
+ * <p>A node turns down a member that is costly or fails. That one is then asked alone, so it holds
+ * up the others only for a moment. On the loop only.
+ */
+final class SearchBatches {
+  /** Bounds a reply, and the time for which a node works on one call. */
+  private static final int MOST_MEMBERS = 64;
+
+  private final ReplicaChooser replicas;
+  private final ViewLeases leases;
+  private final IdentityHashMap<Fence, Batch> rankings = new IdentityHashMap<>();
+  private final IdentityHashMap<Fence, Batch> fetches = new IdentityHashMap<>();
+
+  /**
+   * @param alone makes its call for some of the shards
+   * @param search null for a fetch
+   */
+  private record Member(
+      Attempt attempt,
+      BitSet shards,
+      Function<BitSet, QueryRequest.Builder> alone,
+      @Nullable Search search,
+      int mergedDepth,
+      CompletableFuture<Gathered> answer) {}
+
+  SearchBatches(ReplicaChooser replicas, ViewLeases leases) {
+    this.replicas = replicas;
+    this.leases = leases;
+  }
+
+  /**
+   * Ranks in every shard.
+   *
+   * @param mergedDepth how many of all the nodes' hits are kept
+   * @param alone makes the same question as a call of its own
+   */
+  CompletableFuture<Gathered> rank(
+      Attempt attempt,
+      BitSet shards,
+      Search search,
+      int mergedDepth,
+      Function<BitSet, QueryRequest.Builder> alone) {
+    return join(
+        rankings,
+        new Member(attempt, shards, alone, search, mergedDepth, new CompletableFuture<>()));
+  }
+
+  CompletableFuture<Gathered> fetch(
+      Attempt attempt, BitSet shards, Function<BitSet, QueryRequest.Builder> question) {
+    return join(fetches, new Member(attempt, shards, question, null, 0, new CompletableFuture<>()));
+  }
+
+  private CompletableFuture<Gathered> join(IdentityHashMap<Fence, Batch> forming, Member member) {
+    Fence cut = member.attempt().cut();
+    Batch batch = forming.get(cut);
+    if (batch == null || batch.members.size() == MOST_MEMBERS) {
+      Batch next = new Batch();
+      forming.put(cut, next);
+      replicas
+          .loop()
+          .execute(() -> {
+            forming.remove(cut, next);
+            next.send();
+          });
+      batch = next;
+    }
+    batch.members.add(member);
+    return member.attempt().calls().add(member.answer());
+  }
+
+  private Scatter alone(Member member) {
+    return new Scatter(replicas, member.attempt(), member.alone(), /* partial= */ false);
+  }
+
+  private final class Batch {
+    final List<Member> members = new ArrayList<>();
+    private final OpenCalls calls = new OpenCalls();
+    private int waiting;
+
+    void send() {
+      members.removeIf(member -> member.answer().isDone());
+      if (members.size() == 1) {
+        Member only = members.getFirst();
+        Futures.forward(
+            only.search() == null
+                ? alone(only).ask(only.shards())
+                : alone(only).askThroughRelays(only.shards()),
+            only.answer());
+      } else if (!members.isEmpty()) {
+        sendTogether();
+      }
+    }
+
+    private void sendTogether() {
+      Attempt first = members.getFirst().attempt();
+      long deadline = first.deadlineNanos();
+      int failures = 0;
+      BitSet shards = new BitSet();
+      waiting = members.size();
+      for (Member member : members) {
+        deadline += Math.max(0, member.attempt().deadlineNanos() - deadline);
+        failures = Math.max(failures, member.attempt().earlierFailures());
+        shards.or(member.shards());
+        member.answer().whenComplete((_, _) -> left());
+      }
+      Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls);
+      (members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards))
+          .thenAccept(this::deal)
+          .exceptionally(failure -> {
+            members.forEach(member -> member.answer().completeExceptionally(failure));
+            return null;
+          });
+    }
+
+    private void left() {
+      if (--waiting == 0) {
+        calls.abandon();
+      }
+    }
+
+    /** Each search is encoded once, for all nodes. */
+    private CompletableFuture<Gathered> rank(Attempt attempt, BitSet shards) {
+      List<ByteString> searches =
+          members.stream().map(member -> requireNonNull(member.search()).toByteString()).toList();
+      QueryRequest call =
+          QueryRequest.newBuilder()
+              .addAllSearches(searches)
+              .setMergedDepth(members.stream().mapToInt(Member::mergedDepth).max().orElseThrow())
+              .setLot(SearchRun.lot(attempt))
+              .build();
+      ViewLeases.Lease lease = leases.new Lease(attempt, shards);
+      return new Scatter(
+              replicas,
+              attempt,
+              _ -> call.toBuilder().setHoldMillis(lease.millisForCall()),
+              /* partial= */ false)
+          .askThroughRelays(shards)
+          .whenComplete((_, _) -> lease.end());
+    }
+
+    private CompletableFuture<Gathered> fetch(Attempt attempt, BitSet shards) {
+      return new Scatter(replicas, attempt, this::fetchesIn, /* partial= */ false).ask(shards);
+    }
+
+    private QueryRequest.Builder fetchesIn(BitSet shards) {
+      QueryRequest.Builder call = QueryRequest.newBuilder();
+      for (int number = 0; number < members.size(); number++) {
+        Member member = members.get(number);
+        if (member.shards().intersects(shards)) {
+          call.addFetches(member.alone().apply(shards).setMember(number));
+        }
+      }
+      return call;
+    }
+
+    private void deal(Gathered all) {
+      List<List<QueryReply>> replies = new ArrayList<>();
+      members.forEach(_ -> replies.add(new ArrayList<>()));
+      for (QueryReply node : all.replies()) {
+        node.getMembersList().forEach(reply -> replies.get(reply.getMember()).add(reply));
+      }
+      for (int number = 0; number < members.size(); number++) {
+        give(members.get(number), replies.get(number), all);
+      }
+    }
+
+    private void give(Member member, List<QueryReply> replies, Gathered all) {
+      BitSet missing = (BitSet) all.missing().clone();
+      missing.and(member.shards());
+      BitSet turnedDown = new BitSet();
+      replies.removeIf(reply -> {
+        boolean refused = reply.getRefusal() != QueryReply.Refusal.NONE;
+        if (refused) {
+          reply.getShardsList().forEach(turnedDown::set);
+        }
+        return refused;
+      });
+      turnedDown.and(member.shards());
+      Gathered own = new Gathered(replies, missing, all.obstacle());
+      if (turnedDown.isEmpty() || !missing.isEmpty()) {
+        member.answer().complete(own);
+      } else {
+        Futures.forward(alone(member).ask(turnedDown).thenApply(own::plus), member.answer());
+      }
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.freshet.search.query;
+
+import com.google.protobuf.ByteString;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.IndexView;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.NodeSearch;
+import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.RefusedException;
+import io.freshet.search.query.execute.SegmentCache;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.QueryReply.Refusal;
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.ShardCut;
+import io.freshet.search.query.wire.ShardItem;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One call that a search node has taken, from its place in the queue to its reply. It asks one
+ * question, or one for each member of a batch. It is begun on the loop, and runs on query threads.
+ */
+final class ServedCall {
+  private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
+
+  /** What a node's calls share. */
+  record Workshop(LongSupplier clock, CallQueue queue, SegmentCache cache, RecentWaits waits) {}
+
+  private interface Work {
+    void answer(QueryReply.Builder reply) throws IOException;
+  }
+
+  private final Workshop node;
+  private final QueryRequest request;
+  private final SortedMap<Integer, IndexView> views;
+  private final QueryReply.Builder envelope;
+  private final Runnable whenEnded;
+  private final CompletableFuture<QueryReply> answer = new CompletableFuture<>();
+  private final List<Deadline> deadlines = new ArrayList<>();
+  private final AtomicInteger unfinished;
+  private final long arrivedNanos;
+
+  /** Until its first question began. The rest of a batch waits for that one, which is no queue. */
+  private int waitedMicros;
+
+  /**
+   * @param views by shard; the caller holds them until {@code whenEnded} runs
+   * @param envelope the reply so far
+   */
+  ServedCall(
+      Workshop node,
+      QueryRequest request,
+      SortedMap<Integer, IndexView> views,
+      QueryReply.Builder envelope,
+      Runnable whenEnded) {
+    this.node = node;
+    this.request = request;
+    this.views = views;
+    this.envelope = envelope;
+    this.whenEnded = whenEnded;
+    this.unfinished = new AtomicInteger(questionsOf(request));
+    this.arrivedNanos = node.clock().getAsLong();
+  }
+
+  static int questionsOf(QueryRequest request) {
+    return Math.max(1, request.getSearchesCount() + request.getFetchesCount());
+  }
+
+  /** Cancelling the reply stops the work. */
+  CompletableFuture<QueryReply> start() {
+    if (request.getSearchesCount() + request.getFetchesCount() == 0) {
+      startAlone();
+    }
+    for (int member = 0; member < request.getSearchesCount(); member++) {
+      startSearch(member, request.getSearches(member));
+    }
+    if (request.getFetchesCount() > 0) {
+      startFetches();
+    }
+    answer.whenComplete((_, _) -> deadlines.forEach(Deadline::abandon));
+    return answer;
+  }
+
+  private void startAlone() {
+    Deadline deadline = newDeadline();
+    Runnable work = () -> runAlone(deadline);
+    if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
+      node.queue().addSearch(deadline, request.getLot(), work);
+    } else {
+      node.queue().addRead(deadline, work);
+    }
+  }
+
+  private void runAlone(Deadline deadline) {
+    QueryReply.Builder reply = envelope.clone().setWaitedMicros(began());
+    try {
+      deadline.check();
+      List<ShardItem> wanted = request.getItemsList();
+      if (request.hasSearch()) {
+        rank(request.getSearch(), deadline, reply);
+        wanted = request.hasFetch() && reply.getMissingShardsCount() == 0 ? hits(reply) : wanted;
+      }
+      fetch(request, wanted, deadline, reply);
+      answer.complete(reply.addAllShards(views.keySet()).build());
+    } catch (CallQueue.PutOff later) {
+      throw later;
+    } catch (RefusedException e) {
+      answer.complete(QueryReply.newBuilder().setRefusal(e.refusal()).build());
+    } catch (IOException | RuntimeException e) {
+      // A dropped replica closes under its queries. Another replica answers, so the node stays up.
+      LOG.warn("A query failed on shards {}", views.keySet(), e);
+      answer.completeExceptionally(new UnavailableException("the query failed: " + e));
+    }
+    whenEnded.run();
+  }
+
+  private void startSearch(int member, ByteString search) {
+    Deadline deadline = newDeadline();
+    Work work = reply -> rank(Search.parseFrom(search), deadline, reply);
+    node.queue().addSearch(deadline, request.getLot(), () -> runMember(member, deadline, work));
+  }
+
+  /** They are so short that a second thread would cost more to wake than it saves. */
+  private void startFetches() {
+    Deadline deadline = newDeadline();
+    node.queue()
+        .addRead(
+            deadline,
+            () -> {
+              for (QueryRequest one : request.getFetchesList()) {
+                runMember(
+                    one.getMember(),
+                    deadline,
+                    reply -> fetch(one, one.getItemsList(), deadline, reply));
+              }
+            });
+  }
+
+  /** A member that is costly or fails is turned down. Asked alone, it shows what is wrong. */
+  private void runMember(int member, Deadline deadline, Work work) {
+    QueryReply.Builder reply = QueryReply.newBuilder();
+    int waited = began();
+    deadline.after(
+        CallQueue.COSTLY_AFTER,
+        () -> {
+          throw new CallQueue.PutOff();
+        });
+    try {
+      deadline.check();
+      work.answer(reply);
+    } catch (IOException | RuntimeException _) {
+      reply.clear().setRefusal(Refusal.TOO_SLOW);
+    }
+    reply.setMember(member).setWaitedMicros(waited).addAllShards(views.keySet());
+    synchronized (this) {
+      envelope.addMembers(reply);
+    }
+    if (unfinished.decrementAndGet() == 0) {
+      QueryReply whole = envelope.setWaitedMicros(waited).build();
+      // The size is remembered, which spares the loop a pass.
+      whole.getSerializedSize();
+      answer.complete(whole);
+      whenEnded.run();
+    }
+  }
+
+  private void rank(Search search, Deadline deadline, QueryReply.Builder reply) throws IOException {
+    SortedMap<Integer, IndexView> own = new TreeMap<>(views);
+    for (ShardCut cut : request.getShardsList()) {
+      if (cut.hasLastHash()) {
+        own.computeIfPresent(
+            cut.getShard(), (_, view) -> ((SearchView) view).upTo(cut.getLastHash()));
+      }
+    }
+    new NodeSearch(search, own, node.cache(), deadline).answer(reply);
+  }
+
+  private List<ShardItem> hits(QueryReply.Builder reply) {
+    List<RankedItem> ranked =
+        request.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
+    return ranked.stream().skip(request.getFirstHit()).map(PageFetch::itemOf).toList();
+  }
+
+  private void fetch(
+      QueryRequest question, List<ShardItem> items, Deadline deadline, QueryReply.Builder reply) {
+    List<ShardItem> held =
+        items.stream().filter(item -> views.containsKey(item.getShard())).toList();
+    if (!held.isEmpty()) {
+      new RecordFetcher(question.getFetch(), deadline).fetchInto(reply, held, views);
+    }
+  }
+
+  /** A costly search that starts again has waited for other costly ones, which is no overload. */
+  private synchronized int began() {
+    if (waitedMicros == 0) {
+      long waited = node.clock().getAsLong() - arrivedNanos;
+      node.waits().add(waited);
+      waitedMicros = Math.clamp(waited / 1000, 1, Integer.MAX_VALUE);
+    }
+    return waitedMicros;
+  }
+
+  private Deadline newDeadline() {
+    deadlines.add(new Deadline(node.clock(), Duration.ofMillis(request.getTimeoutMillis())));
+    return deadlines.getLast();
+  }
+}

@@ -1,0 +1,139 @@
+package io.freshet.search.query.route;
+
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import io.freshet.search.query.wire.HandedSearch;
+import io.freshet.search.query.wire.Page;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's searches at one hub, and whether that hub is of use. A hub that has been quiet is
+ * sent an empty search, which its loop answers at once. That tells a frozen hub from slow searches.
+ */
+final class HubLink {
+  private static final Duration QUIET_BEFORE_A_PROBE = Duration.ofMillis(70);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
+
+  /** For a hub that is down or was never heard from, so that a connection can be made. */
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration AVOIDED_FOR = Duration.ofSeconds(1);
+
+  private final NodeId id;
+  private final Loop loop;
+  private final Rpc rpc;
+  private final Set<CompletableFuture<Page>> calls = new LinkedHashSet<>();
+  private Loop.@Nullable Timer watch;
+  private boolean probing;
+  private boolean everHeard;
+  private boolean down;
+  private long avoidedUntilNanos;
+
+  /** Since when searches have waited without a word from the hub. */
+  private long quietSinceNanos;
+
+  /** That of the last probe, so that a hub which is far away is not taken for frozen. */
+  private long roundTripNanos;
+
+  HubLink(NodeId id, Environment environment) {
+    this.id = id;
+    this.loop = environment.loop();
+    this.rpc = environment.rpc();
+    this.avoidedUntilNanos = loop.nanoTime();
+  }
+
+  /** If it is not, this also finds out whether it has come back. */
+  boolean isUp() {
+    if (down && !isAvoided()) {
+      probe();
+    }
+    return !down;
+  }
+
+  /** Whether it has just failed a search that another hub might have answered. */
+  boolean isAvoided() {
+    return loop.nanoTime() - avoidedUntilNanos < 0;
+  }
+
+  /** Fails as soon as the hub seems to be gone. Cancelling it stops the hub's work. */
+  CompletableFuture<Page> call(HandedSearch search) {
+    if (calls.isEmpty()) {
+      quietSinceNanos = loop.nanoTime();
+    }
+    CompletableFuture<Page> call =
+        rpc.call(id, Hub.SEARCH, search, Duration.ofMillis(search.getTimeoutMillis()));
+    calls.add(call);
+    if (watch == null) {
+      watch = loop.schedule(QUIET_BEFORE_A_PROBE, this::check);
+    }
+    return Futures.cancelling(
+        call,
+        call.whenComplete(
+                (page, _) -> {
+                  if (page != null) {
+                    heard();
+                    if (page.getDeclined() == Page.Declined.STUCK) {
+                      avoid();
+                    }
+                  }
+                })
+            .whenComplete((_, _) -> calls.remove(call)));
+  }
+
+  private void check() {
+    watch = null;
+    calls.removeIf(CompletableFuture::isDone);
+    if (!calls.isEmpty()) {
+      long left = quietSinceNanos + QUIET_BEFORE_A_PROBE.toNanos() - loop.nanoTime();
+      if (left <= 0) {
+        probe();
+      }
+      watch = loop.schedule(left > 0 ? Duration.ofNanos(left) : QUIET_BEFORE_A_PROBE, this::check);
+    }
+  }
+
+  private void probe() {
+    if (probing) {
+      return;
+    }
+    probing = true;
+    long sent = loop.nanoTime();
+    Duration timeout =
+        everHeard && !down ? PROBE_TIMEOUT.plusNanos(roundTripNanos) : FIRST_PROBE_TIMEOUT;
+    rpc.call(id, Hub.SEARCH, HandedSearch.getDefaultInstance(), timeout)
+        .whenComplete((_, failure) -> {
+          probing = false;
+          if (failure == null) {
+            roundTripNanos = loop.nanoTime() - sent;
+            heard();
+          } else if (!everHeard || down || quietSinceNanos - sent <= 0) {
+            lost();
+          }
+        });
+  }
+
+  private void heard() {
+    quietSinceNanos = loop.nanoTime();
+    everHeard = true;
+    down = false;
+  }
+
+  private void lost() {
+    down = true;
+    avoid();
+    new ArrayList<>(calls).forEach(call -> call.cancel(false));
+    calls.clear();
+  }
+
+  private void avoid() {
+    avoidedUntilNanos = loop.nanoTime() + AVOIDED_FOR.toNanos();
+  }
+}
