@@ -1,5 +1,6 @@
 package io.freshet.client;
 
+import io.freshet.client.rotation.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -155,7 +156,9 @@ public final class ChangeWriter implements AutoCloseable {
       try {
         List<WriteResult> results =
             gateways.write(
-                request, changes.stream().map(change -> change.toLine(name, () -> ++seq)).toList());
+                request,
+                Urgency.WRITE,
+                changes.stream().map(change -> change.toLine(name, () -> ++seq)).toList());
         for (int i = 0; i < changes.size(); i++) {
           WriteResult result = results.get(i);
           tokens.add(result.token());

@@ -1,5 +1,6 @@
 package io.freshet.client;
 
+import io.freshet.client.rotation.Urgency;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -50,7 +52,10 @@ public final class FreshetClient implements AutoCloseable {
             () -> new Identity(UUID.randomUUID().toString(), new AtomicLong()));
     try {
       return gateways
-          .write(CHANGES, List.of(change.toLine(identity.name(), identity.seq()::incrementAndGet)))
+          .write(
+              CHANGES,
+              Urgency.WRITE,
+              List.of(change.toLine(identity.name(), identity.seq()::incrementAndGet)))
           .getFirst();
     } finally {
       idleIdentities.addFirst(identity);
@@ -71,7 +76,7 @@ public final class FreshetClient implements AutoCloseable {
    * @param lines each a JSON object on one line, as {@code /v1/changes} takes it
    */
   public List<WriteResult> writeBulk(String job, @Nullable String asOf, List<byte[]> lines) {
-    return gateways.write(CHANGES.with("bulk", job).with("as_of", asOf), lines);
+    return gateways.write(CHANGES.with("bulk", job).with("as_of", asOf), Urgency.PATIENT, lines);
   }
 
   /**
@@ -82,7 +87,9 @@ public final class FreshetClient implements AutoCloseable {
   public List<WriteResult> correctBulk(
       String job, String fence, @Nullable String replaces, List<byte[]> lines) {
     return gateways.write(
-        CHANGES.with("bulk", job).with("correct", fence).with("replaces", replaces), lines);
+        CHANGES.with("bulk", job).with("correct", fence).with("replaces", replaces),
+        Urgency.PATIENT,
+        lines);
   }
 
   /**
@@ -119,20 +126,19 @@ public final class FreshetClient implements AutoCloseable {
    */
   public SearchReply search(Object query) {
     return Wire.REPLIES.readValue(
-        gateways.call(Request.of("POST", "/v1/search").withJson(query).safeToRepeat()),
+        gateways.call(
+            Request.of("POST", "/v1/search").withJson(query).safeToRepeat(), Urgency.READ),
         SearchReply.class);
   }
 
   /** The served record; empty if the item is absent, deleted or hidden. */
   public Optional<Item> item(String id) {
-    return find(Request.of("GET", "/v1/items/%s", id))
-        .map(json -> Wire.REPLIES.treeToValue(json, Item.class));
+    return readItem(Request.of("GET", "/v1/items/%s", id));
   }
 
   /** The acknowledged row, which search may not show yet; empty if nothing was ever written. */
   public Optional<Item> stagingRow(String id) {
-    return find(Request.of("GET", "/v1/staging/%s", id))
-        .map(json -> Wire.REPLIES.treeToValue(json, Item.class));
+    return readItem(Request.of("GET", "/v1/staging/%s", id));
   }
 
   /** A fence past every write acknowledged so far. Take it before an export begins. */
@@ -166,20 +172,29 @@ public final class FreshetClient implements AutoCloseable {
 
   /** As {@link #call}, but empty if the answer is {@code not_found}. */
   public Optional<JsonNode> find(Request request) {
-    try {
-      return Optional.of(call(request));
-    } catch (FreshetException e) {
-      if (e.code().equals("not_found")) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    return unlessAbsent(() -> call(request));
   }
 
   /** Close the client's writers first. */
   @Override
   public void close() {
     gateways.close();
+  }
+
+  private Optional<Item> readItem(Request request) {
+    return unlessAbsent(
+        () -> Wire.REPLIES.readValue(gateways.call(request, Urgency.READ), Item.class));
+  }
+
+  private static <T> Optional<T> unlessAbsent(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (FreshetException e) {
+      if (e.code().equals("not_found")) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   private <T> FeedPage<T> feed(String kind, @Nullable String cursor, Class<T> type) {

@@ -1,10 +1,14 @@
 package io.freshet.client;
 
+import io.freshet.client.rotation.Answer;
+import io.freshet.client.rotation.Rotation;
+import io.freshet.client.rotation.Urgency;
+import io.freshet.client.rotation.Verdict;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -12,35 +16,47 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** Sends requests to the nodes in turn, and retries. This is the client's only layer of retries. */
+/** Speaks HTTP for the {@link Rotation}, and repeats a request for as long as the cluster asks. */
 final class Gateways implements AutoCloseable {
-  /** How long a node that failed is passed over, while there are others. */
-  private static final Duration SHUN_TIME = Duration.ofSeconds(10);
+  /** One attempt's reply, or why there was none. */
+  private record Exchange(
+      URI url, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure)
+      implements Answer {
+    @Override
+    public Verdict verdict() {
+      if (response != null) {
+        return Verdict.ofStatus(response.statusCode(), isLineByLine(response));
+      }
+      return failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException
+          ? Verdict.NOT_SENT
+          : Verdict.NO_ANSWER;
+    }
 
-  private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    HttpResponse<byte[]> require() {
+      if (response == null) {
+        throw unreachable(url, Objects.requireNonNull(failure));
+      }
+      return response;
+    }
+  }
 
   private final HttpClient http;
   private final List<URI> urls;
   private final @Nullable String apiKey;
   private final Duration timeout;
   private final Duration patience;
-  private final AtomicInteger turn = new AtomicInteger();
-  private final Map<URI, Long> failedAt = new ConcurrentHashMap<>();
+  private final Rotation rotation;
 
   Gateways(
       HttpClient http,
@@ -53,6 +69,11 @@ final class Gateways implements AutoCloseable {
     this.apiKey = apiKey;
     this.timeout = timeout;
     this.patience = patience;
+    rotation =
+        new Rotation(
+            urls.size(),
+            (gateway, path) ->
+                exchange(gateway, path, HttpRequest.newBuilder(), Rotation.CHECK_TIMEOUT));
   }
 
   Patience newPatience() {
@@ -61,10 +82,14 @@ final class Gateways implements AutoCloseable {
 
   /** The body of a successful reply. */
   byte[] call(Request request) {
+    return call(request, request.repeatable() ? Urgency.PATIENT : Urgency.ONCE);
+  }
+
+  byte[] call(Request request, Urgency urgency) {
     Patience retries = newPatience();
     while (true) {
       try {
-        HttpResponse<byte[]> response = attempt(request);
+        HttpResponse<byte[]> response = attempt(request, urgency).answer().require();
         if (response.statusCode() == 200) {
           return response.body();
         }
@@ -78,13 +103,13 @@ final class Gateways implements AutoCloseable {
   }
 
   /** Sends lines to {@code /v1/changes}, and again those that ask for it, in their order. */
-  List<WriteResult> write(Request request, List<byte[]> lines) {
+  List<WriteResult> write(Request request, Urgency urgency, List<byte[]> lines) {
     WriteResult[] results = new WriteResult[lines.size()];
     int[] open = IntStream.range(0, lines.size()).toArray();
     Patience retries = newPatience();
     while (open.length > 0) {
       List<WriteResult> answers =
-          attemptWrite(request, IntStream.of(open).mapToObj(lines::get).toList());
+          attemptWrite(request, urgency, IntStream.of(open).mapToObj(lines::get).toList());
       for (int i = 0; i < open.length; i++) {
         // "Not applied" must not hide that an earlier attempt may have been.
         WriteResult earlier = results[open[i]];
@@ -104,7 +129,7 @@ final class Gateways implements AutoCloseable {
     return List.of(results);
   }
 
-  private List<WriteResult> attemptWrite(Request request, List<byte[]> lines) {
+  private List<WriteResult> attemptWrite(Request request, Urgency urgency, List<byte[]> lines) {
     ByteArrayOutputStream body =
         new ByteArrayOutputStream(lines.stream().mapToInt(line -> line.length + 1).sum());
     for (byte[] line : lines) {
@@ -112,12 +137,9 @@ final class Gateways implements AutoCloseable {
       body.write('\n');
     }
     try {
-      HttpResponse<byte[]> response = attempt(request.withBody(body.toByteArray()).safeToRepeat());
-      if (!response
-          .headers()
-          .firstValue("Content-Type")
-          .orElse("")
-          .equals("application/x-ndjson")) {
+      Rotation.Result<Exchange> sent = attempt(request.withBody(body.toByteArray()), urgency);
+      HttpResponse<byte[]> response = sent.answer().require();
+      if (!isLineByLine(response)) {
         throw error(response);
       }
       List<WriteResult> answers =
@@ -134,7 +156,7 @@ final class Gateways implements AutoCloseable {
                 + " answers; each must be one line that is not blank",
             false);
       }
-      return answers;
+      return sent.attempts() == 1 ? answers : answers.stream().map(Gateways::inDoubt).toList();
     } catch (FreshetException e) {
       if (!e.isRetryable()) {
         throw e;
@@ -145,68 +167,58 @@ final class Gateways implements AutoCloseable {
     }
   }
 
-  private HttpResponse<byte[]> attempt(Request request) {
-    URI url = nextUrl();
+  /** What one gateway has not applied, another may have. */
+  private static WriteResult inDoubt(WriteResult result) {
+    return result.outcome() == WriteResult.Outcome.THROTTLED
+        ? new WriteResult(WriteResult.Outcome.UNAVAILABLE, null, null, null, result.reason())
+        : result;
+  }
+
+  private static boolean isLineByLine(HttpResponse<?> response) {
+    return response.headers().firstValue("Content-Type").orElse("").equals("application/x-ndjson");
+  }
+
+  private Rotation.Result<Exchange> attempt(Request request, Urgency urgency) {
     HttpRequest.Builder builder =
-        HttpRequest.newBuilder(URI.create(url + request.target()))
+        HttpRequest.newBuilder()
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     if (apiKey != null) {
       builder.header("Authorization", "Bearer " + apiKey);
     }
     try {
-      HttpResponse<byte[]> response = exchange(url, builder.build(), request.repeatable());
-      if (response.statusCode() == 503) {
-        failedAt.put(url, System.nanoTime());
-      }
-      return response;
-    } catch (IOException e) {
-      failedAt.put(url, System.nanoTime());
-      throw unreachable(url, e);
+      return rotation.send(
+          urgency, gateway -> exchange(gateway, request.target(), builder, timeout));
     } catch (InterruptedException e) {
       throw FreshetException.interrupted();
     }
   }
 
-  /**
-   * A slow answer may be a long wait that was asked for, or a frozen node. Its liveness tells them
-   * apart long before the timeout would.
-   */
-  private HttpResponse<byte[]> exchange(URI url, HttpRequest request, boolean repeatable)
-      throws IOException, InterruptedException {
-    Future<HttpResponse<byte[]>> answer =
-        http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-    long deadline = System.nanoTime() + timeout.toNanos();
-    try {
-      while (System.nanoTime() - deadline < 0) {
-        try {
-          return answer.get(PROBE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException slow) {
-          if (repeatable && urls.size() > 1) {
-            http.send(
-                HttpRequest.newBuilder(URI.create(url + "/health/live"))
-                    .timeout(PROBE_TIMEOUT)
-                    .build(),
-                HttpResponse.BodyHandlers.discarding());
-          }
-        }
-      }
-      throw new HttpTimeoutException("no answer within " + timeout.toSeconds() + " s");
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-    } finally {
-      answer.cancel(true);
-    }
+  private CompletableFuture<Exchange> exchange(
+      int gateway, String target, HttpRequest.Builder request, Duration limit) {
+    URI url = urls.get(gateway);
+    CompletableFuture<HttpResponse<byte[]>> sent =
+        http.sendAsync(
+            request.uri(URI.create(url + target)).build(), HttpResponse.BodyHandlers.ofByteArray());
+    // The JDK's own timeout ends at the headers, and a node may freeze in the body.
+    CompletableFuture<Exchange> ended =
+        sent.copy()
+            .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+            .handle((response, failure) ->
+                new Exchange(
+                    url,
+                    response,
+                    switch (failure) {
+                      case null -> null;
+                      case TimeoutException _ ->
+                          new HttpTimeoutException("no answer within " + limit.toSeconds() + " s");
+                      case CompletionException wrapped -> wrapped.getCause();
+                      default -> failure;
+                    }));
+    var _ = ended.whenComplete((_, _) -> sent.cancel(true));
+    return ended;
   }
 
-  private URI nextUrl() {
-    long now = System.nanoTime();
-    failedAt.values().removeIf(at -> now - at > SHUN_TIME.toNanos());
-    List<URI> sound = urls.stream().filter(url -> !failedAt.containsKey(url)).toList();
-    List<URI> choices = sound.isEmpty() ? urls : sound;
-    return choices.get(Math.floorMod(turn.getAndIncrement(), choices.size()));
-  }
-
-  private static FreshetException unreachable(URI url, IOException failure) {
+  private static FreshetException unreachable(URI url, Throwable failure) {
     if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
         .anyMatch(CertificateException.class::isInstance)) {
       return new FreshetException(

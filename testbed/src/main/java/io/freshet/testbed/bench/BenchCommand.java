@@ -5,18 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import io.freshet.cli.CommandException;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.testbed.load.Driver;
+import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.FreshetTarget;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Measurement;
 import io.freshet.testbed.load.ModerationSource;
 import io.freshet.testbed.load.Phase;
 import io.freshet.testbed.load.Plan;
+import io.freshet.testbed.load.Recall;
+import io.freshet.testbed.load.Rehearsal;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.load.Window;
 import java.io.IOException;
@@ -31,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +54,8 @@ import tools.jackson.databind.node.ObjectNode;
     subcommands = {CompareCommand.class, MergeCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class BenchCommand implements Subcommand {
+  private static final int SECONDS_TO_WARM_ITSELF = 10;
+
   @Spec private CommandSpec spec;
   @Mixin private LoadOptions load;
 
@@ -80,6 +88,19 @@ public final class BenchCommand implements Subcommand {
   private int verify = Integer.MAX_VALUE;
 
   @Option(
+      names = "--recall",
+      paramLabel = "SEARCHES",
+      description = "At the end, measures vector recall@20 on so many searches (default: none).")
+  private int recall;
+
+  @Option(
+      names = "--rehearsal",
+      paramLabel = "SECONDS",
+      description =
+          "First warms this process up, without the cluster (default: what --warm-up lacks of 10).")
+  private @Nullable Integer rehearsal;
+
+  @Option(
       names = "--patience",
       paramLabel = "SECONDS",
       description =
@@ -89,8 +110,7 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--timeout",
       paramLabel = "MS",
-      description =
-          "How long a node gets before a request goes to another (default: ${DEFAULT-VALUE}).")
+      description = "How long one attempt of a request may take (default: ${DEFAULT-VALUE}).")
   private int timeout = 10_000;
 
   @Option(
@@ -114,7 +134,12 @@ public final class BenchCommand implements Subcommand {
     refuseContradictions(scenario);
     Report report;
     try (Closer running = Closer.create()) {
-      report = run(connect(plan, scenario, running), phases, scenario);
+      Scratch scratch = local.scratch();
+      running.register(scratch::close);
+      if (!phases.isEmpty()) {
+        rehearse(scratch);
+      }
+      report = run(connect(plan, scenario, scratch, running), phases, scenario);
     }
     report.printChecks(tables());
     if (outFile != null) {
@@ -130,6 +155,11 @@ public final class BenchCommand implements Subcommand {
     refuseIf(
         verify < 1 || timeout < 1 || !(scale > 0),
         "--verify, --timeout and --scale must be above 0");
+    refuseIf(
+        recall < 0 || (recall > 0 && load.noVectors), "--recall takes a count, and needs vectors");
+    refuseIf(
+        remote.awaitReady && (remote.resume == null || remote.configure),
+        "--await-ready needs --resume, and no --configure");
     refuseIf(
         noDefence && (scenario == null || scenario.defence() == null),
         "--no-defence needs a --scenario that has one");
@@ -163,10 +193,18 @@ public final class BenchCommand implements Subcommand {
     return scenario;
   }
 
-  private Scenario.Stage connect(Plan plan, @Nullable Scenario scenario, Closer running)
-      throws IOException {
-    Scratch scratch = local.scratch();
-    running.register(scratch::close);
+  private void rehearse(Scratch scratch) {
+    int seconds = rehearsal != null ? rehearsal : SECONDS_TO_WARM_ITSELF - load.warmUp;
+    if (seconds > 0) {
+      progress("rehearsing for " + seconds + " s, without the cluster");
+      Rehearsal.run(
+          Duration.ofSeconds(seconds),
+          remote.usesTls() ? scratch.path().resolve("rehearsal") : null);
+    }
+  }
+
+  private Scenario.Stage connect(
+      Plan plan, @Nullable Scenario scenario, Scratch scratch, Closer running) throws IOException {
     ModerationSource moderation = null;
     HostAndPort listener = remote.lookupListener();
     if (scenario != null) {
@@ -203,7 +241,9 @@ public final class BenchCommand implements Subcommand {
       http = new Http(cluster.urls(), Duration.ofMillis(timeout));
     }
     running.register(http::close);
-    http.get(0, "/v1/node").require("reach the first node");
+    if (!remote.awaitReady) {
+      http.get(Http.ANY, "/v1/node").require("reach the cluster");
+    }
     if (remote.configure) {
       http.call(0, "PUT", "/v1/config", yaml.getBytes(UTF_8)).require("apply the configuration");
     }
@@ -227,29 +267,66 @@ public final class BenchCommand implements Subcommand {
       driver.resume(Collections.min(remote.resume), Collections.max(remote.resume), load.mix);
     }
     List<Measurement> measured = new ArrayList<>();
-    if (!phases.isEmpty()) {
-      if (scenario != null) {
-        scenario.prepare(new Scenario.Stage(driver, empty.yaml(), empty.cluster(), rate));
+    Recall recalled = null;
+    try {
+      if (!phases.isEmpty()) {
+        prepare(new Scenario.Stage(driver, empty.yaml(), empty.cluster(), rate), scenario);
+        phases.forEach(phase -> measure(driver, phase, scenario, measured));
+        progress("checking the final state; the next change is " + driver.position());
+        driver.verify(verify);
+        recalled = recall > 0 ? driver.recall(recall) : null;
       }
-      driver.prepareProbes();
-      if (remote.startAt != null) {
-        Tasks.sleep(Duration.between(Instant.now(), remote.startAt));
-      }
-      phases.forEach(phase -> measured.add(measure(driver, phase, scenario)));
-      progress("checking the final state; the next change is " + driver.position());
-      driver.verify(verify);
+    } catch (CommandException e) {
+      driver.findings().fail(Check.RUN_IS_FINISHED, requireNonNull(e.getMessage()));
     }
-    return new Report(about.put("next_change", driver.position()), measured, driver.findings());
+    // After a load gave up, the changes between the two numbers are in doubt.
+    String resume =
+        LongStream.of(driver.acknowledged(), driver.position())
+            .distinct()
+            .mapToObj(Long::toString)
+            .collect(Collectors.joining(","));
+    progress("to go on from here, give --resume " + resume);
+    about.put("next_change", driver.position()).put("resume", resume);
+    return new Report(about, measured, driver.findings(), recalled);
   }
 
-  private Measurement measure(Driver driver, Phase phase, @Nullable Scenario scenario) {
-    progress("warming up for %d s, then measuring for %d s".formatted(load.warmUp, load.seconds));
-    Measurement measurement = driver.run(phase, window -> runBeside(driver, window, scenario));
-    if (scenario != null) {
-      scenario.judge(driver, measurement);
+  private void prepare(Scenario.Stage stage, @Nullable Scenario scenario) {
+    if (remote.awaitReady) {
+      progress("waiting until every node is ready");
+      RemoteOptions.awaitReady(stage.driver().target().http());
     }
-    Report.print(measurement, tables());
-    return measurement;
+    if (scenario != null) {
+      scenario.prepare(stage);
+    }
+    stage.driver().prepareProbes();
+    if (remote.startAt != null) {
+      Duration wait = Duration.between(Instant.now(), remote.startAt);
+      if (wait.isNegative()) {
+        progress("starting " + -wait.toMillis() + " ms after --start-at");
+      }
+      Tasks.sleep(wait);
+    }
+  }
+
+  /** Adds to {@code measured} even if the load gives up. */
+  private void measure(
+      Driver driver, Phase phase, @Nullable Scenario scenario, List<Measurement> measured) {
+    progress("warming up for %d s, then measuring for %d s".formatted(load.warmUp, load.seconds));
+    int earlier = measured.size();
+    try {
+      Measurement measurement =
+          driver.run(
+              phase,
+              window -> {
+                measured.add(window.measurement());
+                runBeside(driver, window, scenario);
+              });
+      if (scenario != null) {
+        scenario.judge(driver, measurement);
+      }
+    } finally {
+      measured.stream().skip(earlier).forEach(each -> Report.print(each, tables()));
+    }
   }
 
   private void runBeside(Driver driver, Window window, @Nullable Scenario scenario) {

@@ -4,6 +4,7 @@ import io.freshet.cli.Subcommand;
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.load.Findings;
 import io.freshet.testbed.load.Measurement;
+import io.freshet.testbed.load.Recall;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,7 +52,8 @@ final class MergeCommand implements Subcommand {
 
   private static Report merge(List<Path> files) {
     ObjectNode about = JsonMapper.shared().createObjectNode();
-    Report sum = new Report(about, new ArrayList<>(), new Findings());
+    Report sum = new Report(about, new ArrayList<>(), new Findings(), null);
+    List<Recall> recalls = new ArrayList<>();
     Set<Integer> parts = new TreeSet<>();
     for (Path file : files) {
       try {
@@ -67,6 +69,9 @@ final class MergeCommand implements Subcommand {
         }
         parts.add(part.at("/run/part").asInt());
         add(part, sum);
+        if (part.has("recall")) {
+          recalls.add(JsonMapper.shared().treeToValue(part.get("recall"), Recall.class));
+        }
       } catch (JacksonException | DataFormatException e) {
         throw new InvalidInputException(file + " cannot be read: " + e.getMessage());
       }
@@ -76,7 +81,11 @@ final class MergeCommand implements Subcommand {
           "each of the %s parts is needed once, and these files hold parts %s"
               .formatted(about.path("parts"), parts));
     }
-    return sum;
+    boolean allSampled =
+        recalls.size() == files.size()
+            && recalls.stream().map(recall -> recall.samples().size()).distinct().count() == 1;
+    Recall recall = allSampled ? recalls.stream().reduce(Recall::plus).orElseThrow() : null;
+    return new Report(about, sum.phases(), sum.findings(), recall);
   }
 
   private static void add(JsonNode part, Report sum) throws DataFormatException {

@@ -26,7 +26,7 @@ public final class RateSearch {
     return freshness != null
         && freshness.p99() <= P99_LIMIT_MILLIS
         && freshness.max() <= MAX_LIMIT_MILLIS
-        && phase.perSecond(Measurement.CHANGES) >= KEPT_UP * phase.figure(Measurement.OFFERED);
+        && phase.perSecond(Measurement.CHANGES) >= KEPT_UP * phase.offeredHere();
   }
 
   /**

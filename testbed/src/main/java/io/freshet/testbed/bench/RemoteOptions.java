@@ -3,6 +3,7 @@ package io.freshet.testbed.bench;
 import com.google.common.net.HostAndPort;
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +60,34 @@ final class RemoteOptions {
       names = "--start-at",
       description = "When the parts start together, such as 2030-01-31T12:00:00Z.")
   @Nullable Instant startAt;
+
+  @Option(
+      names = "--await-ready",
+      description =
+          "Waits up to ten minutes for a cluster that is down, and starts when every node is ready.")
+  boolean awaitReady;
+
+  boolean usesTls() {
+    return urls.stream().anyMatch(url -> url.startsWith("https:"));
+  }
+
+  /** Asks only for health, so that the nodes stay as cold as they were. */
+  static void awaitReady(Http http) {
+    long deadline = System.nanoTime() + Duration.ofMinutes(10).toNanos();
+    try (Tasks nodes = new Tasks()) {
+      for (int each = 0; each < http.nodes(); each++) {
+        int node = each;
+        nodes.start(() -> {
+          Http.Reply reply = http.get(node, "/health/ready");
+          while (!reply.isOk() && System.nanoTime() < deadline) {
+            Tasks.sleep(Duration.ofMillis(100));
+            reply = http.get(node, "/health/ready");
+          }
+          reply.require("find node " + node + " ready");
+        });
+      }
+    }
+  }
 
   boolean isRemote() {
     return !urls.isEmpty();

@@ -4,9 +4,11 @@ import io.freshet.testbed.load.Findings;
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.Findings.Tally;
 import io.freshet.testbed.load.Measurement;
+import io.freshet.testbed.load.Recall;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -15,8 +17,10 @@ import tools.jackson.databind.node.ObjectNode;
  * The result of a run.
  *
  * @param about what was run, such as the seed
+ * @param recall null unless it was asked for
  */
-record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
+record Report(
+    ObjectNode about, List<Measurement> phases, Findings findings, @Nullable Recall recall) {
   static final int FORMAT = 1;
 
   boolean passed() {
@@ -32,6 +36,9 @@ record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
     ArrayNode all = json.putArray("phases");
     phases.forEach(phase -> all.add(detailed ? phase.toDetailedJson() : phase.toJson()));
     json.set("checks", toJson(findings));
+    if (recall != null && detailed) {
+      json.putPOJO("recall", recall);
+    }
     json.put("passed", passed());
     // Last, and only from a run that passed: the last phase's headline figures.
     if (passed() && !phases.isEmpty()) {
@@ -39,7 +46,16 @@ record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
           .filter(figure -> figure.getValue().isNumber())
           .forEach(figure -> json.set(figure.getKey(), figure.getValue()));
     }
+    if (passed()) {
+      Measurement.put(json, "vector_recall_at_20", wholeRecall());
+    }
     return json;
+  }
+
+  /** NaN for one part of several, which knows only its own items' truth. */
+  private double wholeRecall() {
+    boolean whole = !about.has("part") || about.path("parts").asInt() == 1;
+    return recall != null && whole ? recall.share() : Double.NaN;
   }
 
   static ObjectNode toJson(Findings findings) {
@@ -60,9 +76,10 @@ record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
         .counters()
         .forEach((name, count) -> {
           if (count > 0) {
-            out.printf("%-28s %,12d %,12.0f/s%n", words(name), count, phase.perSecond(name));
+            out.printf("%-36s %,12d %,12.0f/s%n", words(name), count, phase.perSecond(name));
           }
         });
+    phase.examples().forEach((name, text) -> out.printf("%s: %s%n", words(name), text));
     phase.figures().forEach((name, value) -> print(words(name), value, out));
     print("node CPU a change, in µs", phase.cpuMicrosPerChange(), out);
     phase.costs().forEach((name, cost) -> print(words(name), cost, out));
@@ -70,6 +87,7 @@ record Report(ObjectNode about, List<Measurement> phases, Findings findings) {
   }
 
   void printChecks(PrintWriter out) {
+    print("vector recall@" + Recall.DEPTH, wholeRecall(), out);
     out.println();
     for (Map.Entry<Check, Tally> each : findings.tallies().entrySet()) {
       Tally tally = each.getValue();

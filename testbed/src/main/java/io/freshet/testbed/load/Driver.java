@@ -37,7 +37,7 @@ public final class Driver {
   private final Sender sender;
   private final ReadChecker reads;
   private final Probes probes;
-  private final AtomicLong position = new AtomicLong();
+  private final Progress progress = new Progress();
   private final AtomicLong queries = new AtomicLong();
   private Duration patience = Duration.ofSeconds(60);
   private long resumedAt;
@@ -80,7 +80,12 @@ public final class Driver {
 
   /** The number of the next live change. */
   public long position() {
-    return position.get();
+    return progress.next();
+  }
+
+  /** Every change before this one is acknowledged. It is the position, unless the load gave up. */
+  public long acknowledged() {
+    return progress.acknowledged();
   }
 
   /** Sets how long a write may stay unsearchable before a check fails: a minute by default. */
@@ -123,7 +128,7 @@ public final class Driver {
             .iterator();
     Iterators.partition(doubtful, Plan.BATCH)
         .forEachRemaining(batch -> sender.send(batch, Lane.LIVE));
-    position.set(nextChange);
+    progress.skipTo(nextChange);
     resumedAt = nextChange;
   }
 
@@ -141,8 +146,9 @@ public final class Driver {
    */
   public Measurement run(Phase phase, Consumer<Window> beside) {
     Window window = new Window(phase);
+    window.measurement().figure(Measurement.OFFERED, phase.changes());
     Probes.Watch watch = probes.new Watch(phase, window);
-    LiveWriter writer = new LiveWriter(plan, phase, window, sender, moderation, position);
+    LiveWriter writer = new LiveWriter(plan, phase, window, sender, moderation, progress);
     Viewers viewers = new Viewers(plan, phase, window, target, reads, findings);
     try (Tasks tasks = new Tasks()) {
       try {
@@ -152,14 +158,13 @@ public final class Driver {
           tasks.start(() -> viewers.query(queries));
         }
         if (phase.probes() > 0) {
-          tasks.start(() -> viewers.watchHotItems(position::get));
+          tasks.start(() -> viewers.watchHotItems(progress::next));
         }
         measure(window, beside, tasks);
       } finally {
         window.close();
       }
     }
-    window.measurement().figure(Measurement.OFFERED, phase.changes());
     return window.measurement();
   }
 
@@ -175,11 +180,18 @@ public final class Driver {
     Tasks.sleepUntil(window.opens());
     long ownBefore = ownCpuNanos();
     List<Usage> before = usage.get();
-    beside.accept(window);
-    while (!window.timeIsUp() && !load.hasFailed()) {
-      Tasks.sleep(Duration.ofMillis(10));
+    try {
+      beside.accept(window);
+      while (!window.timeIsUp() && !load.hasFailed()) {
+        Tasks.sleep(Duration.ofMillis(10));
+      }
+    } finally {
+      window.close();
+      noteUsage(window, before, ownBefore);
     }
-    window.close();
+  }
+
+  private void noteUsage(Window window, List<Usage> before, long ownBefore) {
     List<Usage> after = usage.get();
     double seconds = (window.closed() - window.opens()) / 1e9;
     Measurement measurement = window.measurement();
@@ -202,7 +214,7 @@ public final class Driver {
   public void bulkLoad(Window window, long rows, int connections) {
     try (Tasks requests = new Tasks(connections)) {
       for (long left = rows; left > 0; left -= plan.items()) {
-        long readAt = position.get();
+        long readAt = progress.next();
         int first = ChangeStream.oldestItem(readAt);
         Iterator<List<Integer>> batches =
             Iterators.partition(
@@ -225,7 +237,7 @@ public final class Driver {
   private void sendRows(List<Integer> items, long version, Window window) {
     List<Write> rows = items.stream().map(item -> Write.put(item, Group.QUALITY, version)).toList();
     long sent = System.nanoTime();
-    window.count("resent_bulk_rows", sender.send(rows, Lane.BULK));
+    sender.send(rows, Lane.BULK, window);
     window.countSince(Measurement.BULK_ROWS, rows.size(), sent);
   }
 
@@ -235,11 +247,20 @@ public final class Driver {
    * @param atMost how many of this part's items to read; they are spread evenly over all of them
    */
   public void verify(int atMost) {
-    int end = ChangeStream.oldestItem(position.get()) + plan.items() + 1;
+    int end = endOfItems();
     int stride = Math.ceilDiv(Math.ceilDiv(end, plan.parts()), atMost);
     long earlierBulk = resumedAt == 0 ? Ledger.NONE : ChangeStream.version(resumedAt);
     new FinalState(plan, target, ledger, reads, findings, earlierBulk)
         .check(plan.owned(0, end).filter(item -> item / plan.parts() % stride == 0), patience);
+  }
+
+  /** Asks so many vector searches, and works out this part's share of the truth. */
+  public Recall recall(int searches) {
+    return Recall.measure(plan, ledger, endOfItems(), target.http(), searches);
+  }
+
+  private int endOfItems() {
+    return ChangeStream.oldestItem(progress.next()) + plan.items() + 1;
   }
 
   /** The checks that failed, of those that the target promises to pass. */

@@ -56,7 +56,7 @@ record FinalState(
 
   private Map<Integer, String> differences(List<Integer> items) {
     long began = System.nanoTime();
-    Http.Reply reply = target.search(target.http().pick(), items, EnumSet.allOf(Group.class));
+    Http.Reply reply = target.search(Http.ANY, items, EnumSet.allOf(Group.class));
     Map<Integer, Served> hits = reply.isOk() ? reads.check(target.hits(reply), began) : null;
     Map<Integer, String> wrong = new HashMap<>();
     for (int item : items) {

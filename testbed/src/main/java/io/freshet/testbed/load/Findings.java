@@ -23,6 +23,8 @@ public final class Findings {
     HITS_MATCH_THEIR_QUERY,
     PROBES_BECOME_SEARCHABLE,
     FINAL_STATE_IS_ACKNOWLEDGED,
+    /** The load did not give up. */
+    RUN_IS_FINISHED,
     /** What a scenario must show beyond the other checks. */
     SCENARIO;
 

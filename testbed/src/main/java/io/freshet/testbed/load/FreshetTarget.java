@@ -1,5 +1,6 @@
 package io.freshet.testbed.load;
 
+import io.freshet.client.rotation.Urgency;
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
 import io.freshet.testbed.workload.Catalogue;
@@ -29,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param vectors whether the cluster indexes embeddings
  */
 public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) implements Target {
-  private static final String SEARCH = "/v1/search";
+  static final String SEARCH = "/v1/search";
   private static final double SAME_VECTOR = 0.99;
   private static final Map<String, Outcome> OUTCOMES =
       Stream.of(Outcome.values()).collect(Collectors.toMap(Outcome::label, outcome -> outcome));
@@ -42,7 +43,9 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   @Override
   public Written write(int node, List<Write> writes, Lane lane) {
     String path = lane == Lane.LIVE ? "/v1/changes" : "/v1/changes?bulk=bench";
-    Http.Reply reply = http.call(node, "POST", path, JsonLines.of(writes, this::writeLine));
+    Urgency urgency = lane == Lane.LIVE ? Urgency.WRITE : Urgency.PATIENT;
+    Http.Reply reply =
+        http.call(node, urgency, "POST", path, JsonLines.of(writes, this::writeLine));
     Written written = reply.status() == 0 ? null : readOutcomes(reply.body());
     if (written != null && written.outcomes().size() == writes.size()) {
       return written;
@@ -50,7 +53,9 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
 
     return Written.all(
         writes.size(),
-        reply.isPassingFailure() ? Outcome.UNAVAILABLE : Outcome.INVALID,
+        reply.status() == 429
+            ? Outcome.THROTTLED
+            : reply.isPassingFailure() ? Outcome.UNAVAILABLE : Outcome.INVALID,
         reply.toString());
   }
 
@@ -94,7 +99,7 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   public Http.Reply search(int node, Search search) {
     ObjectNode body = search.toJson();
     body.putArray("fields").add(Group.CATALOG.label());
-    return http.post(node, SEARCH, body);
+    return ask(node, body);
   }
 
   @Override
@@ -104,7 +109,12 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     items.forEach(item -> ids.add(Items.id(item)));
     ArrayNode fields = body.putArray("fields");
     groups.forEach(group -> fields.add(group.label()));
-    return http.post(node, SEARCH, body);
+    return ask(node, body);
+  }
+
+  private Http.Reply ask(int node, ObjectNode search) {
+    return http.call(
+        node, Urgency.READ, "POST", SEARCH, JsonMapper.shared().writeValueAsBytes(search));
   }
 
   @Override
@@ -147,7 +157,7 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
       case Catalogue.Value(String field, Object value) ->
           body.putObject("filter").put("id", id).putPOJO(field, value);
     }
-    Http.Reply reply = http.post(node, SEARCH, body);
+    Http.Reply reply = ask(node, body);
     return reply.isOk()
         && reply
             .json()
@@ -159,7 +169,8 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   }
 
   private boolean isLookedUp(int node, Write probe) {
-    Http.Reply row = http.get(node, "/v1/staging/" + Items.id(probe.item()));
+    Http.Reply row =
+        http.call(node, Urgency.READ, "GET", "/v1/staging/" + Items.id(probe.item()), new byte[0]);
     return row.isOk() && row.json().at("/groups/moderation/version").asLong(0) >= probe.version();
   }
 

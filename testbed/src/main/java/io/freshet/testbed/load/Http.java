@@ -4,7 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import io.freshet.cli.CommandException;
+import io.freshet.client.rotation.Answer;
+import io.freshet.client.rotation.Rotation;
+import io.freshet.client.rotation.Urgency;
+import io.freshet.client.rotation.Verdict;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
@@ -17,25 +22,51 @@ import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Blocking requests to the nodes of one cluster. It never resends. */
+/**
+ * Blocking requests to the nodes of one cluster. One that names its node is sent once. One for
+ * {@link #ANY} must be safe to repeat, and gets past a failed node just as the Java client's do.
+ */
 public final class Http implements AutoCloseable {
-  private static final long SHUN_NANOS = Duration.ofSeconds(2).toNanos();
+  /** In place of a node's number: the rotation chooses. */
+  public static final int ANY = -1;
+
+  private static final byte[] ERROR_START = "{\"error\"".getBytes(UTF_8);
   private static final int CONNECTIONS_TO_EACH_NODE = 512;
 
   /**
    * @param status 0 if no answer came; the body then says why
+   * @param attempts how many nodes were asked
    */
-  public record Reply(int status, byte[] body) {
+  public record Reply(int status, byte[] body, int attempts) implements Answer {
+    public Reply(int status, byte[] body) {
+      this(status, body, 1);
+    }
+
+    @Override
+    public Verdict verdict() {
+      return status == 0 ? Verdict.NO_ANSWER : Verdict.ofStatus(status, !isError());
+    }
+
+    /** The status and the error's code, such as {@code 429_throttled}. */
+    public String cause() {
+      if (status == 0) {
+        return "no_answer";
+      }
+      return isError() ? status + "_" + json().at("/error/code").asString("") : "" + status;
+    }
+
+    private boolean isError() {
+      return body.length >= ERROR_START.length
+          && Arrays.equals(body, 0, ERROR_START.length, ERROR_START, 0, ERROR_START.length);
+    }
+
     public boolean isOk() {
       return status == 200;
     }
@@ -71,9 +102,7 @@ public final class Http implements AutoCloseable {
   private final List<String> urls;
   private final @Nullable String key;
   private final Duration timeout;
-  private final AtomicIntegerArray waiting;
-  private final AtomicLongArray shunnedUntil;
-  private final AtomicInteger turn = new AtomicInteger();
+  private final Rotation rotation;
 
   /**
    * @param authority a PEM file of the certificates to trust, in place of the system's
@@ -94,9 +123,10 @@ public final class Http implements AutoCloseable {
     this.urls = List.copyOf(urls);
     this.key = key;
     this.timeout = timeout;
-    waiting = new AtomicIntegerArray(urls.size());
-    shunnedUntil =
-        new AtomicLongArray(LongStream.generate(System::nanoTime).limit(urls.size()).toArray());
+    rotation =
+        new Rotation(
+            urls.size(),
+            (node, path) -> send(null, node, "GET", path, new byte[0], Rotation.CHECK_TIMEOUT));
   }
 
   public Http(List<String> urls, Duration timeout) {
@@ -111,20 +141,9 @@ public final class Http implements AutoCloseable {
     return URI.create(urls.get(node)).getHost();
   }
 
-  /** The node with the fewest open requests, as a load balancer would choose. */
+  /** The least busy of the nodes that are ready, as a load balancer would choose. */
   public int pick() {
-    long now = System.nanoTime();
-    int first = Math.floorMod(turn.getAndIncrement(), nodes());
-    int best = first;
-    int fewest = Integer.MAX_VALUE;
-    for (int i = 0; i < nodes(); i++) {
-      int node = (first + i) % nodes();
-      if (now - shunnedUntil.get(node) >= 0 && waiting.get(node) < fewest) {
-        best = node;
-        fewest = waiting.get(node);
-      }
-    }
-    return best;
+    return rotation.pick();
   }
 
   public Reply get(int node, String path) {
@@ -136,36 +155,64 @@ public final class Http implements AutoCloseable {
   }
 
   public Reply call(int node, String method, String path, byte[] body) {
-    return callWith(key, node, method, path, body);
+    return call(node, Urgency.PATIENT, method, path, body);
+  }
+
+  /**
+   * @param urgency counts only for {@link #ANY}
+   */
+  public Reply call(int node, Urgency urgency, String method, String path, byte[] body) {
+    if (node != ANY) {
+      return callWith(key, node, method, path, body);
+    }
+    try {
+      Rotation.Result<Reply> sent =
+          rotation.send(urgency, chosen -> send(key, chosen, method, path, body, timeout));
+      return new Reply(sent.answer().status(), sent.answer().body(), sent.attempts());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandException("interrupted while waiting for " + path, e);
+    }
   }
 
   /** A call with another key than the usual one, or with none. */
   public Reply callWith(@Nullable String key, int node, String method, String path, byte[] body) {
+    return rotation.watch(node, send(key, node, method, path, body, timeout)).join();
+  }
+
+  private CompletableFuture<Reply> send(
+      @Nullable String key, int node, String method, String path, byte[] body, Duration limit) {
     RequestOptions options =
         new RequestOptions()
             .setMethod(HttpMethod.valueOf(method))
             .setAbsoluteURI(urls.get(node) + path)
-            .setConnectTimeout(timeout.toMillis())
-            .setIdleTimeout(timeout.toMillis())
+            .setConnectTimeout(limit.toMillis())
+            .setIdleTimeout(limit.toMillis())
             .putHeader("Content-Type", "application/json");
     if (key != null) {
       options.putHeader("Authorization", "Bearer " + key);
     }
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    waiting.incrementAndGet(node);
     context.runOnContext(_ -> send(options, body, reply));
-    Reply answer = reply.join();
-    waiting.decrementAndGet(node);
-    if (answer.status() == 0) {
-      shunnedUntil.set(node, System.nanoTime() + SHUN_NANOS);
-    }
-    return answer;
+    return reply;
   }
 
   private void send(RequestOptions options, byte[] body, CompletableFuture<Reply> reply) {
     client
         .request(options)
-        .compose(request -> request.send(Buffer.buffer(body)))
+        .compose(request -> {
+          if (reply.isCancelled()) {
+            request.exceptionHandler(_ -> {}).reset();
+            return Future.failedFuture("cancelled");
+          }
+          var _ =
+              reply.whenComplete((_, cancelled) -> {
+                if (cancelled != null) {
+                  context.runOnContext(_ -> request.reset());
+                }
+              });
+          return request.send(Buffer.buffer(body));
+        })
         .compose(head -> head.body().map(bytes -> new Reply(head.statusCode(), bytes.getBytes())))
         .otherwise(failure -> new Reply(0, failure.toString().getBytes(UTF_8)))
         .onSuccess(reply::complete);

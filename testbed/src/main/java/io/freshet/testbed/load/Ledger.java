@@ -33,6 +33,14 @@ final class Ledger {
     return version(item, Group.CATALOG) == DELETED;
   }
 
+  /** Whether searches must find the item. */
+  boolean isServed(int item) {
+    long moderation = version(item, Group.MODERATION);
+    return version(item, Group.CATALOG) != NONE
+        && !isDeleted(item)
+        && (moderation == NONE || !plan.catalogue().hides(item, moderation));
+  }
+
   long version(int item, Group group) {
     long loaded = item < plan.items() ? ChangeStream.FIRST_VERSION : NONE;
     return Math.max(loaded, page(item).get(slot(item, group)));

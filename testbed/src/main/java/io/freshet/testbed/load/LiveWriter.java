@@ -24,26 +24,24 @@ final class LiveWriter {
   private final Window window;
   private final Sender sender;
   private final @Nullable ModerationSource moderation;
-  private final AtomicLong position;
+  private final Progress progress;
   private final long first;
+  private final AtomicLong owned = new AtomicLong();
 
-  /**
-   * @param position the number of the next change, which this advances
-   */
   LiveWriter(
       Plan plan,
       Phase phase,
       Window window,
       Sender sender,
       @Nullable ModerationSource moderation,
-      AtomicLong position) {
+      Progress progress) {
     this.plan = plan;
     this.phase = phase;
     this.window = window;
     this.sender = sender;
     this.moderation = moderation;
-    this.position = position;
-    first = position.get();
+    this.progress = progress;
+    first = progress.next();
   }
 
   /** Returns once everything that was sent is acknowledged. */
@@ -55,14 +53,17 @@ final class LiveWriter {
         requests.awaitRoom();
         long now = System.nanoTime();
         long until = Math.min(now, window.closed());
-        long from = position.get();
+        long from = progress.next();
         long backlog = isFlatOut() ? Long.MAX_VALUE : dueBy(until) - from;
         boolean full = backlog > batch;
         long to = from + Math.min(backlog, batch);
         List<Probe> riders = probes.dueBy(full ? dueTime(to) : until);
         if (to > from || !riders.isEmpty()) {
-          position.set(to);
-          requests.start(() -> send(stream, from, to, riders, probes));
+          progress.take(to);
+          requests.start(() -> {
+            send(stream, from, to, riders, probes);
+            progress.finish(from, to);
+          });
         }
         last = until < now && (!full || isFlatOut() || now - until > OVERTIME.toNanos());
         if (!full) {
@@ -70,10 +71,15 @@ final class LiveWriter {
         }
       }
     }
+    if (plan.parts() > 1 && progress.next() > first) {
+      window
+          .measurement()
+          .figure(Measurement.PART_SHARE, (double) owned.get() / (progress.next() - first));
+    }
     if (!isFlatOut()) {
       window
           .measurement()
-          .count(Measurement.UNSENT, (dueBy(window.closed()) - position.get()) / plan.parts());
+          .count(Measurement.UNSENT, (dueBy(window.closed()) - progress.next()) / plan.parts());
     }
   }
 
@@ -87,6 +93,7 @@ final class LiveWriter {
       }
     }
     int changes = writes.size();
+    owned.addAndGet(changes);
     riders.forEach(probe -> writes.add(probe.write()));
     if (writes.isEmpty()) {
       return;
@@ -98,7 +105,7 @@ final class LiveWriter {
     }
     long sent = System.nanoTime();
     long due = isFlatOut() || changes == 0 ? sent : dueTime(from);
-    window.count("resent_changes", sender.send(writes, Lane.LIVE));
+    sender.send(writes, Lane.LIVE, window);
     window.timeSince(Measurement.ACKNOWLEDGEMENT, due);
     window.countSince(Measurement.CHANGES, changes, sent);
     probes.acknowledged(riders);

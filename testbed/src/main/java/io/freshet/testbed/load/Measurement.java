@@ -26,6 +26,10 @@ public final class Measurement {
   public static final String BULK_ROWS = "bulk_rows";
   public static final String QUERIES = "queries";
   public static final String FAILED_QUERIES = "failed_queries";
+
+  /** Counter: the further gateways that viewers' queries went to, when one was late or away. */
+  public static final String REPEATED_QUERIES = "repeated_queries";
+
   public static final String CHECKED_QUERIES = "checked_queries";
   public static final String CHECKED_HITS = "checked_hits";
   public static final String PROBE_SEARCHES = "probe_searches";
@@ -37,6 +41,9 @@ public final class Measurement {
   public static final String SECONDS = "seconds";
 
   public static final String OFFERED = "offered_changes_per_second";
+
+  /** Figure: the share of all changes that fell to this part, if there are several. */
+  public static final String PART_SHARE = "part_share_of_changes";
 
   /** Figure: the cores that all nodes together kept busy. */
   public static final String NODE_CORES = "node_cores_busy";
@@ -56,6 +63,7 @@ public final class Measurement {
 
   private final SortedMap<String, Long> counters = new ConcurrentSkipListMap<>();
   private final SortedMap<String, Double> figures = new ConcurrentSkipListMap<>();
+  private final SortedMap<String, String> examples = new ConcurrentSkipListMap<>();
   private final SortedMap<String, Histogram> microseconds = new ConcurrentSkipListMap<>();
 
   /** For each kind of time, the worst milliseconds of what was due in each second. */
@@ -69,6 +77,20 @@ public final class Measurement {
   /** Notes a figure. Of several with one name, the highest is kept. */
   public void figure(String name, double value) {
     figures.merge(name, value, Math::max);
+  }
+
+  /** Keeps the first message for a counter of failures. */
+  void example(String counter, String message) {
+    examples.putIfAbsent(counter, message);
+  }
+
+  public SortedMap<String, String> examples() {
+    return Collections.unmodifiableSortedMap(examples);
+  }
+
+  /** The changes a second that were offered to this part. */
+  public double offeredHere() {
+    return figure(OFFERED) * figures.getOrDefault(PART_SHARE, 1.0);
   }
 
   /** Records a time that began in the given second of the phase. */
@@ -176,6 +198,7 @@ public final class Measurement {
     }
     figures.forEach((name, value) -> put(json.withObjectProperty("figures"), name, value));
     json.putPOJO("counters", counters);
+    json.putPOJO("examples", examples);
     json.putPOJO("times_ms", times());
     return json;
   }
@@ -200,6 +223,8 @@ public final class Measurement {
   public void add(JsonNode detailed) throws DataFormatException {
     detailed.path("counters").forEachEntry((name, value) -> count(name, value.asLong()));
     detailed.path("figures").forEachEntry((name, value) -> figure(name, value.asDouble()));
+    figures.remove(PART_SHARE);
+    detailed.path("examples").forEachEntry((name, text) -> example(name, text.asString()));
     for (Map.Entry<String, JsonNode> named : detailed.path("histograms").properties()) {
       ByteBuffer bytes = ByteBuffer.wrap(named.getValue().binaryValue());
       histogram(named.getKey()).add(Histogram.decodeFromCompressedByteBuffer(bytes, 0));

@@ -69,8 +69,12 @@ final class Probes {
     long deadline = System.nanoTime() + patience.toNanos();
     List<Integer> visible = items.toTakeDown();
     // A takedown would look instant on a node that does not show its item yet.
-    for (int node = 0; node < target.http().nodes(); node++) {
+    for (int node = Http.ANY; node < target.http().nodes(); node++) {
       Http.Reply reply = target.search(node, visible, Set.of(Group.MODERATION));
+      if (node != Http.ANY && !reply.isOk() && target.promisesMonotonicReads()) {
+        // It is away, and when it is back it must show what another has shown.
+        continue;
+      }
       while (!reply.isOk()
           || target.hits(reply).stream()
                   .filter(hit -> shows(hit, Group.MODERATION, version))
@@ -191,7 +195,8 @@ final class Probes {
     }
 
     private void look(List<Probe> probes) {
-      int node = target.http().pick();
+      // Where reads may go backwards, only the node that has shown a probe can confirm it.
+      int node = target.promisesMonotonicReads() ? Http.ANY : target.http().pick();
       long began = System.nanoTime();
       Set<Group> groups =
           probes.stream().map(probe -> probe.source().group()).collect(Collectors.toSet());

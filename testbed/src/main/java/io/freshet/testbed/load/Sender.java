@@ -8,8 +8,10 @@ import io.freshet.testbed.workload.Items;
 import io.freshet.testbed.workload.Write;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a batch until each of its writes has a final answer, and enters those in the ledger. */
 record Sender(Target target, Ledger ledger, Findings findings) {
@@ -17,17 +19,25 @@ record Sender(Target target, Ledger ledger, Findings findings) {
   private static final long FIRST_PAUSE_MILLIS = 10;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
-  /** Returns how many writes had to be sent again. */
-  int send(List<Write> batch, Lane lane) {
-    int resent = 0;
+  void send(List<Write> batch, Lane lane) {
+    send(batch, lane, null);
+  }
+
+  /**
+   * @param window counts the writes that had to be sent again, by their outcome
+   */
+  void send(List<Write> batch, Lane lane, @Nullable Window window) {
     long pause = FIRST_PAUSE_MILLIS;
     long lastProgress = System.nanoTime();
     List<Write> open = batch;
     while (true) {
-      Target.Written written = target.write(target.http().pick(), open, lane);
+      Target.Written written = target.write(Http.ANY, open, lane);
       List<Write> again = settle(open, written);
       if (again.isEmpty()) {
-        return resent;
+        return;
+      }
+      if (window != null) {
+        countRefusals(written, lane, window);
       }
       if (again.size() < open.size()) {
         lastProgress = System.nanoTime();
@@ -38,10 +48,19 @@ record Sender(Target target, Ledger ledger, Findings findings) {
                 + " s: "
                 + written.reason());
       }
-      resent += again.size();
       open = again;
       Tasks.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(pause / 2, pause + 1)));
       pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS);
+    }
+  }
+
+  private static void countRefusals(Target.Written written, Lane lane, Window window) {
+    String counter = lane == Lane.LIVE ? "resent_changes" : "resent_bulk_rows";
+    for (Outcome outcome : List.of(Outcome.THROTTLED, Outcome.UNAVAILABLE)) {
+      int count = Collections.frequency(written.outcomes(), outcome);
+      if (count > 0) {
+        window.countFailure(counter, outcome.label(), count, System.nanoTime(), written.reason());
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The system under test. Each call makes one request, to the node that it names. */
+/** The system under test. Each call asks the node that it names, or {@link Http#ANY}. */
 public interface Target {
   /** Why a batch is written. */
   enum Lane {

@@ -58,13 +58,14 @@ record Viewers(
 
   private void ask(Search search, long due, boolean check) {
     long began = System.nanoTime();
-    Http.Reply reply = target.search(target.http().pick(), search);
-    if (reply.status() == 0) {
-      // As a load balancer would when a node is gone. The first try's time counts.
-      reply = target.search(target.http().pick(), search);
-    }
+    Http.Reply reply = target.search(Http.ANY, search);
     window.timeSince(Measurement.QUERY, due);
-    window.count(reply.isOk() ? Measurement.QUERIES : Measurement.FAILED_QUERIES, 1);
+    window.count(Measurement.REPEATED_QUERIES, reply.attempts() - 1);
+    if (reply.isOk()) {
+      window.count(Measurement.QUERIES, 1);
+    } else {
+      window.countFailure(Measurement.FAILED_QUERIES, reply.cause(), 1, due, reply.toString());
+    }
     if (reply.status() == 400) {
       findings.fail(Check.HITS_MATCH_THEIR_QUERY, search.toJson() + " was refused: " + reply);
     }

@@ -42,6 +42,18 @@ public final class Window {
   }
 
   /**
+   * Counts failures in all and by their cause, and keeps one example of each cause. They count if
+   * the window is open, or was when the thing was due.
+   */
+  void countFailure(String name, String cause, long amount, long due, String example) {
+    if (holds(due) || holds(System.nanoTime())) {
+      measurement.count(name, amount);
+      measurement.count(name + "." + cause, amount);
+      measurement.example(name + "." + cause, example);
+    }
+  }
+
+  /**
    * Counts a batch that has just been answered, by the share of its time in flight that the window
    * was open. A slow system has seconds of work in flight, which must not fall off the window's
    * end.

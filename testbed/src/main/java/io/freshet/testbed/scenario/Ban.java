@@ -145,7 +145,7 @@ public class Ban implements Scenario {
     long left = items;
     while (left > 0 && System.nanoTime() < deadline) {
       Tasks.sleep(Duration.ofMillis(50));
-      Http.Reply reply = http.post(http.pick(), "/v1/search", search);
+      Http.Reply reply = http.post(Http.ANY, "/v1/search", search);
       if (!reply.isPassingFailure()) {
         long now = Math.abs(reply.require("count the items").path("total").asLong() - wanted);
         driver.findings().require(Check.SCENARIO, now <= left, () -> "a fan-out went backwards");

@@ -62,7 +62,7 @@ public final class BulkFlood implements Scenario {
   /** The backlog is what a shard has acknowledged and searches cannot see yet. */
   private static void watchBacklog(Http http, Measurement measurement, AtomicBoolean done) {
     while (!done.get()) {
-      Http.Reply status = http.get(http.pick(), "/v1/status");
+      Http.Reply status = http.get(Http.ANY, "/v1/status");
       if (status.isOk()) {
         for (JsonNode shard : status.json().path("shards")) {
           measurement.figure(

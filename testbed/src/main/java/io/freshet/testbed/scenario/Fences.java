@@ -25,7 +25,7 @@ final class Fences {
   static JsonNode insist(Http http, String path) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
-      Http.Reply reply = http.get(http.pick(), path);
+      Http.Reply reply = http.get(Http.ANY, path);
       if (reply.isOk()) {
         return reply.json();
       }

@@ -38,6 +38,24 @@ public record Catalogue(long seed) {
   /** A keyword, a number or a vector. */
   public record Value(String field, Object value) implements Clue {}
 
+  /** The part of an item's catalog group that no version changes. */
+  public record Listing(int creator, String category, long seconds, Instant published) {}
+
+  public Listing listing(int item) {
+    Dice traits = new Dice(seed, item, ITEM_TRAITS);
+    return new Listing(
+        traits.nextInt(CREATORS),
+        item < 0 ? PROBE_CATEGORY : category(traits.nextInt(CATEGORIES)),
+        traits.nextLong(10, 3600),
+        Instant.ofEpochSecond(FIRST_PUBLISHED + traits.nextInt(TEN_YEARS_IN_SECONDS)));
+  }
+
+  public float[] embedding(int item, long version) {
+    return near(
+        new Dice(seed, item, Group.EMBEDDING.id(), version),
+        new Dice(seed, item, ITEM_TRAITS).nextInt(TOPICS));
+  }
+
   public Clue clue(Write probe) {
     Group group = probe.group();
     int index = group == Group.MONETIZATION ? 1 : 0;
@@ -64,14 +82,16 @@ public record Catalogue(long seed) {
     Dice dice = new Dice(seed, item, group.id(), version);
     Dice traits = new Dice(seed, item, ITEM_TRAITS);
     return switch (group) {
-      case CATALOG ->
-          List.of(
-              text(marked(title(dice), item, version)),
-              text(Vocabulary.words(dice, dice.nextInt(20, 41))),
-              "c" + traits.nextInt(CREATORS),
-              item < 0 ? PROBE_CATEGORY : category(traits.nextInt(CATEGORIES)),
-              traits.nextLong(10, 3600),
-              Instant.ofEpochSecond(FIRST_PUBLISHED + traits.nextInt(TEN_YEARS_IN_SECONDS)));
+      case CATALOG -> {
+        Listing listing = listing(item);
+        yield List.of(
+            text(marked(title(dice), item, version)),
+            text(Vocabulary.words(dice, dice.nextInt(20, 41))),
+            "c" + listing.creator(),
+            listing.category(),
+            listing.seconds(),
+            listing.published());
+      }
       case ENGAGEMENT -> {
         long views = item < 0 ? version : heavyTailed(traits) + version / 100;
         yield List.of(views, dice.nextLong(100 + views / 10));
@@ -82,7 +102,7 @@ public record Catalogue(long seed) {
       }
       case QUALITY -> List.of(dice.nextInt(1, 1_000_000) / 1e6);
       case MODERATION -> List.of(state(item, version));
-      case EMBEDDING -> List.of(near(dice, traits.nextInt(TOPICS)));
+      case EMBEDDING -> List.of(embedding(item, version));
       case CREATOR ->
           List.of(text(marked(Vocabulary.words(dice, 2), item, version)), heavyTailed(dice));
       case TAGS -> {

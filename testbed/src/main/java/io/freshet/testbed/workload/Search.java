@@ -21,6 +21,12 @@ public record Search(
     boolean sorted) {
   public static final int PAGE = 10;
 
+  /** Whether an item passes the filters. */
+  public boolean admits(Catalogue.Listing listing) {
+    return listing.category().equals(category)
+        && (longestSeconds == null || listing.seconds() <= longestSeconds);
+  }
+
   /** The body of {@code POST /v1/search}. Hits hold whole records. */
   public ObjectNode toJson() {
     ObjectNode body = JsonMapper.shared().createObjectNode().put("limit", PAGE);

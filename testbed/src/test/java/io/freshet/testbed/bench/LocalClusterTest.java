@@ -44,7 +44,7 @@ class LocalClusterTest {
             "http://127.0.0.1:" + (port + 1),
             "http://127.0.0.1:" + (port + 2));
     String bench =
-        "bench --json --seed 3 --items 500 --parts 2 --rate 200 --queries 5 --probes 1 --warm-up 0 --seconds 2 --url "
+        "bench --json --seed 3 --items 500 --parts 2 --rate 200 --queries 5 --probes 1 --warm-up 0 --rehearsal 0 --seconds 2 --url "
             + nodes().stream()
                 .map(node -> node.path("url").asString())
                 .collect(Collectors.joining(","));
@@ -68,9 +68,11 @@ class LocalClusterTest {
     Run.of("cluster start --dir " + dir).succeeded();
     Path first = dir.resolve("0.json");
     Path second = dir.resolve("1.json");
-    Run.of(bench + " --part 0 --resume 0 --out " + first).succeeded();
-    Run.of(bench + " --part 1 --resume " + next + " --out " + second).succeeded();
-    JsonNode merged = Run.of("bench merge --json " + first + " " + second).succeeded().json();
+    Run.of(bench + " --part 0 --resume 0 --recall 20 --await-ready --out " + first).succeeded();
+    Run.of(bench + " --part 1 --resume " + next + " --recall 20 --out " + second).succeeded();
+    // The hits are the first file's, and only the later part asked after all writes.
+    JsonNode merged = Run.of("bench merge --json " + second + " " + first).succeeded().json();
+    assertThat(merged.path("vector_recall_at_20").asDouble()).isGreaterThan(0.95);
     assertThat(merged.at("/checks/final_state_is_acknowledged/checked").asLong())
         .isGreaterThan(500);
     assertThat(Run.of("bench merge " + first + " " + first).err())

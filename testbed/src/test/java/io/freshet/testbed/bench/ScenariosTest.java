@@ -16,7 +16,7 @@ class ScenariosTest {
 
   private JsonNode bench(String flags) {
     return Run.of(
-            "bench --json --seed 5 --cores 0 --items 1000 --rate 200 --queries 5 --probes 1 --warm-up 0 --seconds 3 --dir "
+            "bench --json --seed 5 --cores 0 --items 1000 --rate 200 --queries 5 --probes 1 --warm-up 0 --rehearsal 0 --seconds 3 --dir "
                 + dir
                 + " "
                 + flags)

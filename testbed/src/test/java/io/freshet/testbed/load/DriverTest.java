@@ -1,14 +1,18 @@
 package io.freshet.testbed.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.HashMultiset;
+import io.freshet.cli.CommandException;
 import io.freshet.testbed.load.FakeTarget.Flaw;
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.ChangeStream;
 import io.freshet.testbed.workload.Mix;
 import io.freshet.testbed.workload.Write;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 class DriverTest {
@@ -112,6 +117,7 @@ class DriverTest {
     Measurement sum = new Measurement();
     long changes = 0;
     long probes = 0;
+    double offered = 0;
     for (int number = 0; number < 2; number++) {
       int part = number;
       Driver driver = driver(part, 2);
@@ -126,13 +132,56 @@ class DriverTest {
           .forEach(expected::add);
       sum.add(JsonMapper.shared().readTree(phase.toDetailedJson().toString()));
       changes += phase.count(Measurement.CHANGES);
+      offered += phase.offeredHere();
       probes += phase.times().get("freshness.takedown").count();
     }
     assertThat(HashMultiset.create(target.live))
         .isEqualTo(HashMultiset.create(expected))
         .isNotEmpty();
+    assertThat(offered).isCloseTo(PHASE.changes(), withinPercentage(2));
     assertThat(sum.count(Measurement.CHANGES)).isEqualTo(changes);
     assertThat(sum.times().get("freshness.takedown").count()).isEqualTo(probes);
+  }
+
+  @Test
+  void refusalsAreCountedByTheirCause() {
+    Driver driver = loaded(Flaw.THROTTLES);
+    target.refusesSearches = true;
+    Measurement phase =
+        driver.run(PHASE.withQueries(50), window -> driver.bulkLoad(window, 40 * ITEMS, 2));
+
+    assertThat(phase.count(Measurement.QUERIES)).isZero();
+    assertThat(phase.count("failed_queries.429_throttled"))
+        .isPositive()
+        .isEqualTo(phase.count(Measurement.FAILED_QUERIES));
+    assertThat(phase.count("resent_bulk_rows.throttled")).isPositive();
+    assertThat(phase.examples()).containsEntry("resent_bulk_rows.throttled", "busy");
+  }
+
+  @Test
+  void aRunThatGaveUpCanBeResumed() {
+    Driver first = loaded(Flaw.NONE);
+    assertThatThrownBy(() -> first.run(PHASE, _ -> target.refusesOneBatch = true))
+        .isInstanceOf(CommandException.class);
+    assertThat(first.acknowledged()).isLessThan(first.position());
+
+    Driver second = driver(0, 1);
+    second.resume(first.acknowledged(), first.position(), Mix.QUILLMARKET);
+    second.setPatience(Duration.ZERO);
+    second.verify(Integer.MAX_VALUE);
+
+    assertThat(second.failedChecks()).isEmpty();
+  }
+
+  @Test
+  void aRehearsalRunsEveryKindOfRequestOverTls(@TempDir Path dir) {
+    target = new FakeTarget(new Catalogue(SEED), Flaw.NONE);
+    Measurement rehearsed = Rehearsal.run(Duration.ofSeconds(3), dir);
+
+    assertThat(rehearsed.count(Measurement.CHANGES)).isPositive();
+    assertThat(rehearsed.count(Measurement.BULK_ROWS)).isPositive();
+    assertThat(rehearsed.count(Measurement.CHECKED_HITS)).isPositive();
+    assertThat(rehearsed.count(Measurement.FAILED_QUERIES)).isZero();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.freshet.testbed.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
 import io.freshet.testbed.workload.Catalogue;
@@ -40,6 +42,8 @@ final class FakeTarget implements Target {
   private final IdentityHashMap<Http.Reply, List<Served>> replies = new IdentityHashMap<>();
   final List<Write> live = new ArrayList<>();
   volatile Duration writeDelay = Duration.ZERO;
+  volatile boolean refusesOneBatch;
+  volatile boolean refusesSearches;
   private int requests;
 
   FakeTarget(Catalogue catalogue, Flaw flaw) {
@@ -63,6 +67,10 @@ final class FakeTarget implements Target {
     synchronized (this) {
       if (flaw == Flaw.THROTTLES && requests++ % 3 == 0) {
         return Written.all(writes.size(), Outcome.THROTTLED, "busy");
+      }
+      if (refusesOneBatch && writes.size() > 3) {
+        refusesOneBatch = false;
+        return Written.all(writes.size(), Outcome.INVALID, "no");
       }
       writes.forEach(this::apply);
       if (lane == Lane.LIVE) {
@@ -91,7 +99,9 @@ final class FakeTarget implements Target {
 
   @Override
   public Http.Reply search(int node, Search search) {
-    return search(node, List.of(), Set.of());
+    return refusesSearches
+        ? new Http.Reply(429, "{\"error\":{\"code\":\"throttled\"}}".getBytes(UTF_8))
+        : search(node, List.of(), Set.of());
   }
 
   @Override

@@ -15,7 +15,7 @@ class LaggingReplicaTest {
   private JsonNode bench(String flags) {
     return Run.of(
             "bench --json --scenario lagging-replica --scale 0.005 --seed 5 --cores 0 --items 1000"
-                + " --rate 500 --queries 5 --probes 1 --warm-up 0 --seconds 4 --dir "
+                + " --rate 500 --queries 5 --probes 1 --warm-up 0 --rehearsal 0 --seconds 4 --dir "
                 + dir
                 + flags)
         .json();

@@ -1,0 +1,126 @@
+package io.freshet.client.rotation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What a client knows of one gateway. Times are readings of {@link System#nanoTime}. */
+final class Gateway {
+  /** The best come first. */
+  enum Standing {
+    READY,
+    DOUBTED,
+    SILENT
+  }
+
+  private static final long CHECK_GAP = MILLISECONDS.toNanos(200);
+  private static final long LEAST_SILENCE = MILLISECONDS.toNanos(200);
+
+  /** A refusal weighs as much as a request that stays open for this long. */
+  private static final double REFUSAL_WEIGHT = MILLISECONDS.toNanos(250);
+
+  final int number;
+  private final Function<String, CompletableFuture<? extends Answer>> healthCheck;
+
+  private int open;
+  private double refusals;
+  private long refusedAt = System.nanoTime();
+  private long heardAt = System.nanoTime();
+  private boolean doubted;
+  private boolean unreachable;
+
+  private boolean askingReady;
+  private long askedReadyAt = System.nanoTime() - CHECK_GAP;
+
+  private boolean askingLive;
+  private boolean owesSignOfLife;
+  private long owesSince;
+
+  /** How long its liveness takes to answer, smoothed. A distant gateway is not a silent one. */
+  private long roundTrip;
+
+  Gateway(int number, Function<String, CompletableFuture<? extends Answer>> healthCheck) {
+    this.number = number;
+    this.healthCheck = healthCheck;
+  }
+
+  synchronized void began() {
+    open++;
+  }
+
+  synchronized void ended(Verdict verdict) {
+    open--;
+    note(verdict);
+    if (verdict == Verdict.REFUSED || verdict == Verdict.UNAVAILABLE) {
+      refusals = recentRefusals(heardAt) + 1;
+      refusedAt = heardAt;
+    }
+  }
+
+  /** Another gateway has answered in its place, or the caller has left. */
+  synchronized void abandoned(boolean overtaken) {
+    open--;
+    doubted |= overtaken;
+  }
+
+  /** Refusals count, or a gateway that refuses at once would always look idle. */
+  synchronized long load(long now) {
+    return open + Math.round(recentRefusals(now));
+  }
+
+  /** A doubted gateway is asked whether it is ready, and only a yes ends the doubt. */
+  synchronized Standing standing(long now) {
+    boolean silent = unreachable || isSilent(now, 0);
+    doubted |= silent;
+    if (doubted && !askingReady && now - askedReadyAt >= CHECK_GAP) {
+      askingReady = true;
+      askedReadyAt = now;
+      var _ = healthCheck.apply("/health/ready").thenAccept(this::readyAnswered);
+    }
+    return silent ? Standing.SILENT : doubted ? Standing.DOUBTED : Standing.READY;
+  }
+
+  /** Asks for a sign of life, if it has answered nothing at all for so long. */
+  synchronized void askIfQuiet(long now, long quiet) {
+    if (!askingLive && now - heardAt >= quiet) {
+      askingLive = true;
+      owesSince = owesSignOfLife ? owesSince : now;
+      owesSignOfLife = true;
+      var _ = healthCheck.apply("/health/live").thenAccept(answer -> liveAnswered(answer, now));
+    }
+  }
+
+  /** Whether it has owed a sign of life for longer than is usual, and than {@code atLeast}. */
+  synchronized boolean isSilent(long now, long atLeast) {
+    return owesSignOfLife
+        && now - owesSince > Math.max(atLeast, Math.max(LEAST_SILENCE, 3 * roundTrip));
+  }
+
+  private synchronized void readyAnswered(Answer answer) {
+    askingReady = false;
+    doubted = false;
+    note(answer.verdict());
+  }
+
+  private synchronized void liveAnswered(Answer answer, long asked) {
+    askingLive = false;
+    note(answer.verdict());
+    if (answer.verdict().wasHeard()) {
+      roundTrip += (heardAt - asked - roundTrip) / 4;
+    }
+  }
+
+  private void note(Verdict verdict) {
+    unreachable = !verdict.wasHeard();
+    doubted |= unreachable || verdict == Verdict.UNAVAILABLE;
+    if (!unreachable) {
+      heardAt = System.nanoTime();
+      owesSignOfLife = false;
+    }
+  }
+
+  private double recentRefusals(long now) {
+    return refusals * Math.exp(-Math.max(0, now - refusedAt) / REFUSAL_WEIGHT);
+  }
+}

@@ -1,0 +1,63 @@
+package io.freshet.testbed.load;
+
+import io.freshet.testbed.sources.Certificates;
+import io.freshet.testbed.workload.Mix;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the load against a stand-in inside this process, so that the JVM has compiled it before any
+ * clock starts. Nothing reaches the cluster, and the figures and findings are thrown away.
+ */
+public final class Rehearsal {
+  private static final int ITEMS = 500;
+  private static final int GATEWAYS = 3;
+  private static final int CONNECTIONS = 4;
+  private static final double CHANGES_A_SECOND = 10_000;
+  private static final double QUERIES_A_SECOND = 1500;
+
+  private static final Duration BULK_PAUSE = Duration.ofMillis(100);
+
+  private Rehearsal() {}
+
+  /**
+   * @param tlsFolder where to keep a certificate, if the real load will use TLS
+   */
+  public static Measurement run(Duration length, @Nullable Path tlsFolder) {
+    Certificates tls = tlsFolder == null ? null : Certificates.issue(tlsFolder, "127.0.0.1");
+    Plan plan = new Plan(0, ITEMS, 0, 1, CONNECTIONS);
+    try (StandInCluster standIn = new StandInCluster(tls);
+        Http http =
+            new Http(
+                Collections.nCopies(GATEWAYS, standIn.url()),
+                tls == null ? null : tls.authority(),
+                "rehearsal",
+                Duration.ofSeconds(30))) {
+      Driver driver =
+          new Driver(plan, new FreshetTarget(http, plan.catalogue(), true), List::of, null);
+      driver.setPatience(Duration.ZERO);
+      driver.load();
+      driver.prepareProbes();
+      Phase phase =
+          new Phase(
+              Mix.QUILLMARKET,
+              CHANGES_A_SECOND,
+              QUERIES_A_SECOND,
+              Phase.DEFAULT_PROBES,
+              true,
+              Duration.ZERO,
+              length);
+      return driver.run(
+          phase,
+          window -> {
+            while (!window.timeIsUp()) {
+              driver.bulkLoad(window, ITEMS, 1);
+              Tasks.sleep(BULK_PAUSE);
+            }
+          });
+    }
+  }
+}
