@@ -168,10 +168,7 @@ final class ServedCall {
       envelope.addMembers(reply);
     }
     if (unfinished.decrementAndGet() == 0) {
-      QueryReply whole = envelope.setWaitedMicros(waited).build();
-      // The size is remembered, which spares the loop a pass.
-      whole.getSerializedSize();
-      answer.complete(whole);
+      answer.complete(envelope.setWaitedMicros(waited).build());
       whenEnded.run();
     }
   }

@@ -9,8 +9,7 @@ import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ final class HubLink {
   private final NodeId id;
   private final Loop loop;
   private final Rpc rpc;
-  private final Set<CompletableFuture<Page>> calls = new LinkedHashSet<>();
+  private final List<CompletableFuture<Page>> calls = new ArrayList<>();
   private Loop.@Nullable Timer watch;
   private boolean probing;
   private boolean everHeard;
@@ -65,7 +64,8 @@ final class HubLink {
 
   /** Fails as soon as the hub seems to be gone. Cancelling it stops the hub's work. */
   CompletableFuture<Page> call(HandedSearch search) {
-    if (calls.isEmpty()) {
+    if (calls.stream().allMatch(CompletableFuture::isDone)) {
+      calls.clear();
       quietSinceNanos = loop.nanoTime();
     }
     CompletableFuture<Page> call =
@@ -76,16 +76,14 @@ final class HubLink {
     }
     return Futures.cancelling(
         call,
-        call.whenComplete(
-                (page, _) -> {
-                  if (page != null) {
-                    heard();
-                    if (page.getDeclined() == Page.Declined.STUCK) {
-                      avoid();
-                    }
-                  }
-                })
-            .whenComplete((_, _) -> calls.remove(call)));
+        call.whenComplete((page, _) -> {
+          if (page != null) {
+            heard();
+            if (page.getDeclined() == Page.Declined.STUCK) {
+              avoid();
+            }
+          }
+        }));
   }
 
   private void check() {
