@@ -8,6 +8,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.testbed.faults.clients.Access;
 import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.history.Workload;
 import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.faults.strike.Disks;
 import io.freshet.testbed.faults.strike.Fault;
@@ -99,6 +100,11 @@ public final class FaultsCommand implements Subcommand {
       description = "Any of: ${COMPLETION-CANDIDATES}.")
   private Set<Feature> leftOut = EnumSet.noneOf(Feature.class);
 
+  @Option(
+      names = "--workload",
+      description = "One of: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+  private Workload workload = Workload.USUAL;
+
   @Option(names = "--dir", description = "Where the runs keep their files.")
   private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -126,6 +132,9 @@ public final class FaultsCommand implements Subcommand {
   public Integer call() throws IOException {
     if (rate < 1 || items < 1 || seconds < 1) {
       throw new InvalidInputException("--rate, --items and --seconds must be at least 1");
+    }
+    if (workload == Workload.SWEEPS && (!urls.isEmpty() || leftOut.contains(Feature.CONNECTORS))) {
+      throw new InvalidInputException("--workload sweeps needs the connectors, and so no --url");
     }
     Files.createDirectories(dir);
     if (!urls.isEmpty()) {
@@ -155,13 +164,17 @@ public final class FaultsCommand implements Subcommand {
     if (fault == Fault.UPGRADE && earlier == null) {
       return "--upgrade-from";
     }
+    if ((fault.needsMainLoad() && workload == Workload.SWEEPS)
+        || (fault == Fault.UPGRADE && workload != Workload.USUAL)) {
+      return "the usual workload";
+    }
     return fault.needsConnectors() && leftOut.contains(Feature.CONNECTORS)
         ? "the connectors"
         : null;
   }
 
   private Trial.Load load() {
-    return new Trial.Load(seed, rate, items, Sets.complementOf(leftOut, Feature.class));
+    return new Trial.Load(seed, rate, items, Sets.complementOf(leftOut, Feature.class), workload);
   }
 
   private boolean runLocal(Fault fault) throws IOException {
@@ -193,7 +206,7 @@ public final class FaultsCommand implements Subcommand {
     Path folder = Files.createTempDirectory(dir, "faults-remote-").toRealPath();
     try (Outside outside = new Outside(HostAndPort.fromString(lookupAddress), false);
         Trial trial = new Trial(new Access(urls, authority, null), outside, folder)) {
-      trial.operator.configure(outside.configuration());
+      trial.operator.configure(outside.configuration(workload));
       Duration length = Duration.ofSeconds(seconds);
       List<Integer> all = IntStream.range(0, urls.size()).boxed().toList();
       Trial.Result result =

@@ -29,7 +29,7 @@ record LocalTrial(
     try (Outside outside =
             new Outside(
                 HostAndPort.fromHost("127.0.0.1"), load.features().contains(Feature.CONNECTORS));
-        Nodes nodes = new Nodes(dir, layout, relayed, outside.configuration());
+        Nodes nodes = new Nodes(dir, layout, relayed, outside.configuration(load.workload()));
         Trial trial = new Trial(nodes.access(), outside, dir)) {
       BiConsumer<String, List<Integer>> note =
           (what, victims) -> {

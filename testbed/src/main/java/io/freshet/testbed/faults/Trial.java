@@ -16,6 +16,7 @@ import io.freshet.testbed.faults.clients.Pacer;
 import io.freshet.testbed.faults.clients.Recorder;
 import io.freshet.testbed.faults.clients.Traffic;
 import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.history.Workload;
 import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
@@ -40,9 +41,9 @@ final class Trial implements AutoCloseable {
    * @param rate live changes a second
    * @param items how many items they are spread over
    */
-  record Load(long seed, int rate, int items, Set<Feature> features) {
+  record Load(long seed, int rate, int items, Set<Feature> features, Workload workload) {
     Load without(Feature... leftOut) {
-      return new Load(seed, rate, items, Sets.difference(features, Set.of(leftOut)));
+      return new Load(seed, rate, items, Sets.difference(features, Set.of(leftOut)), workload);
     }
   }
 
@@ -80,9 +81,13 @@ final class Trial implements AutoCloseable {
   Result run(Load load, Duration expected, boolean timed, Consumer<Traffic> faults)
       throws IOException {
     Traffic traffic = new Traffic(recorder, http, run, load.rate(), load.items(), expected);
-    List<Client> others =
-        new FeatureClients(recorder, operator, http, access, outside, dir, run).of(load.features());
-    List<Client> clients = Stream.concat(Stream.of(traffic), others.stream()).toList();
+    FeatureClients features =
+        new FeatureClients(recorder, operator, http, access, outside, dir, run);
+    boolean sweeps = load.workload() == Workload.SWEEPS;
+    List<Client> main = sweeps ? List.of() : List.of(traffic);
+    List<Client> others = new ArrayList<>(sweeps ? List.of() : features.of(load.features()));
+    others.addAll(features.of(load.workload(), load.rate(), load.items()));
+    List<Client> clients = Stream.concat(main.stream(), others.stream()).toList();
     List<String> troubles = new ArrayList<>();
     try {
       try (Pacer pacer = new Pacer(recorder, load.seed())) {
@@ -90,19 +95,19 @@ final class Trial implements AutoCloseable {
         clients.forEach(Client::create);
         clients.forEach(Client::awaitArrival);
         operator.await("the first items to be served", operator::isSettled);
-        traffic.start(pacer);
+        main.forEach(client -> client.start(pacer));
         pacer.slowDown(Math.max(1, FULL_PACE_RATE / load.rate()));
         others.forEach(client -> client.start(pacer));
         attempt(() -> faults.accept(traffic), troubles);
         pacer.stopWriting();
         attempt(() -> drain(pacer, clients), troubles);
       }
-      attempt(() -> operator.readFinalState(recorder.writes()), troubles);
+      main.forEach(_ -> attempt(() -> operator.readFinalState(recorder.writes()), troubles));
       clients.forEach(client -> attempt(client::finish, troubles));
     } finally {
       clients.forEach(Client::close);
     }
-    return judge(timed, troubles);
+    return judge(timed && !sweeps, troubles);
   }
 
   private void drain(Pacer pacer, List<Client> clients) {

@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.cli.CommandException;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -127,8 +126,7 @@ public final class KafkaBroker implements AutoCloseable {
       NewTopic topic = new NewTopic(name, partitions, (short) 1).configs(settings);
       admin.createTopics(List.of(topic)).all().get();
       // The controller answers before the broker leads the partitions. A producer whose first batch
-      // is
-      // refused meanwhile, and whose second is taken, retries the first in vain (KAFKA-15591).
+      // is refused meanwhile, and whose second is taken, retries the first in vain (KAFKA-15591).
       Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
       for (int partition = 0; partition < partitions; partition++) {
         ends.put(new TopicPartition(name, partition), OffsetSpec.latest());
@@ -138,7 +136,7 @@ public final class KafkaBroker implements AutoCloseable {
       }
       admin.listOffsets(ends).all().get();
     } catch (ExecutionException | InterruptedException e) {
-      throw new CommandException("Kafka did not create the topic " + name + ": " + e.getMessage());
+      throw process.failure("did not create the topic " + name + " (" + e.getMessage() + ")");
     }
   }
 

@@ -38,13 +38,14 @@ final class ServerProcess implements AutoCloseable {
 
   static int freePort() throws IOException {
     for (int tries = 0; tries < 100; tries++) {
-      // Below the ports of outgoing connections, so that it is still free when its server restarts.
-      int port = ThreadLocalRandom.current().nextInt(16_000, 32_000);
+      // Below the ports of outgoing connections, which some systems start at 16,384. Among those, a
+      // client that dials a server before it is up may be connected to itself, and take its port.
+      int port = ThreadLocalRandom.current().nextInt(2_000, 5_000);
       if (!Ports.isTaken(port) && GIVEN_PORTS.add(port)) {
         return port;
       }
     }
-    throw new IOException("no free port was found from 16000 to 31999");
+    throw new IOException("no free port was found from 2000 to 4999");
   }
 
   Path log() {
@@ -92,8 +93,14 @@ final class ServerProcess implements AutoCloseable {
     return started;
   }
 
-  private CommandException failure(String what) throws IOException {
-    List<String> lines = Files.readAllLines(log());
+  /** It quotes the end of the server's log. */
+  CommandException failure(String what) {
+    List<String> lines;
+    try {
+      lines = Files.readAllLines(log());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     List<String> last = lines.subList(Math.max(0, lines.size() - 15), lines.size());
     return new CommandException(name + " " + what + ":\n" + String.join("\n", last));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.runtime.Defence;
 import io.freshet.testbed.faults.check.Findings.Promise;
 import io.freshet.testbed.faults.clients.Feature;
+import io.freshet.testbed.faults.history.Workload;
 import io.freshet.testbed.faults.strike.Fault;
 import io.freshet.testbed.faults.strike.Nodes;
 import java.io.IOException;
@@ -56,7 +57,8 @@ class FaultsTest {
     return new LocalTrial(
             List.of(faults),
             layout,
-            new Trial.Load(1, 200, 8000, features),
+            new Trial.Load(
+                1, 200, 8000, features, features.isEmpty() ? Workload.USUAL : Workload.CORRECTIONS),
             Duration.ofSeconds(3),
             false)
         .run(dir, System.out::println);

@@ -75,7 +75,7 @@ public final class Checker {
     numbering.checkOrder();
     KeyCheck.check(events, findings);
     RankingCheck.check(events, findings);
-    new LifeCheck(timed, findings).check(events);
+    new ScriptCheck(timed, findings).check(events);
     finalState.requireWholePass();
 
     List<Event.Read> reads = Event.only(Event.Read.class, events);

@@ -18,6 +18,8 @@ public final class Findings {
     NOT_OLDER_THAN_ANNOUNCED("a value is never older than announced"),
     STAYS_DELETED("a deleted item never returns"),
     LIVES("a withdrawn item keeps its groups, and a reused id only its takedown"),
+    CORRECTIONS("a correction replaces only what it names, and is served at a higher version"),
+    SWEEPS("a sweep withdraws just the rows that are gone, and they return with their groups"),
     LINKS("an item shows its own creator, and is hidden by a ban"),
     WAIT_FOR("a read with a token sees that write"),
     LINEARIZABLE("expect is linearizable"),

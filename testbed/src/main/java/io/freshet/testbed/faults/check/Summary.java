@@ -75,7 +75,7 @@ public final class Summary {
 
   private static String features(List<Event> history) {
     List<Event.Backup> backups = Event.only(Event.Backup.class, history);
-    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys,\n             %d steps of reused ids, %d rankings compared"
+    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys,\n             %d scripted steps, %d rankings compared, %d provisional"
         .formatted(
             Event.only(Event.Walk.class, history).size(),
             Event.only(Event.Fed.class, history).size(),
@@ -83,8 +83,11 @@ public final class Summary {
             backups.size(),
             Event.only(Event.Restored.class, history).size(),
             Event.only(Event.KeyUse.class, history).size(),
-            Event.only(Event.LifeStep.class, history).size(),
-            RankingCheck.comparable(history).size());
+            Event.only(Event.Step.class, history).size(),
+            RankingCheck.comparable(history).size(),
+            Event.only(Event.Ranking.class, history).stream()
+                .filter(Event.Ranking::provisional)
+                .count());
   }
 
   private static String describe(List<Freshness.Delay> delays) {

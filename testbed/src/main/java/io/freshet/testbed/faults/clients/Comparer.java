@@ -45,28 +45,27 @@ final class Comparer implements Client {
         Duration.ofMillis(250),
         random -> {
           String search = SEARCHES.get(random.nextInt(SEARCHES.size()));
-          return () -> ask(all, search);
+          return () -> ask(all, search, false);
         });
   }
 
   /** The cut stands still by now, so every node's answer is compared. */
   @Override
   public void finish() {
-    SEARCHES.forEach(search -> ask(operator.liveNodes(), search));
+    SEARCHES.forEach(search -> ask(operator.liveNodes(), search, true));
   }
 
-  private void ask(List<Integer> nodes, String text) {
+  private void ask(List<Integer> nodes, String text, boolean last) {
     JsonNode search = JsonMapper.shared().readTree(text);
     try (Tasks requests = new Tasks()) {
-      nodes.forEach(node -> requests.start(() -> ask(node, search)));
+      nodes.forEach(node -> requests.start(() -> ask(node, search, last)));
     }
   }
 
-  private void ask(int node, JsonNode search) {
+  private void ask(int node, JsonNode search, boolean last) {
     long start = recorder.now();
     recorder
         .search(node, search)
-        .filter(answer -> !answer.has("provisional_scores"))
         .ifPresent(answer -> {
           List<String> hits =
               answer
@@ -76,7 +75,15 @@ final class Comparer implements Client {
                   .toList();
           String cut = answer.path("cut").asString();
           recorder.add(
-              new Event.Ranking(node, start, recorder.now(), search.toString(), cut, hits));
+              new Event.Ranking(
+                  node,
+                  start,
+                  recorder.now(),
+                  search.toString(),
+                  cut,
+                  hits,
+                  answer.has("provisional_scores"),
+                  last));
         });
   }
 }

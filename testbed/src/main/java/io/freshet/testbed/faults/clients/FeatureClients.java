@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults.clients;
 
+import io.freshet.testbed.faults.history.Workload;
 import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.load.Http;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Makes the clients that exercise features.
@@ -38,6 +40,29 @@ public record FeatureClients(
     return clients;
   }
 
+  /** They come after all others, whose draws from the seed thus stay the same. */
+  public List<Client> of(Workload workload, int rate, int items) {
+    return switch (workload) {
+      case USUAL -> List.of();
+      case CORRECTIONS ->
+          List.of(
+              new Corrector(scripted(), run),
+              new IdReuser(scripted(), outside.services(), run, wordOfRun()));
+      case SWEEPS -> List.of(new TableKeeper(scripted(), outside.servers().listings, rate, items));
+    };
+  }
+
+  /** Letters alone, so that it is not split. */
+  private String wordOfRun() {
+    return run.chars()
+        .mapToObj(c -> Character.toString(Character.isDigit(c) ? c - '0' + 'g' : c))
+        .collect(Collectors.joining());
+  }
+
+  private ScriptedIds scripted() {
+    return new ScriptedIds(recorder, http, operator);
+  }
+
   private Client clientOf(Feature feature) {
     return switch (feature) {
       case DERIVED -> new StoryTeller(recorder, operator, run);
@@ -48,7 +73,7 @@ public record FeatureClients(
       case FEED -> new FeedFollower(recorder, http, operator, run);
       case IMPORT -> new FileImporter(recorder, access, dir, run);
       case BACKUP -> new BackupTaker(recorder, access, dir);
-      case REUSE -> new IdReuser(recorder, http, operator, outside.services(), run);
+      case REUSE -> new IdReuser(scripted(), outside.services(), run, null);
       case RANKING -> new Comparer(recorder, http, operator);
       case KEYS -> new KeyHolder(recorder, http, operator, run);
     };

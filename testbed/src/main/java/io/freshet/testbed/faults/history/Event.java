@@ -130,15 +130,15 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * A step of an id's {@link Life}, from its first request to its last answer.
+   * A step of a {@link Script}, from its first request to its last answer.
    *
    * @param outcomes of its lines
    */
-  record LifeStep(long start, long end, String id, long number, List<String> outcomes)
+  record Step(long start, long end, String writer, long number, List<String> outcomes)
       implements Event {}
 
   /**
-   * A query for ids that are used again.
+   * A query for ids that follow a {@link Script}.
    *
    * @param awaited the step whose token it waited for, or 0
    * @param last whether the cluster had settled
@@ -149,8 +149,18 @@ public sealed interface Event {
 
   /**
    * @param hits each with its id and score
+   * @param provisional whether the answer marked its scores so
+   * @param last whether the cluster had settled
    */
-  record Ranking(int node, long start, long end, String search, String cut, List<String> hits)
+  record Ranking(
+      int node,
+      long start,
+      long end,
+      String search,
+      String cut,
+      List<String> hits,
+      boolean provisional,
+      boolean last)
       implements Event {}
 
   /** A client met an error that no fault explains. */

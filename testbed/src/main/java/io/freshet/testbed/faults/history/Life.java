@@ -3,15 +3,15 @@ package io.freshet.testbed.faults.history;
 import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The script of an id that is withdrawn, deleted and used again, round after round. One writer
- * takes its steps in order, and each writes at its own number. So the number of the last step says
- * exactly what must be served.
+ * The script of an id that is withdrawn, deleted and used again, round after round. Each step
+ * writes at its own number.
  */
-public final class Life {
+public final class Life implements Script {
+  public static final Life SCRIPT = new Life();
+
   public enum Step {
     CREATE,
     ANNOTATE,
@@ -32,15 +32,6 @@ public final class Life {
     LIFT
   }
 
-  /** One request. */
-  public record Line(String query, ObjectNode json) {
-    public boolean isBulk() {
-      return query.equals(BULK);
-    }
-  }
-
-  public static final String ABSENT = "nothing";
-
   private static final List<Step> ROUND =
       List.of(
           Step.CREATE,
@@ -59,13 +50,12 @@ public final class Life {
           Step.DELETE);
   private static final String PREFIX = "life-";
   private static final String OWNER = Group.CATALOG.key();
-  private static final String NOTE = "note";
+  static final String NOTE = "note";
   private static final String RULING = "ruling";
   private static final String BULK = "?bulk=lives";
 
   private Life() {}
 
-  /** It does not start as the ids of an {@link Item} do, so the other checks leave it alone. */
   public static String id(String run, int number) {
     return PREFIX + run + "-" + number;
   }
@@ -79,7 +69,7 @@ public final class Life {
     return switch (step(number)) {
       case CREATE -> live(put(id, OWNER, number).put("create", true));
       case ANNOTATE -> live(put(id, NOTE, number));
-      case WITHDRAW -> live(line(id).put("group", OWNER).put("announce", number));
+      case WITHDRAW -> live(Line.about(id).put("group", OWNER).put("announce", number));
       case RESEND_PUT -> liveAndBulk(put(id, OWNER, last(Step.CREATE, number)));
       case RETURN -> live(put(id, OWNER, number));
       case DELETE -> live(delete(id, number));
@@ -92,8 +82,13 @@ public final class Life {
     };
   }
 
-  /** The right answers to a step's lines, which may have been sent twice. */
-  public static Set<String> outcomes(long number) {
+  @Override
+  public long reach(long number) {
+    return step(number) == Step.WITHDRAW ? number + 1 : number;
+  }
+
+  @Override
+  public Set<String> outcomes(long number) {
     return switch (step(number)) {
       case CREATE, ANNOTATE, RETURN, LIFT -> Set.of("applied", "duplicate");
       case WITHDRAW -> Set.of("applied", "duplicate", "superseded");
@@ -103,8 +98,8 @@ public final class Life {
     };
   }
 
-  /** What a query shows once this step is searchable, in the form of {@link #describe}. */
-  public static String served(long number) {
+  @Override
+  public String served(String id, long number) {
     long owner = Math.max(last(Step.CREATE, number), last(Step.RETURN, number));
     long note = last(Step.ANNOTATE, number);
     long lift = last(Step.LIFT, number);
@@ -117,7 +112,8 @@ public final class Life {
         + cell(RULING, lift);
   }
 
-  public static String describe(JsonNode record) {
+  @Override
+  public String describe(JsonNode record) {
     StringBuilder text = new StringBuilder();
     for (String group : List.of(OWNER, NOTE, RULING)) {
       JsonNode cell = record.path("groups").path(group);
@@ -138,7 +134,7 @@ public final class Life {
     return version == 0 ? "" : cell(group, version, version);
   }
 
-  private static String cell(String group, Object version, Object rank) {
+  static String cell(String group, Object version, Object rank) {
     return "(" + group + " " + version + ": rank " + rank + ")";
   }
 
@@ -160,19 +156,14 @@ public final class Life {
   }
 
   private static ObjectNode put(String id, String group, long version) {
-    ObjectNode line = line(id).put("group", group).put("version", version);
-    ObjectNode fields = line.putObject("fields").put("rank", version);
+    ObjectNode line = Line.put(id, group, version, version);
     if (group.equals(RULING)) {
-      fields.put("state", step(version) == Step.TAKE_DOWN ? "hidden" : "ok");
+      line.withObject("fields").put("state", step(version) == Step.TAKE_DOWN ? "hidden" : "ok");
     }
     return line;
   }
 
   private static ObjectNode delete(String id, long version) {
-    return line(id).put("delete", true).put("version", version);
-  }
-
-  private static ObjectNode line(String id) {
-    return JsonNodeFactory.instance.objectNode().put("id", id);
+    return Line.about(id).put("delete", true).put("version", version);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.freshet.testbed.faults.history.Group;
+import io.freshet.testbed.faults.history.Workload;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,9 @@ public final class Outside implements AutoCloseable {
     return requireNonNull(servers, "the connectors were left out");
   }
 
-  public String configuration() {
-    return Group.configuration(services.url()) + (servers == null ? "" : servers.configuration());
+  public String configuration(Workload workload) {
+    return (workload == Workload.SWEEPS ? ListingTable.GROUPS : Group.configuration(services.url()))
+        + (servers == null ? "" : servers.configuration(workload));
   }
 
   @Override

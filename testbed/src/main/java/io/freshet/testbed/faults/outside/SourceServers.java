@@ -3,6 +3,7 @@ package io.freshet.testbed.faults.outside;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.history.Change;
 import io.freshet.testbed.faults.history.Group;
+import io.freshet.testbed.faults.history.Workload;
 import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
 import io.freshet.testbed.sources.SqlClient;
@@ -24,6 +25,7 @@ public final class SourceServers implements AutoCloseable {
   public final KafkaBroker kafka = new KafkaBroker();
 
   private final SqlClient sql = new SqlClient(postgres);
+  public final ListingTable listings = new ListingTable(postgres, sql);
   private final KafkaProducer<String, String> producer;
 
   public SourceServers() throws IOException {
@@ -37,18 +39,19 @@ public final class SourceServers implements AutoCloseable {
     producer = kafka.producer();
   }
 
-  public String configuration() {
+  String configuration(Workload workload) {
     return """
     sources:
       %s:
         type: postgres
         url: "%s"
-        tables: [{table: ranks, group: table}]
+        tables: [%s]
       %s: {type: kafka, brokers: "%s", topic: %s, group: topic}
     """
         .formatted(
             DATABASE_SOURCE,
             postgres.url(PostgresServer.DATABASE),
+            workload == Workload.SWEEPS ? ListingTable.MAPPING : "{table: ranks, group: table}",
             BROKER_SOURCE,
             kafka.address(),
             TOPIC);

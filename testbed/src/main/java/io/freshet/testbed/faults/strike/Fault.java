@@ -30,6 +30,7 @@ public enum Fault {
   OVERLOAD,
   CRASH_IN_REBUILD,
   CRASH_IN_MOVE,
+  RESTART_DRAINED,
   CRASH_IN_SPLIT,
   FREEZE_IN_SPLIT,
   KILL_ALL_IN_SPLIT,
@@ -68,9 +69,14 @@ public enum Fault {
         .contains(this);
   }
 
+  public boolean needsMainLoad() {
+    return EnumSet.of(SEARCH_FLOOD, LARGE_REPLIES, OVERLOAD, CRASH_IN_REBUILD).contains(this);
+  }
+
   /** Such a fault needs a fourth staging node. */
   public boolean movesReplicas() {
-    return EnumSet.of(CRASH_IN_MOVE, PARTITION_IN_MOVE, MUTE_IN_MOVE, DEAFEN_IN_MOVE)
+    return EnumSet.of(
+            CRASH_IN_MOVE, RESTART_DRAINED, PARTITION_IN_MOVE, MUTE_IN_MOVE, DEAFEN_IN_MOVE)
         .contains(this);
   }
 

@@ -105,6 +105,7 @@ public final class Nemesis {
       case LARGE_REPLIES -> blows.note("the large pages got " + crowd.askForLargePages(hold));
       case REBOOT_ALL -> rebootAll();
       case CRASH_IN_MOVE -> events.strikeInMoves(half -> blows.crash(half.getFirst()));
+      case RESTART_DRAINED -> new DrainFaults(nodes, operator, blows).restartDrained();
       case PARTITION_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, true, true));
       case MUTE_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, true, false));
       case DEAFEN_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, false, true));

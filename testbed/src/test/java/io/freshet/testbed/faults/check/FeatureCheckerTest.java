@@ -38,7 +38,25 @@ class FeatureCheckerTest {
   }
 
   private void ranks(String cut, String... hits) {
-    history.add((start, end) -> new Event.Ranking(0, start, end, "rye", cut, List.of(hits)));
+    history.add(
+        (start, end) -> new Event.Ranking(0, start, end, "rye", cut, List.of(hits), false, false));
+  }
+
+  @Test
+  void provisionalScoresExcuseAnOrderAndNoLostHit() {
+    ranksProvisionally(false, "b 3", "a 2");
+    ranks("0.1", "a 2", "b 1");
+    history.breaks(Promise.SAME_HITS, () -> ranksProvisionally(false, "a 2"));
+  }
+
+  @Test
+  void findsProvisionalScoresInASettledCluster() {
+    history.breaks(Promise.SAME_HITS, () -> ranksProvisionally(true, "a 2"));
+  }
+
+  private void ranksProvisionally(boolean last, String... hits) {
+    history.add(
+        (start, end) -> new Event.Ranking(1, start, end, "rye", "0.1", List.of(hits), true, last));
   }
 
   @Test

@@ -21,7 +21,8 @@ class LifeCheckTest {
 
   @Test
   void theScriptSaysWhatIsServed() {
-    assertThat(LongStream.of(1, 2, 3, 5, 8, 9, 13, 15).mapToObj(Life::served))
+    assertThat(
+            LongStream.of(1, 2, 3, 5, 8, 9, 13, 15).mapToObj(step -> Life.SCRIPT.served(ID, step)))
         .containsExactly(
             FIRST,
             FIRST + NOTE,
@@ -31,7 +32,9 @@ class LifeCheckTest {
             "(catalog 8: rank 8)",
             "(catalog 12: rank 12)(ruling 13: rank 13)",
             "(catalog 15: rank 15)(ruling 13: rank 13)");
-    assertThat(LongStream.of(0, 4, 6, 7, 10, 11, 12, 14).mapToObj(Life::served))
+    assertThat(
+            LongStream.of(0, 4, 6, 7, 10, 11, 12, 14)
+                .mapToObj(step -> Life.SCRIPT.served(ID, step)))
         .containsOnly(Life.ABSENT);
   }
 
@@ -83,13 +86,13 @@ class LifeCheckTest {
 
   private void takeUpTo(long last) {
     while (steps < last) {
-      take(Life.outcomes(steps + 1).iterator().next());
+      take(Life.SCRIPT.outcomes(steps + 1).iterator().next());
     }
   }
 
   private void take(String outcome) {
     long number = ++steps;
-    history.add((start, end) -> new Event.LifeStep(start, end, ID, number, List.of(outcome)));
+    history.add((start, end) -> new Event.Step(start, end, ID, number, List.of(outcome)));
   }
 
   private void shows(String shown, long awaited) {

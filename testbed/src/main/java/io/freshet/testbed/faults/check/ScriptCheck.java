@@ -1,8 +1,10 @@
 package io.freshet.testbed.faults.check;
 
 import io.freshet.testbed.faults.check.Findings.Promise;
+import io.freshet.testbed.faults.history.Correction;
 import io.freshet.testbed.faults.history.Event;
-import io.freshet.testbed.faults.history.Life;
+import io.freshet.testbed.faults.history.Listing;
+import io.freshet.testbed.faults.history.Script;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,17 +15,17 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
- * Judges withdrawals and reused ids. A query must show an id as some step of its {@link Life} left
- * it: none before a step that was shown or waited for, and none that had not been sent.
+ * Judges the ids that follow a {@link Script}. A query must show an id as some step left it: none
+ * before a step that was shown or waited for, and none that had not been sent.
  */
-final class LifeCheck {
+final class ScriptCheck {
   private final Map<String, NavigableMap<Long, Long>> sent = new HashMap<>();
   private final Map<String, NavigableMap<Long, Long>> acknowledged = new HashMap<>();
   private final Floors<String> served = new Floors<>();
   private final Findings findings;
   private final boolean timed;
 
-  LifeCheck(boolean timed, Findings findings) {
+  ScriptCheck(boolean timed, Findings findings) {
     this.timed = timed;
     this.findings = findings;
   }
@@ -32,47 +34,63 @@ final class LifeCheck {
    * @param events in the order of their starts
    */
   void check(List<Event> events) {
-    Event.only(Event.LifeStep.class, events).forEach(this::check);
+    Event.only(Event.Step.class, events).forEach(this::check);
     for (Event.Glimpse glimpse : Event.only(Event.Glimpse.class, events)) {
       served.advanceTo(glimpse.start());
       glimpse.shown().forEach((id, shown) -> check(glimpse, id, shown));
     }
   }
 
-  private void check(Event.LifeStep step) {
-    long reach = step.number() + (Life.step(step.number()) == Life.Step.WITHDRAW ? 1 : 0);
-    sent.computeIfAbsent(step.id(), _ -> new TreeMap<>()).put(step.start(), reach);
+  private void check(Event.Step step) {
+    Script script = Script.of(step.writer());
+    sent.computeIfAbsent(step.writer(), _ -> new TreeMap<>())
+        .put(step.start(), script.reach(step.number()));
     if (step.outcomes().contains(Event.Answer.NONE.outcome())) {
       return;
     }
-    acknowledged.computeIfAbsent(step.id(), _ -> new TreeMap<>()).put(step.end(), step.number());
-    if (!Life.outcomes(step.number()).containsAll(step.outcomes())) {
-      findings.add(Promise.LIVES, Life.step(step.number()) + " got a wrong answer: " + step);
+    acknowledged
+        .computeIfAbsent(step.writer(), _ -> new TreeMap<>())
+        .put(step.end(), step.number());
+    if (!script.outcomes(step.number()).containsAll(step.outcomes())) {
+      findings.add(promiseOf(script), "a wrong answer: " + step);
     }
   }
 
   private void check(Event.Glimpse glimpse, String id, String shown) {
+    Script script = Script.of(id);
+    String writer = script.writer(id);
     long least =
         Math.max(
             served.get(id).position(),
-            glimpse.last() ? latest(acknowledged, id, glimpse.start()) : glimpse.awaited());
-    long most = latest(sent, id, glimpse.end());
+            glimpse.last() ? latest(acknowledged, writer, glimpse.start()) : glimpse.awaited());
+    long most = latest(sent, writer, glimpse.end());
     long[] fitting =
-        LongStream.rangeClosed(least, most).filter(it -> Life.served(it).equals(shown)).toArray();
+        LongStream.rangeClosed(least, most)
+            .filter(it -> script.served(id, it).equals(shown))
+            .toArray();
     OptionalLong first = LongStream.of(fitting).findFirst();
     String evidence =
         "%s: node %d shows %s at %s"
             .formatted(id, glimpse.node(), shown, Event.seconds(glimpse.start()));
     if (first.isEmpty()) {
       findings.add(
-          Promise.LIVES, "%s, which no step from %d to %d leaves".formatted(evidence, least, most));
+          promiseOf(script),
+          "%s, which no step from %d to %d leaves".formatted(evidence, least, most));
       return;
     }
     served.raise(id, first.getAsLong(), glimpse);
-    long due = latest(acknowledged, id, glimpse.start() - Checker.PROMISED.toNanos());
+    long due = latest(acknowledged, writer, glimpse.start() - Checker.PROMISED.toNanos());
     if (timed && fitting[fitting.length - 1] < due) {
       findings.add(Promise.FRESH, evidence + ", and not yet step " + due);
     }
+  }
+
+  private static Promise promiseOf(Script script) {
+    return switch (script) {
+      case Correction _ -> Promise.CORRECTIONS;
+      case Listing _ -> Promise.SWEEPS;
+      default -> Promise.LIVES;
+    };
   }
 
   private static long latest(Map<String, NavigableMap<Long, Long>> steps, String id, long time) {

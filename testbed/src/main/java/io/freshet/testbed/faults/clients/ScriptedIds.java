@@ -1,0 +1,82 @@
+package io.freshet.testbed.faults.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.history.Line;
+import io.freshet.testbed.faults.history.Script;
+import io.freshet.testbed.load.Http;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The requests for ids that follow a {@link Script}. */
+record ScriptedIds(Recorder recorder, Http http, Operator operator) {
+  static final Duration PAUSE = Duration.ofMillis(100);
+  private static final int USUAL_LIMIT = 10;
+
+  ScriptedIds unrecorded() {
+    return new ScriptedIds(recorder.forAnother(http), http, operator);
+  }
+
+  Http.Reply send(int node, Line line) {
+    Http.Reply reply =
+        http.call(
+            node, "POST", "/v1/changes" + line.query(), line.json().toString().getBytes(UTF_8));
+    if (!reply.isOk() && !Event.asksForRetry(reply.status())) {
+      recorder.failed(line + " got " + reply);
+    }
+    return reply;
+  }
+
+  static ObjectNode byIds(List<String> ids) {
+    ObjectNode search = JsonNodeFactory.instance.objectNode();
+    ids.forEach(search.putObject("filter").putArray("id")::add);
+    return ids.size() > USUAL_LIMIT ? search.put("limit", ids.size()) : search;
+  }
+
+  /** Gives what was shown, which is nothing if no answer came. */
+  Map<String, String> glimpse(ObjectNode search, List<String> ids) {
+    return glimpse(recorder.nextNode(), search, ids, 0, false);
+  }
+
+  /** Reads an id with the token of a step that applied. */
+  void readOwnStep(ObjectNode search, String id, long number, JsonNode answer) {
+    if (answer.has("token") && answer.path("outcome").asString().equals("applied")) {
+      search.set("wait_for", answer.path("token"));
+      glimpse(recorder.nextNode(), search, List.of(id), number, false);
+    }
+  }
+
+  /** Once the cluster has settled, through each node. */
+  void readLast(ObjectNode search, List<String> ids) {
+    for (int node : operator.liveNodes()) {
+      operator.await(
+          "node " + node + " to answer", () -> !glimpse(node, search, ids, 0, true).isEmpty());
+    }
+  }
+
+  private Map<String, String> glimpse(
+      int node, ObjectNode search, List<String> ids, long awaited, boolean last) {
+    Map<String, String> shown = new TreeMap<>();
+    long start = recorder.now();
+    recorder
+        .search(node, search)
+        .ifPresent(answer -> {
+          ids.forEach(id -> shown.put(id, Script.ABSENT));
+          for (JsonNode hit : answer.path("hits")) {
+            String id = hit.path("id").asString();
+            // A token binds only the id that it was given for.
+            if (awaited == 0 || ids.contains(id)) {
+              shown.put(id, Script.of(id).describe(hit));
+            }
+          }
+          recorder.add(new Event.Glimpse(node, start, recorder.now(), shown, awaited, last));
+        });
+    return shown;
+  }
+}

@@ -1,0 +1,18 @@
+package io.freshet.testbed.faults.history;
+
+import java.util.Locale;
+
+/** What a trial's clients do while the faults strike. */
+public enum Workload {
+  /** The main load, and the clients of the features. */
+  USUAL,
+  /** Adds {@link Correction}s, and reused ids that one plain search by a word finds. */
+  CORRECTIONS,
+  /** A {@link Listing} in place of the usual load, whose owner group no table can fill. */
+  SWEEPS;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
