@@ -9,8 +9,6 @@ import io.freshet.testbed.load.Phase;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.workload.Mix;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,21 +100,15 @@ record Contest(Driver driver, boolean heldToLimits, Duration length, Consumer<St
   }
 
   private void warmUpQueries() {
-    Phase phase = Phase.of(Mix.QUILLMARKET, 0, Duration.ZERO, Plateau.SLICE).withQueries(FLAT_OUT);
-    List<Long> rates = new ArrayList<>();
-    driver.run(
-        phase,
-        window ->
-            rates.addAll(
-                Plateau.reach(
-                    0,
-                    slice -> {
-                      long before = window.measurement().count(Measurement.QUERIES);
-                      Tasks.sleep(slice);
-                      return (window.measurement().count(Measurement.QUERIES) - before)
-                          / slice.toSeconds();
-                    })));
-    progress.accept("warmed up through " + rates + " queries/s");
+    Plateau plateau =
+        Plateau.reach(
+            slice -> {
+              Phase phase = Phase.of(Mix.QUILLMARKET, 0, Duration.ZERO, slice);
+              return Math.round(
+                  driver.run(phase.withQueries(FLAT_OUT)).perSecond(Measurement.QUERIES));
+            },
+            driver::cpuSeconds);
+    progress.accept(plateau.toString());
   }
 
   private @Nullable Measurement highestRate(String name, Mix mix) {

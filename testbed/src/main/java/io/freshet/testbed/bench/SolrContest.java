@@ -28,9 +28,6 @@ import tools.jackson.databind.node.ObjectNode;
 record SolrContest(LocalOptions local, Duration length, Consumer<String> progress) {
   private static final int ROUNDS = 3;
 
-  /** Solr's rate rests on a shelf or two while its code is compiled. */
-  private static final int LEAST_WARM_UP_SLICES = 10;
-
   private static final String FRESHET = "freshet";
   private static final String SOLR = "solr";
 
@@ -94,11 +91,11 @@ record SolrContest(LocalOptions local, Duration length, Consumer<String> progres
   }
 
   private void warmUp(String side, Contestant contestant, boolean withUpdates) {
-    List<Long> rates =
+    Plateau plateau =
         Plateau.reach(
-            withUpdates ? LEAST_WARM_UP_SLICES / 2 : LEAST_WARM_UP_SLICES,
-            slice -> Math.round(contestant.run(slice, withUpdates).searchesPerSecond()));
-    progress.accept(side + " warmed up through " + rates + " searches/s");
+            slice -> Math.round(contestant.run(slice, withUpdates).searchesPerSecond()),
+            contestant::cpuSeconds);
+    progress.accept(side + " " + plateau);
   }
 
   private static void describe(

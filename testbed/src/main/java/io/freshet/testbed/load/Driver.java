@@ -73,6 +73,11 @@ public final class Driver {
     return findings;
   }
 
+  /** What all nodes have used so far. */
+  public double cpuSeconds() {
+    return usage.get().stream().mapToDouble(Usage::cpu).sum();
+  }
+
   /** Whether moderation is sent as events, whose values are looked up. */
   public boolean sendsEvents() {
     return moderation != null;

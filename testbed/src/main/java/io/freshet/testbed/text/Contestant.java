@@ -42,6 +42,11 @@ public final class Contestant implements AutoCloseable {
     clients = Stream.generate(() -> new Http(List.of(url), TIMEOUT)).limit(CLIENTS).toList();
   }
 
+  /** What the engine has used so far. */
+  public double cpuSeconds() {
+    return cpuSeconds.getAsDouble();
+  }
+
   public void load() {
     List<Integer> numbers = IntStream.range(0, corpus.items()).boxed().toList();
     try (Tasks tasks = new Tasks(2)) {
