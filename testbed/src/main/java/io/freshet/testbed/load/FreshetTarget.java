@@ -99,7 +99,7 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   public Http.Reply search(int node, Search search) {
     ObjectNode body = search.toJson();
     body.putArray("fields").add(Group.CATALOG.label());
-    return ask(node, body);
+    return ask(http.forViewers(), node, body);
   }
 
   @Override
@@ -109,10 +109,10 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     items.forEach(item -> ids.add(Items.id(item)));
     ArrayNode fields = body.putArray("fields");
     groups.forEach(group -> fields.add(group.label()));
-    return ask(node, body);
+    return ask(http, node, body);
   }
 
-  private Http.Reply ask(int node, ObjectNode search) {
+  private static Http.Reply ask(Http http, int node, ObjectNode search) {
     return http.call(
         node, Urgency.READ, "POST", SEARCH, JsonMapper.shared().writeValueAsBytes(search));
   }
@@ -157,7 +157,7 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
       case Catalogue.Value(String field, Object value) ->
           body.putObject("filter").put("id", id).putPOJO(field, value);
     }
-    Http.Reply reply = ask(node, body);
+    Http.Reply reply = ask(http, node, body);
     return reply.isOk()
         && reply
             .json()

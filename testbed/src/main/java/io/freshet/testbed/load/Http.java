@@ -103,6 +103,8 @@ public final class Http implements AutoCloseable {
   private final @Nullable String key;
   private final Duration timeout;
   private final Rotation rotation;
+  private final @Nullable Path authority;
+  private @Nullable Http viewers;
 
   /**
    * @param authority a PEM file of the certificates to trust, in place of the system's
@@ -121,6 +123,7 @@ public final class Http implements AutoCloseable {
             .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
             .build();
     this.urls = List.copyOf(urls);
+    this.authority = authority;
     this.key = key;
     this.timeout = timeout;
     rotation =
@@ -131,6 +134,17 @@ public final class Http implements AutoCloseable {
 
   public Http(List<String> urls, Duration timeout) {
     this(urls, null, null, timeout);
+  }
+
+  /**
+   * A client for viewers' queries, with its own thread, connections and rotation. Viewers and
+   * sources are different programs, so a flood of queries must not hold up writes inside the load.
+   */
+  public synchronized Http forViewers() {
+    if (viewers == null) {
+      viewers = new Http(urls, authority, key, timeout);
+    }
+    return viewers;
   }
 
   public int nodes() {
@@ -219,7 +233,10 @@ public final class Http implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (viewers != null) {
+      viewers.close();
+    }
     vertx.close().await();
   }
 }

@@ -71,7 +71,8 @@ final class Probes {
     // A takedown would look instant on a node that does not show its item yet.
     for (int node = Http.ANY; node < target.http().nodes(); node++) {
       Http.Reply reply = target.search(node, visible, Set.of(Group.MODERATION));
-      if (node != Http.ANY && !reply.isOk() && target.promisesMonotonicReads()) {
+      boolean away = Set.of(0, 429, 503, 504).contains(reply.status());
+      if (node != Http.ANY && away && target.promisesMonotonicReads()) {
         // It is away, and when it is back it must show what another has shown.
         continue;
       }

@@ -157,7 +157,7 @@ public record OpenSearchTarget(Http http, Catalogue catalogue) implements Target
           .put("field", "quality.score.boost")
           .putObject("linear");
     }
-    return http.post(node, SEARCH, body);
+    return http.forViewers().post(node, SEARCH, body);
   }
 
   @Override
