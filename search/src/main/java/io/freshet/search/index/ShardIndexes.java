@@ -1,9 +1,9 @@
 package io.freshet.search.index;
+import io.freshet.search.index.upkeep.PoliteThread;
 
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.config.Configuration;
-import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.Environment;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
@@ -36,15 +36,15 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     this.root = root;
     Lanes lanes =
         new Lanes(
-            lane(usualPriority("index-files")),
-            lane(BackgroundThreads.named("index-drains")),
-            lane(BackgroundThreads.named("index-merges")),
-            lane(usualPriority("index-checkpoints")),
-            keep(Executors.newFixedThreadPool(2, usualPriority("index-urgent"))));
+            lane(named("index-files")),
+            lane(task -> new PoliteThread("index-drains", task)),
+            lane(task -> new PoliteThread("index-merges", task)),
+            lane(named("index-checkpoints")),
+            keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
     resources = new NodeResources(lanes, System::nanoTime, heapBytes);
   }
 
-  private static ThreadFactory usualPriority(String name) {
+  private static ThreadFactory named(String name) {
     return Thread.ofPlatform().name(name).daemon().factory();
   }
 

@@ -1,4 +1,5 @@
 package io.freshet.search.vector;
+import io.freshet.search.index.upkeep.PoliteThread;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +35,7 @@ final class VectorStore implements Closeable {
   private static final int LEAST_UNSORTED_BLOCKS = 4;
 
   private static final int BLOCKS_PER_UNSORTED = 12;
+  private static final int CODES_BETWEEN_PAUSES = 16;
 
   /**
    * The store at one moment. An <em>address</em> numbers its slots: the run's, the sorted log's,
@@ -72,7 +74,11 @@ final class VectorStore implements Closeable {
       parts.get(partOf(address)).sketches(slotOf(address), 1, into, at);
     }
 
+    /** Every long loop of a merge reads codes, so this is where it gives way. */
     Code code(int address, byte[] into) {
+      if (address % CODES_BETWEEN_PAUSES == 0) {
+        PoliteThread.giveWay();
+      }
       return parts.get(partOf(address)).code(slotOf(address), into);
     }
 
@@ -180,7 +186,11 @@ final class VectorStore implements Closeable {
   /** Takes in a merge or a sorting that has ended, and starts one that is due. */
   void upkeep(long nowNanos) throws IOException {
     int inRun = run == null ? 0 : run.size();
-    boolean isBehind = changes > Math.max(inRun, MOST_LEAST_LOGS * leastLog);
+    int mostChanges = Math.max(inRun, MOST_LEAST_LOGS * leastLog);
+    boolean isBehind = changes > mostChanges;
+    if (merge != null && changes > mostChanges / RUN_PER_HURRIED_LOG) {
+      merge.hurry();
+    }
     if (merge != null && (merge.isDone() || isBehind)) {
       Run written = merge.await();
       merge = null;

@@ -1,4 +1,5 @@
 package io.freshet.search.index.terms;
+import io.freshet.search.index.upkeep.PoliteThread;
 
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
@@ -97,6 +98,7 @@ final class SegmentWriter {
     try (IndexOutput terms = folder.createOutput(scratch, IOContext.DEFAULT)) {
       for (BytesRef term = lowestTerm(); term != null; term = lowestTerm()) {
         writeTerm(BytesRef.deepCopyOf(term), terms);
+        PoliteThread.giveWay();
       }
     }
     if (isText) {
@@ -205,6 +207,9 @@ final class SegmentWriter {
         postings.gaps.copy(first, newDocsOfBatch, read, positions);
       }
       first += read;
+      if (read == BATCH) {
+        PoliteThread.giveWay();
+      }
     }
   }
 

@@ -275,6 +275,7 @@ public final class TermIndex implements Closeable {
     if (drains.size() == MAX_DRAINS) {
       install(drains.removeLast());
     }
+    drains.forEach(waiting -> waiting.result().hurry());
     drains.add(
         rewrite(
             drains.isEmpty() ? space.lanes().drains() : space.lanes().urgent(), List.of(closed)));
@@ -312,6 +313,9 @@ public final class TermIndex implements Closeable {
       install(merges.removeLast());
     }
     boolean urgent = segments.size() > SEGMENTS_THAT_CANNOT_WAIT;
+    if (urgent) {
+      merges.forEach(waiting -> waiting.result().hurry());
+    }
     if (merges.size() < (urgent ? 2 : 1)) {
       startMerge(urgent ? space.lanes().urgent() : space.lanes().merges(), nowNanos);
     }

@@ -8,7 +8,7 @@ import org.apache.lucene.util.MSBRadixSorter;
 /**
  * Sorts a growing list of a lexicon's terms, on demand, since most queries look terms up exactly.
  * An order holds the addresses of the terms' entries. Any thread may call. There is no lock, so
- * that a query never waits for a drain, whose priority is low.
+ * that a query never waits for a drain, which may be resting.
  */
 final class TermOrder {
   /** Past this share of the lexicon, picking terms from its order is cheaper than sorting them. */

@@ -14,6 +14,7 @@ public final class Job<T> {
   private @Nullable T result;
   private @Nullable Exception failure;
   private volatile boolean done;
+  private volatile boolean hurried;
 
   private Job(IOSupplier<T> work) {
     this.work = work;
@@ -29,8 +30,22 @@ public final class Job<T> {
     return done;
   }
 
+  /** From now on it does not give way to other threads. */
+  public void hurry() {
+    hurried = true;
+  }
+
+  boolean isHurried() {
+    return hurried;
+  }
+
   /** The job's result, or what it threw. */
-  public synchronized T await() throws IOException {
+  public T await() throws IOException {
+    hurry();
+    return finish();
+  }
+
+  private synchronized T finish() throws IOException {
     run();
     if (result == null) {
       throw new IOException("background work on the index failed: " + failure, failure);
@@ -39,9 +54,12 @@ public final class Job<T> {
   }
 
   /** Skips the job unless it has begun. Then it waits, and gives the result if there is one. */
-  public synchronized @Nullable T abandon() {
-    work = null;
-    return result;
+  public @Nullable T abandon() {
+    hurry();
+    synchronized (this) {
+      work = null;
+      return result;
+    }
   }
 
   private synchronized void run() {
@@ -49,11 +67,13 @@ public final class Job<T> {
     work = null;
     try {
       if (task != null) {
+        PoliteThread.begin(this);
         result = task.get();
       }
     } catch (IOException | RuntimeException e) {
       failure = e;
     } finally {
+      PoliteThread.end();
       done = true;
     }
   }
