@@ -116,6 +116,34 @@ public final class Fields {
     return isVector && in.varint32() == bytes.length - in.position() ? in.position() : -1;
   }
 
+  /** Replaces the bytes of strings. */
+  public interface Recoder {
+    /** Writes the length of what stands for the string in [from, to), and then its bytes. */
+    void recode(int from, int to, boolean inList, ByteWriter out);
+  }
+
+  /** The same fields with other bytes for each string, which need not be UTF-8. */
+  public Fields recoded(Recoder recoder, int expectedBytes) {
+    ByteWriter out = new ByteWriter(expectedBytes);
+    int copied = 0;
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      int tag = in.varint32() & ((1 << TAG_BITS) - 1);
+      if (tag != STRING && tag != STRINGS) {
+        skip(in, tag);
+        continue;
+      }
+      int strings = tag == STRING ? 1 : in.varint32();
+      out.raw(bytes, copied, in.position());
+      for (; strings > 0; strings--) {
+        int length = in.varint32();
+        in.skip(length);
+        recoder.recode(in.position() - length, in.position(), tag == STRINGS, out);
+      }
+      copied = in.position();
+    }
+    return new Fields(out.raw(bytes, copied, bytes.length).finish());
+  }
+
   private static void write(ByteWriter out, long field, Object value) {
     switch (value) {
       case String string -> out.varint(field | STRING).string(string);

@@ -87,7 +87,9 @@ final class ColumnarIndex implements ShardIndex {
     records = new RecordStore(space);
     vectors = new VectorIndex(space);
     node.openIndexes.incrementAndGet();
-    fields = new FieldIndexes(space, vectors, node.overlayBudget(columns.bytes()));
+    fields =
+        new FieldIndexes(
+            space, vectors, records.words().vocabulary(), node.overlayBudget(columns.bytes()));
     writer = new RecordIndexer(records, fields);
     try {
       vectors.open(description == null ? null : description.sized());
@@ -95,9 +97,8 @@ final class ColumnarIndex implements ShardIndex {
         progress = new Progress(description.varint(), description.varint());
       }
       records.open(description);
-      fields.open(description, configuration, records::valuesOf);
-      // Up to 0.2.0, the description ends here.
-      if (description != null && description.hasMore()) {
+      fields.open(description, configuration, records::latest);
+      if (description != null) {
         progress = new Progress(progress.oldest(), progress.newest(), description.fixed64());
       }
       fields.extendTo(configuration);
@@ -166,7 +167,7 @@ final class ColumnarIndex implements ShardIndex {
     fields.upkeep(
         node.nanoTime.getAsLong(),
         node.overlayBudget(columns.bytes() + records.bytes()),
-        records::valuesOf);
+        records::latest);
     if (checkpoint != null
         && (checkpoint.isDone()
             || columns.undoBytes() - undoBytesAtCheckpoint

@@ -13,12 +13,15 @@ import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.text.WordAnalysis;
 import io.freshet.search.index.text.WordSplitter;
 import io.freshet.search.index.upkeep.Workspace;
+import io.freshet.search.index.words.CodedText;
+import io.freshet.search.index.words.Vocabulary;
 import io.freshet.search.vector.VectorIndex;
 import java.io.Closeable;
 import java.io.IOException;
@@ -48,9 +51,9 @@ final class FieldIndexes implements Closeable {
       FilterCache.View filters,
       ForeignDocs foreign) {}
 
-  /** Reads one item's latest values, by group. */
-  interface Values {
-    IntFunction<@Nullable Fields> of(int ordinal);
+  /** Reads an item's latest record. */
+  interface Records {
+    StoredRecord of(int ordinal);
   }
 
   /** Takes a field's new value. */
@@ -81,11 +84,13 @@ final class FieldIndexes implements Closeable {
   private static final int STRAGGLERS_AT_A_TIME = 256;
 
   private static final int STRAGGLERS_BYTES_AT_A_TIME = 1 << 20;
+  private static final int TEXT_BYTES_PER_CODED_BYTE = 3;
 
   final PendingGroups pending;
 
   private final Workspace space;
   private final VectorIndex vectors;
+  private final Vocabulary vocabulary;
   private final Column hidden;
   private final TermIndex text;
   private final List<TermIndex> termIndexes = new ArrayList<>();
@@ -104,7 +109,8 @@ final class FieldIndexes implements Closeable {
   private int[] textGroups = {};
   private ImmutableIntArray textFields = ImmutableIntArray.of();
 
-  FieldIndexes(Workspace space, VectorIndex vectors, long overlayBudget) {
+  FieldIndexes(Workspace space, VectorIndex vectors, Vocabulary vocabulary, long overlayBudget) {
+    this.vocabulary = vocabulary;
     overlays = new Overlays(termIndexes, overlayBudget);
     this.space = space;
     this.vectors = vectors;
@@ -116,7 +122,7 @@ final class FieldIndexes implements Closeable {
   }
 
   /** Opens what {@link #checkpoint} described, if anything, and refills the overlays. */
-  void open(@Nullable ByteReader saved, Configuration configuration, Values values)
+  void open(@Nullable ByteReader saved, Configuration configuration, Records records)
       throws IOException {
     text.weigh(IndexedField.weights(configuration));
     BitSet lostText = text.open(saved, this::isVisible);
@@ -124,7 +130,7 @@ final class FieldIndexes implements Closeable {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
       for (int ordinal : add(field, saved).stream().toArray()) {
-        Fields value = values.of(ordinal).apply(ref.group());
+        Fields value = records.of(ordinal).value(ref.group());
         groups
             .get(ref.group())
             .others
@@ -134,7 +140,7 @@ final class FieldIndexes implements Closeable {
       }
     }
     for (int ordinal : lostText.stream().toArray()) {
-      indexText(ordinal, values.of(ordinal));
+      indexText(ordinal, records.of(ordinal)::codedValue);
     }
   }
 
@@ -238,33 +244,50 @@ final class FieldIndexes implements Closeable {
     }
   }
 
-  /** Indexes a group's change, except in its text. Returns whether the text changed. */
-  boolean change(int ordinal, int groupId, @Nullable Fields before, @Nullable Fields after)
+  /**
+   * Indexes the change of a group that has text, except in its text. Returns whether that changed.
+   *
+   * @param before coded, like {@code codedAfter}
+   */
+  boolean change(
+      int ordinal,
+      int groupId,
+      @Nullable Fields before,
+      @Nullable Fields after,
+      @Nullable Fields codedAfter)
       throws IOException {
-    if (groupId >= groups.size() || groups.get(groupId).slots == 0) {
-      return false;
-    }
     Group group = groups.get(groupId);
     Fields.Slices old = slices(before, group);
-    Fields.Slices now = slices(after, group);
+    Fields.Slices now = slices(codedAfter, group);
     for (Other field : group.others) {
       if (!now.isSame(field.id(), old)) {
-        field.setter().set(ordinal, now.get(field.id()));
+        field.setter().set(ordinal, slices(after, group).get(field.id()));
       }
     }
     for (Text field : group.texts) {
-      if (!now.isSame(field.id(), old)) {
+      if (!isSameText(old.utf8(field.id()), now.utf8(field.id()))) {
         return true;
       }
     }
     return false;
   }
 
+  private boolean isSameText(@Nullable ByteBuffer one, @Nullable ByteBuffer other) {
+    if (one == null || other == null) {
+      return one == null && other == null;
+    }
+    return new CodedText(one).isSame(new CodedText(other), vocabulary);
+  }
+
   private static Fields.Slices slices(@Nullable Fields value, Group group) {
     return (value == null ? Fields.EMPTY : value).slices(group.slots);
   }
 
-  /** Replaces the item's text document, and returns the bytes of its text. */
+  /**
+   * Replaces the item's text document, and returns about how many bytes its text has.
+   *
+   * @param values coded, by group
+   */
   long indexText(int ordinal, IntFunction<@Nullable Fields> values) throws IOException {
     List<Text> held = new ArrayList<>();
     List<ByteBuffer> words = new ArrayList<>();
@@ -277,18 +300,19 @@ final class FieldIndexes implements Closeable {
       Group group = groups.get(id);
       Fields.Slices slices = slices(value, group);
       for (Text field : group.texts) {
-        ByteBuffer utf8 = slices.utf8(field.id());
-        if (utf8 != null) {
+        ByteBuffer coded = slices.utf8(field.id());
+        if (coded != null) {
           held.add(field);
-          words.add(utf8);
-          bytes += utf8.remaining();
+          words.add(coded);
+          bytes += (long) TEXT_BYTES_PER_CODED_BYTE * coded.remaining();
         }
       }
     }
     overlays.makeRoom(bytes + held.size() + 1);
     text.startDocument(ordinal, isVisible(ordinal));
     for (int i = 0; i < held.size(); i++) {
-      text.addText(held.get(i).key(), words.get(i), held.get(i).analysis());
+      text.addText(
+          held.get(i).key(), new CodedText(words.get(i)), vocabulary, held.get(i).analysis());
     }
     return bytes;
   }
@@ -318,10 +342,13 @@ final class FieldIndexes implements Closeable {
   /**
    * @param overlayBudget what the open overlays may hold together
    */
-  void upkeep(long nowNanos, long overlayBudget, Values values) throws IOException {
+  void upkeep(long nowNanos, long overlayBudget, Records records) throws IOException {
     long bytes = 0;
     for (int ordinal : text.stragglers(STRAGGLERS_AT_A_TIME)) {
-      bytes += bytes < STRAGGLERS_BYTES_AT_A_TIME ? indexText(ordinal, values.of(ordinal)) : 0;
+      bytes +=
+          bytes < STRAGGLERS_BYTES_AT_A_TIME
+              ? indexText(ordinal, records.of(ordinal)::codedValue)
+              : 0;
     }
     vectors.upkeep(nowNanos);
     for (TermIndex index : termIndexes) {

@@ -3,15 +3,19 @@ package io.freshet.search.index;
 import static com.google.common.base.Verify.verify;
 
 import io.freshet.model.Cell;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.records.RecordStore.Held;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a record changes, and writes only that.
@@ -30,6 +34,11 @@ final class RecordIndexer {
 
   /** Pairs of an ordinal and a group that changes in it. */
   private final IntsRefBuilder changes = new IntsRefBuilder();
+
+  /** By group, the values with text that change in the record that is being written. */
+  private @Nullable Fields[] coded = {};
+
+  private final IntFunction<@Nullable Fields> codedValues = this::changedText;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -107,7 +116,8 @@ final class RecordIndexer {
       fields.remove(held.ordinal());
       return;
     }
-    int ordinal = held.isNew() ? records.add(held, record) : held.ordinal();
+    codeText(replacement.changed());
+    int ordinal = held.isNew() ? records.add(held, record, codedValues) : held.ordinal();
     boolean needsText = held.isNew();
     for (Cell cell : replacement.changed()) {
       fields.pending.note(ordinal, cell);
@@ -115,19 +125,42 @@ final class RecordIndexer {
     }
     if (needsText) {
       // A new document starts out visible.
-      fields.indexText(
-          ordinal,
-          group -> {
-            Cell cell = record.row().cell(group);
-            return cell.isLeftOut() ? held.stored().largeValue(group) : cell.fields();
-          });
+      fields.indexText(ordinal, group -> codedValue(record, held, group));
     }
     if (!held.isNew()) {
-      records.amend(held, record, replacement.changed());
+      records.amend(held, record, replacement.changed(), codedValues);
     }
     if (record.visibility() != held.visibility()) {
       fields.setHidden(ordinal, record.visibility() == Visibility.HIDDEN);
     }
+  }
+
+  private void codeText(List<Cell> changed) {
+    Arrays.fill(coded, null);
+    for (Cell cell : changed) {
+      if (cell.fields() != null && fields.hasText(cell.group())) {
+        if (cell.group() >= coded.length) {
+          coded = Arrays.copyOf(coded, cell.group() + 1);
+        }
+        coded[cell.group()] = records.words().code(cell.fields(), /* isNew= */ true);
+      }
+    }
+  }
+
+  private @Nullable Fields changedText(int group) {
+    return group < coded.length ? coded[group] : null;
+  }
+
+  private @Nullable Fields codedValue(ItemRecord record, Held held, int group) {
+    Fields changed = changedText(group);
+    if (changed != null) {
+      return changed;
+    }
+    Cell cell = record.row().cell(group);
+    if (cell.isLeftOut()) {
+      return held.stored().codedValue(group);
+    }
+    return cell.fields() == null ? null : records.words().code(cell.fields(), /* isNew= */ false);
   }
 
   /** Returns whether the item's text changed. */
@@ -145,6 +178,7 @@ final class RecordIndexer {
       fields.set(ordinal, group, after.fields());
       return false;
     }
-    return fields.change(ordinal, group, held.stored().value(group), after.fields());
+    return fields.change(
+        ordinal, group, held.stored().codedValue(group), after.fields(), changedText(group));
   }
 }

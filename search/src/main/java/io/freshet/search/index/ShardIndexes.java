@@ -1,5 +1,4 @@
 package io.freshet.search.index;
-import io.freshet.search.index.upkeep.PoliteThread;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -7,6 +6,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
+import io.freshet.search.index.upkeep.PoliteThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

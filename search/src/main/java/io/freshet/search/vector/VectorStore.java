@@ -1,11 +1,11 @@
 package io.freshet.search.vector;
-import io.freshet.search.index.upkeep.PoliteThread;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.PoliteThread;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;

@@ -16,15 +16,14 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses records one at a time, with dictionaries that it learns from the shard's own. A record
+ * Compresses values one at a time, with dictionaries that it learns from the shard's own. A value
  * is too short to have much in common with itself. The writer compresses, and any thread expands.
  *
  * <p>A new dictionary is learned each time that eight times as much has been written, so they
- * follow the data and stay few. All are kept, since a record names its own.
+ * follow the data and stay few. All are kept, since a value names its own.
  */
 final class Compressor {
   private static final int LEVEL = 1;
@@ -32,13 +31,11 @@ final class Compressor {
   private static final int SAMPLE_BYTES_PER_DICTIONARY_BYTE = 24;
   private static final int GROWTH_BETWEEN_DICTIONARIES = 8;
 
-  /** A longer record is its own dictionary. */
+  /** A longer value is its own dictionary. */
   private static final int MOST_BYTES_OF_A_SAMPLE = 4 << 10;
 
   /** A shorter one would cost more time than it saves room. */
   private static final int LEAST_BYTES_WORTH_COMPRESSING = 96;
-
-  private static final int AS_IT_IS = 0;
 
   /** They hold native memory that nothing frees, so they outlive threads and are shared. */
   private static final Deque<ZstdDecompressCtx> IDLE_EXPANDERS = new ConcurrentLinkedDeque<>();
@@ -50,7 +47,6 @@ final class Compressor {
   private final List<Dictionary> dictionaries = new CopyOnWriteArrayList<>();
   private final ZstdCompressCtx context =
       new ZstdCompressCtx().setMagicless(true).setContentSize(false).setDictID(false);
-  private byte[] compressed = {};
 
   private List<byte[]> samples = new ArrayList<>();
   private int sampleBytes;
@@ -66,48 +62,31 @@ final class Compressor {
     dictionaryBytes = Math.clamp(fileBytes / 32, 1024, MOST_DICTIONARY_BYTES);
   }
 
-  /** Whether records are compressed yet. */
-  boolean hasLearned() {
-    return !dictionaries.isEmpty();
+  /** Null if the value is short, or there is no dictionary yet. */
+  byte @Nullable [] compress(byte[] plain) {
+    if (plain.length < LEAST_BYTES_WORTH_COMPRESSING) {
+      return null;
+    }
+    sample(plain);
+    if (dictionaries.isEmpty()) {
+      return null;
+    }
+    byte[] compressed = new byte[1 + (int) Zstd.compressBound(plain.length)];
+    compressed[0] = (byte) (dictionaries.size() - 1);
+    int length =
+        context.compressByteArray(compressed, 1, compressed.length - 1, plain, 0, plain.length);
+    return Arrays.copyOf(compressed, 1 + length);
   }
 
-  /** Appends what {@link #expand} reads. Nothing may follow it. */
-  void compress(byte[] plain, ByteWriter out) {
-    int length = Integer.MAX_VALUE;
-    if (plain.length >= LEAST_BYTES_WORTH_COMPRESSING) {
-      sample(plain);
-      if (hasLearned()) {
-        compressed = ArrayUtil.growNoCopy(compressed, (int) Zstd.compressBound(plain.length));
-        length =
-            context.compressByteArray(compressed, 0, compressed.length, plain, 0, plain.length);
-      }
-    }
-    if (length < plain.length) {
-      out.varint(dictionaries.size()).varint(plain.length).raw(compressed, 0, length);
-    } else {
-      out.varint(AS_IT_IS).raw(plain, 0, plain.length);
-    }
-    if (compressed.length > 16 * MOST_BYTES_OF_A_SAMPLE) {
-      compressed = new byte[0];
-    }
-  }
-
-  /** What was compressed into an entry, from an offset to its end. */
-  byte[] expand(byte[] entry, int start) {
-    ByteReader in = new ByteReader(entry);
-    in.skip(start);
-    int dictionary = in.varint32();
-    if (dictionary == AS_IT_IS) {
-      return Arrays.copyOfRange(entry, in.position(), entry.length);
-    }
-    byte[] plain = new byte[in.varint32()];
+  /** What was compressed into [from, to). */
+  byte[] expand(byte[] entry, int from, int to, int plainBytes) {
+    byte[] plain = new byte[plainBytes];
     ZstdDecompressCtx idle = IDLE_EXPANDERS.poll();
     ZstdDecompressCtx expander = idle != null ? idle : new ZstdDecompressCtx().setMagicless(true);
     try {
       expander
-          .loadDict(dictionaries.get(dictionary - 1).expanding())
-          .decompressByteArray(
-              plain, 0, plain.length, entry, in.position(), entry.length - in.position());
+          .loadDict(dictionaries.get(entry[from]).expanding())
+          .decompressByteArray(plain, 0, plain.length, entry, from + 1, to - from - 1);
     } finally {
       IDLE_EXPANDERS.push(expander);
     }

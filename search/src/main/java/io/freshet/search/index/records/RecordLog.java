@@ -124,12 +124,6 @@ final class RecordLog implements Closeable {
     return address != 0;
   }
 
-  void willReadAll(int ordinal, Prefetcher prefetcher) {
-    for (int slot = 0; slot < addresses.length; slot++) {
-      willRead(slot, ordinal, prefetcher);
-    }
-  }
-
   /** Notes that writing the item's entry anew would save so many bytes, here or elsewhere. */
   void noteOutdated(int slot, int ordinal, int bytes) {
     LogFile file = recentFile(addressOf(slot, ordinal));
@@ -173,6 +167,11 @@ final class RecordLog implements Closeable {
     if (addressOf(slot, ordinal) != 0) {
       point(slot, ordinal, 0);
     }
+  }
+
+  /** Every slot is below this. */
+  int slots() {
+    return addresses.length;
   }
 
   void removeAll(int ordinal) {

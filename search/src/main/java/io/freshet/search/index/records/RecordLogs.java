@@ -15,7 +15,7 @@ record RecordLogs(
     RecordLog amendments,
     RecordLog values,
     RecordLog longIds,
-    Compressor compressor) {
+    ValuePacking packing) {
   static final int ONLY_SLOT = 0;
 
   List<RecordLog> all() {

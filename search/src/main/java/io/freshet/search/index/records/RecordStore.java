@@ -13,7 +13,10 @@ import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.LogCleaner.Policy;
+import io.freshet.search.index.records.ValuePacking.Packed;
 import io.freshet.search.index.upkeep.Workspace;
+import io.freshet.search.index.words.Vocabulary;
+import io.freshet.search.index.words.WordCoder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -74,6 +77,9 @@ public final class RecordStore implements Closeable {
   /** About what a cell adds to an amendment. */
   private static final int CELL_BYTES = 16;
 
+  /** Room for a longer entry is not kept. */
+  private static final int MOST_BYTES_KEPT = 16 << 10;
+
   private final Workspace space;
   private final Column hashes;
   private final OrdinalTable ordinals = new OrdinalTable();
@@ -87,7 +93,9 @@ public final class RecordStore implements Closeable {
   private final RecordLog values;
   private final RecordLogs logs;
   private final Ids ids;
-  private final ByteWriter amendment = new ByteWriter(512);
+  private final WordCoder words;
+  private final Compressor compressor;
+  private ByteWriter entry = new ByteWriter(0);
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -101,10 +109,11 @@ public final class RecordStore implements Closeable {
     // Amendments are small and every change writes one, so they get more room and less copying.
     amendments = log("amendments", new Policy(0.5, 0.2, 256 << 10, LogCleaner.AS_THEY_ARE));
     values = log("values", new Policy(0.7, 0.33, 1 << 20, LogCleaner.AS_THEY_ARE));
-    Compressor compressor = new Compressor(space.lanes().urgent(), space.logBuffers().bytes());
+    words = new WordCoder(new Vocabulary(space.logBuffers().bytes()));
+    compressor = new Compressor(space.lanes().urgent(), space.logBuffers().bytes());
     RecordLog longIds = log("ids", new Policy(0.5, 0.2, 256 << 10, LogCleaner.AS_THEY_ARE));
     ids = new Ids(space.columns(), longIds);
-    logs = new RecordLogs(packed, amendments, values, longIds, compressor);
+    logs = new RecordLogs(packed, amendments, values, longIds, new ValuePacking(words, compressor));
   }
 
   private RecordLog log(String name, Policy policy) {
@@ -117,7 +126,8 @@ public final class RecordStore implements Closeable {
       log.open(saved);
     }
     if (saved != null) {
-      logs.compressor().open(saved);
+      compressor.open(saved);
+      words.vocabulary().open(saved);
     }
     for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
       notes.makeRoomFor(ordinal);
@@ -135,24 +145,46 @@ public final class RecordStore implements Closeable {
     return hashes;
   }
 
-  /** Stores a new item's record, which has every value, and returns its ordinal. */
-  public int add(Held none, ItemRecord record) throws IOException {
+  public WordCoder words() {
+    return words;
+  }
+
+  /**
+   * Stores a new item's record, which has every value, and returns its ordinal.
+   *
+   * @param coded by group, those of its values that have been coded already
+   */
+  public int add(Held none, ItemRecord record, IntFunction<@Nullable Fields> coded)
+      throws IOException {
     int ordinal = vacancies.take();
     hashes.set(ordinal, Integer.toUnsignedLong(record.id().hash()));
     ordinals.add(record.id().hash(), ordinal);
     notes.makeRoomFor(ordinal);
     notes.put(ordinal, none.fingerprint, LastChange.of(record), 0);
     ids.put(ordinal, record.id());
-    pack(ordinal, record);
+    ByteWriter out = emptyEntry();
+    boolean hidden = record.visibility() == Visibility.HIDDEN;
+    PackedRecord.writeRow(record.row().withoutLargeValues(), hidden, out);
+    ByteWriter value = new ByteWriter(record.row().bytes().length / 4);
+    for (Cell cell : record.row().cellsWithLargeValues()) {
+      logs.packing().pack(requireNonNull(cell.fields()), coded.apply(cell.group()), value.clear());
+      PackedRecord.writeValue(cell.group(), new Packed(value.toByteArray(), 0, value.size()), out);
+    }
+    packed.put(ONLY_SLOT, ordinal, out);
     return ordinal;
   }
 
-  private void pack(int ordinal, ItemRecord whole) throws IOException {
-    packed.put(ONLY_SLOT, ordinal, PackedRecord.pack(whole, logs.compressor()));
+  private ByteWriter emptyEntry() {
+    if (entry.size() > MOST_BYTES_KEPT) {
+      entry = new ByteWriter(0);
+    }
+    return entry.clear();
   }
 
   /** Replaces an item's record by one that differs in these cells. It reads no file. */
-  public void amend(Held held, ItemRecord record, List<Cell> changed) throws IOException {
+  public void amend(
+      Held held, ItemRecord record, List<Cell> changed, IntFunction<@Nullable Fields> coded)
+      throws IOException {
     int ordinal = held.ordinal;
     int marks = notes.marks(ordinal);
     int addedBytes = 0;
@@ -162,15 +194,16 @@ public final class RecordStore implements Closeable {
       addedBytes += wasMarked ? 0 : CELL_BYTES;
       marks |= Amendment.markOf(cell.group());
       if (cell.carriesLargeValue()) {
-        byte[] value = requireNonNull(cell.fields()).bytes();
-        addedBytes += !wasMarked || values.addressOf(cell.group(), ordinal) == 0 ? value.length : 0;
+        ByteWriter value = emptyEntry();
+        logs.packing().pack(requireNonNull(cell.fields()), coded.apply(cell.group()), value);
+        addedBytes += !wasMarked || values.addressOf(cell.group(), ordinal) == 0 ? value.size() : 0;
         values.put(cell.group(), ordinal, value);
       } else if (wasMarked && !cell.isLeftOut()) {
         values.remove(cell.group(), ordinal);
       }
     }
-    Amendment.write(record, marks, amendment.clear());
-    amendments.put(ONLY_SLOT, ordinal, amendment);
+    Amendment.write(record, marks, emptyEntry());
+    amendments.put(ONLY_SLOT, ordinal, entry);
     notes.put(ordinal, held.fingerprint, LastChange.of(record), marks);
     if (addedBytes > 0) {
       packed.noteOutdated(ONLY_SLOT, ordinal, addedBytes);
@@ -181,7 +214,12 @@ public final class RecordStore implements Closeable {
   private void repack(RecordLog log, int[] slots, int[] items, int count) throws IOException {
     for (int i = 0; i < count; i++) {
       if (amendments.willRead(ONLY_SLOT, items[i], prefetcher)) {
-        values.willReadAll(items[i], prefetcher);
+        int marks = knownMarks(items[i]);
+        for (int group = 0; group < values.slots(); group++) {
+          if ((marks & Amendment.markOf(group)) != 0) {
+            values.willRead(group, items[i], prefetcher);
+          }
+        }
       }
     }
     prefetcher.run();
@@ -190,9 +228,15 @@ public final class RecordStore implements Closeable {
       if (amendments.addressOf(ONLY_SLOT, ordinal) == 0) {
         log.move(slots[i], ordinal);
       } else {
-        pack(ordinal, latest(ordinal).record(latestId(ordinal), _ -> true));
+        StoredRecord stored = latest(ordinal);
+        stored.repack(emptyEntry());
+        packed.put(ONLY_SLOT, ordinal, entry);
+        for (int group = 0; group < values.slots(); group++) {
+          if ((stored.marks() & Amendment.markOf(group)) != 0) {
+            values.remove(group, ordinal);
+          }
+        }
         amendments.removeAll(ordinal);
-        values.removeAll(ordinal);
         notes.clearMarks(ordinal);
       }
     }
@@ -222,7 +266,7 @@ public final class RecordStore implements Closeable {
 
   /** The heap that the store takes beside its columns. */
   public long bytes() {
-    return notes.bytes() + ordinals.bytes();
+    return notes.bytes() + ordinals.bytes() + words.vocabulary().bytes();
   }
 
   /**
@@ -286,12 +330,16 @@ public final class RecordStore implements Closeable {
     int marks = notes.marks(ordinal);
     boolean allApart = true;
     for (int group : groups) {
-      allApart &=
-          (marks & Amendment.markOf(group)) != 0 && values.willRead(group, ordinal, prefetcher);
+      boolean isMarked = (marks & Amendment.markOf(group)) != 0;
+      if (!isMarked || !values.willRead(group, ordinal, prefetcher)) {
+        allApart = false;
+        if (isMarked) {
+          amendments.willRead(ONLY_SLOT, ordinal, prefetcher);
+        }
+      }
     }
     if (!allApart) {
       packed.willRead(ONLY_SLOT, ordinal, prefetcher);
-      amendments.willRead(ONLY_SLOT, ordinal, prefetcher);
     }
   }
 
@@ -325,20 +373,21 @@ public final class RecordStore implements Closeable {
     if (coldReads.areLikely()) {
       logs.all().forEach(log -> log.request(ordinal, snapshot));
     }
-    return new StoredRecord(logs, ordinal, snapshot);
+    return new StoredRecord(logs, ordinal, snapshot, StoredRecord.UNKNOWN_MARKS);
   }
 
-  private StoredRecord latest(int ordinal) {
-    return new StoredRecord(logs, ordinal, null);
+  /** An item's record, for the writer. */
+  public StoredRecord latest(int ordinal) {
+    return new StoredRecord(logs, ordinal, null, knownMarks(ordinal));
   }
 
-  /** Gives the latest values of an item, by group. */
-  public IntFunction<@Nullable Fields> valuesOf(int ordinal) {
-    return latest(ordinal)::value;
+  /** If they are unknown, every mark is set. */
+  private int knownMarks(int ordinal) {
+    return notes.isBlank(ordinal) ? StoredRecord.UNKNOWN_MARKS : notes.marks(ordinal);
   }
 
   public void upkeep(long nowNanos) throws IOException {
-    logs.compressor().upkeep();
+    compressor.upkeep();
     for (RecordLog log : logs.all()) {
       log.upkeep(nowNanos);
     }
@@ -347,7 +396,8 @@ public final class RecordStore implements Closeable {
   /** Describes the store as it is, and gives a task for any thread that makes it durable. */
   public IORunnable checkpoint(ByteWriter out) {
     List<IORunnable> saves = logs.all().stream().map(log -> log.checkpoint(out)).toList();
-    logs.compressor().checkpoint(out);
+    compressor.checkpoint(out);
+    words.vocabulary().checkpoint(out);
     return () -> {
       for (IORunnable save : saves) {
         save.run();
@@ -357,7 +407,7 @@ public final class RecordStore implements Closeable {
 
   @Override
   public void close() throws IOException {
-    logs.compressor().close();
+    compressor.close();
     IOUtils.close(logs.all());
   }
 }

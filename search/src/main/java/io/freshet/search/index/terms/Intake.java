@@ -2,13 +2,11 @@ package io.freshet.search.index.terms;
 
 /**
  * Takes an overlay's documents. What it is given waits, across documents, until there is enough to
- * look up together or until a view needs it.
+ * post together or until a view needs it.
  */
 abstract sealed class Intake permits TextIntake, KeywordIntake {
   final Lexicon lexicon;
   final PostingPool postings;
-  final KeyBatch waiting = new KeyBatch();
-  final int[] answers = new int[KeyBatch.SIZE];
 
   Intake(Lexicon lexicon, PostingPool postings) {
     this.lexicon = lexicon;

@@ -2,7 +2,7 @@ package io.freshet.search.index.terms;
 
 import org.apache.lucene.util.ArrayUtil;
 
-/** Runs of text, or keywords, that wait to be looked up together. */
+/** Keywords that wait to be looked up together. */
 final class KeyBatch {
   static final int SIZE = 128;
 

@@ -2,6 +2,9 @@ package io.freshet.search.index.terms;
 
 /** Posts keywords, which have neither positions nor weights. */
 final class KeywordIntake extends Intake {
+  private final KeyBatch waiting = new KeyBatch();
+  private final int[] answers = new int[KeyBatch.SIZE];
+
   KeywordIntake(Lexicon lexicon) {
     super(lexicon, new PostingPool(/* positions= */ false, 0));
   }

@@ -18,6 +18,9 @@ final class Lexicon {
   /** By id, the term's entry in {@link #ids}. */
   private volatile int[] addresses = {};
 
+  /** By id, the term's {@link WholeFields#hash}, or 0 until that is needed. */
+  private int[] hashes = {};
+
   /** By number, a marker's id, or 0 until it has one. Its field's words had theirs first. */
   private int[] markers = {};
 
@@ -53,11 +56,15 @@ final class Lexicon {
 
   /** That of a short field, given the ids of its first and last word. */
   int printOf(int first, int last, int words) {
-    long[] entries = ids.entries();
-    return WholeFields.print(
-        WholeFields.hash(entries, addresses[first]),
-        WholeFields.hash(entries, addresses[last]),
-        words);
+    hashes = ArrayUtil.grow(hashes, size);
+    return WholeFields.print(hashOf(first), hashOf(last), words);
+  }
+
+  private int hashOf(int id) {
+    if (hashes[id] == 0) {
+      hashes[id] = WholeFields.hash(ids.entries(), addresses[id]);
+    }
+    return hashes[id];
   }
 
   /** The id of a print's marker. */
@@ -91,7 +98,7 @@ final class Lexicon {
 
   long bytes() {
     // Each term has an address, and a place in the order.
-    long bytes = ids.bytes() + 2L * Integer.BYTES * size;
+    long bytes = ids.bytes() + Integer.BYTES * (2L * size + hashes.length);
     for (Runs known : runs.values()) {
       bytes += known.bytes();
     }

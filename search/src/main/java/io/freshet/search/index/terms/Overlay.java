@@ -1,6 +1,7 @@
 package io.freshet.search.index.terms;
 
-import java.nio.ByteBuffer;
+import io.freshet.search.index.words.CodedText;
+import io.freshet.search.index.words.Vocabulary;
 import org.jspecify.annotations.Nullable;
 
 /** Postings on the heap, to which documents are only added. It holds either text or keywords. */
@@ -61,11 +62,11 @@ final class Overlay implements Segment.Contents {
         sameRoom && intake instanceof TextIntake ? intake.postings.used() : 0);
   }
 
-  void addText(int doc, int field, ByteBuffer utf8, Analysis analysis) {
+  void addText(int doc, int field, CodedText text, Vocabulary vocabulary, Analysis analysis) {
     if (intake == null) {
       intake = new TextIntake(lexicon, yardstick, room);
     }
-    ((TextIntake) intake).add(doc, field, utf8, analysis);
+    ((TextIntake) intake).add(doc, field, text, vocabulary, analysis);
   }
 
   void addKeyword(int doc, byte[] keyword) {

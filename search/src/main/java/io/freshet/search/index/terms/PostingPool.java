@@ -1,6 +1,8 @@
 package io.freshet.search.index.terms;
 
 import static com.google.common.base.Verify.verify;
+import static io.freshet.search.index.terms.Gains.EIGHTHS;
+import static io.freshet.search.index.terms.Gains.MOST_OCCURRENCES;
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 
@@ -25,10 +27,8 @@ final class PostingPool {
   static final int ENTRY_MASK = (1 << (DOC_BITS + CODE_BITS)) - 1;
 
   // Above the entry: by how many eighths its code was rounded up, and its occurrences in the field.
-  private static final int EIGHTHS = 8;
   private static final int EXCESS_SHIFT = DOC_BITS + CODE_BITS;
   private static final int OCCURRENCES_SHIFT = EXCESS_SHIFT + 3;
-  private static final int MOST_OCCURRENCES = 15;
 
   /** Postings in a term's first slice. Slice k starts at index {@code (FIRST << k) - FIRST}. */
   static final int FIRST = 4;
@@ -42,16 +42,10 @@ final class PostingPool {
    * One field of one doc.
    *
    * @param start its first position
-   * @param weight in units of a code
+   * @param gains as {@link Gains#of} gives them
    */
-  record Text(int doc, int start, double weight, double damping) {
-    /** In eighths, what a term's nth occurrence adds. The last that is counted stands for all. */
-    int gain(int nth) {
-      double share = nth == MOST_OCCURRENCES ? 1 : Yardstick.share(nth, damping);
-      double gain = EIGHTHS * weight * (share - Yardstick.share(nth - 1, damping));
-      return (int) Math.min(EIGHTHS * Yardstick.TOP_CODE, gain) + 1;
-    }
-  }
+  @SuppressWarnings("ArrayRecordComponent")
+  record Text(int doc, int start, int[] gains) {}
 
   /**
    * How far the pool had come.
@@ -126,7 +120,7 @@ final class PostingPool {
   /** Adds the occurrences in [from, to). Texts come in their order. */
   void addText(Text text, int[] ids, int[] positions, int from, int to) {
     long[] known = states;
-    int first = posting(text.doc, text.gain(1), 1);
+    int first = posting(text.doc, text.gains[0], 1);
     for (int i = from; i < to; i++) {
       long state = known[ids[i]];
       if (isLast(state, text.doc)) {
@@ -185,7 +179,7 @@ final class PostingPool {
         (link < 0 ? repeats[~link] : link) < text.start ? 0 : posting >>> OCCURRENCES_SHIFT;
     if (before < MOST_OCCURRENCES) {
       int eighths = EIGHTHS * (posting & CODE_MASK) - (posting >>> EXCESS_SHIFT & (EIGHTHS - 1));
-      ints[address] = posting(text.doc, eighths + text.gain(before + 1), before + 1);
+      ints[address] = posting(text.doc, eighths + text.gains[before], before + 1);
     }
     addPosition(ints, address, position);
   }

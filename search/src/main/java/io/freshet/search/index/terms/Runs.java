@@ -1,8 +1,9 @@
 package io.freshet.search.index.terms;
 
+import io.freshet.search.index.words.Vocabulary;
 import java.nio.ByteBuffer;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
@@ -13,12 +14,17 @@ final class Runs {
   /** A longer run is a sentence of a script without spaces, and will hardly come again. */
   private static final int MAX_REMEMBERED_BYTES = 48;
 
-  private final KeyTable answers = new KeyTable();
+  /** An answer that is not known yet. */
+  static final int UNKNOWN = 0;
+
+  /** For the runs that the vocabulary numbers. */
+  private int[] answersByWord = {};
+
+  private final KeyTable otherAnswers = new KeyTable();
 
   private final Analysis analysis;
   private final Lexicon lexicon;
   private final IntsRefBuilder lists = new IntsRefBuilder();
-  private final BytesRefBuilder run = new BytesRefBuilder();
   private int rememberedInts;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
@@ -31,23 +37,42 @@ final class Runs {
   }
 
   /**
-   * The id of the run's only term, or else the complement of its list's place in {@link #lists}. A
-   * list may be gone after the next call.
+   * The <em>answer</em> for a run: one more than the id of its only term, or else the complement of
+   * its list's place in {@link #lists}. A list may be gone after the next call.
    */
-  int termsOf(long[] keys, int at, int hash) {
-    int answer = answers.find(keys, at, hash);
-    return answer != KeyTable.ABSENT ? answer : learn(keys, at);
+  int termsOf(byte[] run) {
+    if (run.length > MAX_REMEMBERED_BYTES) {
+      return analyze(run);
+    }
+    long[] key = Keys.of(new BytesRef(run));
+    int answer = otherAnswers.find(key, 0, Keys.hash(key, 0));
+    if (answer == KeyTable.ABSENT) {
+      answer = remember(analyze(run));
+      otherAnswers.add(key, 0, answer);
+    }
+    return answer;
   }
 
-  /** As {@link #termsOf} for each run, or {@link KeyTable#ABSENT} where that must be asked. */
-  void findMost(KeyBatch batch, int[] found) {
-    answers.findMost(batch, found);
+  /** The answer for a word that {@link #findMost} did not know. */
+  int termsOf(int word, Vocabulary vocabulary) {
+    if (answersByWord[word] == UNKNOWN) {
+      answersByWord[word] = remember(analyze(vocabulary.spell(word)));
+    }
+    return answersByWord[word];
+  }
+
+  /** Gives the answer for each of some words, or {@link #UNKNOWN}. Their cache misses overlap. */
+  void findMost(int[] words, int count, Vocabulary vocabulary, int[] found) {
+    answersByWord = ArrayUtil.grow(answersByWord, vocabulary.size());
+    int[] known = answersByWord;
+    for (int i = 0; i < count; i++) {
+      found[i] = known[words[i]];
+    }
     int[] ints = lists.ints();
     int sum = 0;
-    for (int i = 0; i < batch.count; i++) {
+    for (int i = 0; i < count && ints.length > 0; i++) {
       // Without a branch, which would keep the misses from overlapping.
-      int list = Math.max(0, ~found[i]);
-      sum += list < ints.length ? ints[list] : 0;
+      sum += ints[~found[i] & (found[i] >> 31)];
     }
     touched = sum;
   }
@@ -57,13 +82,12 @@ final class Runs {
     return lists.ints();
   }
 
-  private int learn(long[] keys, int at) {
+  private int analyze(byte[] run) {
     int list = rememberedInts;
     lists.setLength(list);
     lists.append(0);
-    Keys.read(keys, at, run);
     analysis.analyze(
-        ByteBuffer.wrap(run.bytes(), 0, run.length()),
+        ByteBuffer.wrap(run),
         (term, from, to, step) -> {
           long[] key = Keys.of(new BytesRef(term, from, to - from));
           lists.append(lexicon.idOf(key, 0, Keys.hash(key, 0)));
@@ -71,15 +95,15 @@ final class Runs {
         });
     int terms = (lists.length() - list) / 2;
     lists.setIntAt(list, terms);
-    int answer = terms == 1 && lists.intAt(list + 2) == 1 ? lists.intAt(list + 1) : ~list;
-    if (run.length() <= MAX_REMEMBERED_BYTES) {
-      answers.add(keys, at, answer);
-      rememberedInts = answer < 0 ? lists.length() : list;
-    }
-    return answer;
+    return terms == 1 && lists.intAt(list + 2) == 1 ? lists.intAt(list + 1) + 1 : ~list;
+  }
+
+  private int remember(int latestAnswer) {
+    rememberedInts = latestAnswer < 0 ? lists.length() : rememberedInts;
+    return latestAnswer;
   }
 
   long bytes() {
-    return answers.bytes() + (long) Integer.BYTES * rememberedInts;
+    return otherAnswers.bytes() + (long) Integer.BYTES * (rememberedInts + answersByWord.length);
   }
 }

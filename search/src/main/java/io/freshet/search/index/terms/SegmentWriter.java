@@ -1,10 +1,10 @@
 package io.freshet.search.index.terms;
-import io.freshet.search.index.upkeep.PoliteThread;
 
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.search.index.upkeep.PoliteThread;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

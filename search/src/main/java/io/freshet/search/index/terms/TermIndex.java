@@ -7,9 +7,10 @@ import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
+import io.freshet.search.index.words.CodedText;
+import io.freshet.search.index.words.Vocabulary;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -169,8 +170,8 @@ public final class TermIndex implements Closeable {
   }
 
   /** Gives the newest document one of its text fields, named by its {@link Layout#key}. */
-  public void addText(int field, ByteBuffer utf8, Analysis analysis) {
-    overlay().addText(segments.getLast().maxDoc() - 1, field, utf8, analysis);
+  public void addText(int field, CodedText text, Vocabulary vocabulary, Analysis analysis) {
+    overlay().addText(segments.getLast().maxDoc() - 1, field, text, vocabulary, analysis);
   }
 
   /** Gives the newest document one value of a keyword field. */

@@ -2,7 +2,8 @@ package io.freshet.search.index.terms;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
+import io.freshet.search.index.words.CodedText;
+import io.freshet.search.index.words.Vocabulary;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * once it has ended, since their weights depend on its length.
  */
 final class TextIntake extends Intake {
-  private static final long ONES = 0x0101010101010101L;
+  /** How many words are looked up together, and how many occurrences are posted together. */
+  private static final int BATCH = 128;
 
   // A text is one field of one doc: three ints.
   private static final int DOC = 0;
@@ -23,7 +25,7 @@ final class TextIntake extends Intake {
   private static final int TEXT_INTS = 3;
 
   /** Occurrences are kept for as long as a field lasts, but not the room for a long one. */
-  private static final int USUAL_OCCURRENCES = 4 * KeyBatch.SIZE;
+  private static final int USUAL_OCCURRENCES = 4 * BATCH;
 
   /**
    * A text that has ended. Its occurrences lie before {@code end}, and then its marker if it has
@@ -31,7 +33,9 @@ final class TextIntake extends Intake {
    */
   private record Ended(PostingPool.Text text, int end, int markerCode) {}
 
-  private final Yardstick yardstick;
+  private final Gains gains;
+  private final int[] words = new int[BATCH];
+  private final int[] answers = new int[BATCH];
   private final List<Ended> ended = new ArrayList<>();
   private @Nullable Analysis analysis;
   private @Nullable Runs runs;
@@ -47,94 +51,75 @@ final class TextIntake extends Intake {
   private int[] positions = new int[USUAL_OCCURRENCES];
   private int found;
 
-  // The text of the latest occurrence, or -1 once it has ended.
-  private int text = -1;
+  // Of the text that is being added.
   private int doc = -1;
-  private int start;
   private int position;
-  private int firstWord;
   private int lastWord;
 
   TextIntake(Lexicon lexicon, Yardstick yardstick, int room) {
     super(lexicon, new PostingPool(/* positions= */ true, room));
-    this.yardstick = yardstick;
+    gains = new Gains(yardstick);
   }
 
-  @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"}) // callers wrap a whole array
-  void add(int newest, int field, ByteBuffer utf8, Analysis wanted) {
+  @SuppressWarnings("ReferenceEquality")
+  void add(int newest, int field, CodedText text, Vocabulary vocabulary, Analysis wanted) {
     if (analysis != wanted) {
-      Runs known = lexicon.runs(wanted);
-      if (known != runs) {
-        lookUp();
-      }
       analysis = wanted;
-      runs = known;
+      runs = lexicon.runs(wanted);
     }
-    int added = textsUsed;
-    while (firstTexts.length() <= newest) {
-      firstTexts.append(added);
-    }
-    textsUsed += TEXT_INTS;
-    texts = ArrayUtil.grow(texts, textsUsed);
-    texts[added + DOC] = newest;
-    texts[added + FIELD] = field;
-    byte[] bytes = utf8.array();
-    int limit = utf8.limit();
-    for (int from = utf8.position(), to; from < limit; from = to + 1) {
-      to = nextSpace(bytes, from, limit);
-      if (to > from && waiting.add(bytes, from, to, added)) {
-        lookUp();
-      }
-    }
-  }
-
-  /** Or the limit. It tests eight bytes at a time. */
-  private static int nextSpace(byte[] text, int from, int limit) {
-    for (int at = from; at < limit; at += Long.BYTES) {
-      long zeroAtSpaces = Keys.eightAt(text, at) ^ (' ' * ONES);
-      long marks = (zeroAtSpaces - ONES) & ~zeroAtSpaces & (ONES << 7);
-      if (marks != 0) {
-        return Math.min(limit, at + (Long.numberOfTrailingZeros(marks) >>> 3));
-      }
-    }
-    return limit;
-  }
-
-  private void lookUp() {
-    if (waiting.count == 0) {
-      return;
-    }
-    Runs known = requireNonNull(runs);
-    known.findMost(waiting, answers);
-    for (int i = 0; i < waiting.count; i++) {
-      if (waiting.tags[i] != text) {
-        endText();
-        startText(waiting.tags[i]);
-      }
-      int answer =
-          answers[i] != KeyTable.ABSENT
-              ? answers[i]
-              : known.termsOf(waiting.keys, waiting.starts[i], waiting.hashes[i]);
-      if (answer >= 0) {
-        occurs(answer, 1);
-      } else {
-        int[] lists = known.lists();
-        for (int at = ~answer + 1, end = at + 2 * lists[~answer]; at < end; at += 2) {
-          occurs(lists[at], lists[at + 1]);
-        }
-      }
-    }
-    waiting.clear();
-  }
-
-  private void startText(int next) {
-    text = next;
-    if (texts[text + DOC] != doc) {
-      doc = texts[text + DOC];
+    if (newest != doc) {
+      doc = newest;
       position = -1;
     }
-    start = position + 1;
-    firstWord = found;
+    int start = position + 1;
+    int firstWord = found;
+    addWords(text, vocabulary, requireNonNull(runs));
+    int length = position + 1 - start;
+    while (firstTexts.length() <= newest) {
+      firstTexts.append(textsUsed);
+    }
+    texts = ArrayUtil.grow(texts, textsUsed + TEXT_INTS);
+    texts[textsUsed + DOC] = newest;
+    texts[textsUsed + FIELD] = field;
+    texts[textsUsed + LENGTH] = length;
+    textsUsed += TEXT_INTS;
+    if (length > 0) {
+      endText(new PostingPool.Text(doc, start, gains.of(field, length)), firstWord, length);
+    }
+    if (found >= BATCH) {
+      post();
+    }
+  }
+
+  private void addWords(CodedText text, Vocabulary vocabulary, Runs known) {
+    while (text.hasMore()) {
+      int count = 0;
+      int word;
+      do {
+        word = text.next();
+        words[count++] = word;
+      } while (word != 0 && count < BATCH && text.hasMore());
+      count -= word == 0 ? 1 : 0;
+      known.findMost(words, count, vocabulary, answers);
+      for (int i = 0; i < count; i++) {
+        addRun(
+            answers[i] != Runs.UNKNOWN ? answers[i] : known.termsOf(words[i], vocabulary), known);
+      }
+      if (word == 0) {
+        addRun(known.termsOf(text.spelled()), known);
+      }
+    }
+  }
+
+  private void addRun(int answer, Runs known) {
+    if (answer > 0) {
+      occurs(answer - 1, 1);
+    } else {
+      int[] lists = known.lists();
+      for (int at = ~answer + 1, end = at + 2 * lists[~answer]; at < end; at += 2) {
+        occurs(lists[at], lists[at + 1]);
+      }
+    }
   }
 
   private void occurs(int id, int step) {
@@ -152,29 +137,15 @@ final class TextIntake extends Intake {
     positions[found++] = at;
   }
 
-  private void endText() {
-    int length = position + 1 - start;
-    if (text >= 0 && length > 0) {
-      texts[text + LENGTH] = length;
-      int end = found;
-      int markerCode = -1;
-      if (length <= WholeFields.MOST_WORDS) {
-        int print = lexicon.printOf(ids[firstWord], lastWord, length);
-        append(lexicon.markerOf(print), start);
-        markerCode = WholeFields.codeOf(print);
-      }
-      Yardstick.Field field = yardstick.of(texts[text + FIELD]);
-      double damping = Yardstick.damping(length, field.meanLength());
-      ended.add(
-          new Ended(
-              new PostingPool.Text(doc, start, field.weight() / yardstick.unit, damping),
-              end,
-              markerCode));
+  private void endText(PostingPool.Text text, int firstWord, int length) {
+    int end = found;
+    int markerCode = -1;
+    if (length <= WholeFields.MOST_WORDS) {
+      int print = lexicon.printOf(ids[firstWord], lastWord, length);
+      append(lexicon.markerOf(print), text.start());
+      markerCode = WholeFields.codeOf(print);
     }
-    text = -1;
-    if (found >= KeyBatch.SIZE) {
-      post();
-    }
+    ended.add(new Ended(text, end, markerCode));
   }
 
   private void post() {
@@ -197,8 +168,6 @@ final class TextIntake extends Intake {
 
   @Override
   NumberLists finish() {
-    lookUp();
-    endText();
     post();
     // The lexicon may now forget its runs.
     analysis = null;

@@ -6,8 +6,8 @@
  * <p>A word has one list of docs for all text fields. Each posting has a one-byte code that bounds
  * its weight, and its positions, from which the exact weight follows.
  *
- * <p>An overlay works on term ids: each distinct run of text is analyzed once, and its ids are
- * remembered.
+ * <p>An overlay works on term ids: each distinct word of a coded text is analyzed once, and its ids
+ * are remembered.
  *
  * <p>A checkpoint names only the segments. What the overlays held is indexed again from the
  * records.

@@ -1,0 +1,215 @@
+package io.freshet.search.index.words;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.BitUtil;
+
+/**
+ * Numbers a shard's words from 1. A word is whatever lies between two spaces. It gets its number
+ * when it is met again soon, so the commonest have the lowest, and it keeps it for good. The writer
+ * adds words, and any thread spells those that its view holds.
+ *
+ * <p>A word's <em>key</em> is four longs: its bytes, zeros, and its length in the last byte. So
+ * hashing, comparing and copying one take no branch.
+ */
+public final class Vocabulary {
+  static final int KEY_LONGS = 4;
+  static final int KEY_BYTES = KEY_LONGS * Long.BYTES;
+  static final int LONGEST_WORD = KEY_BYTES - 1;
+
+  /** In place of a number, for a word that has none. */
+  static final int NONE = 0;
+
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+
+  /** By length, the bits of a key that a word fills. */
+  private static final long[] MASKS = new long[KEY_BYTES * KEY_LONGS];
+
+  // Unknown to those who write the text, so that they cannot make words collide.
+  private static final long SEED_0 = ThreadLocalRandom.current().nextLong();
+  private static final long SEED_1 = ThreadLocalRandom.current().nextLong();
+  private static final long SEED_2 = ThreadLocalRandom.current().nextLong();
+  private static final long SEED_3 = ThreadLocalRandom.current().nextLong();
+
+  static {
+    for (int at = 0; at < MASKS.length; at++) {
+      int bytes = Math.clamp(at / KEY_LONGS - (long) Long.BYTES * (at % KEY_LONGS), 0, Long.BYTES);
+      MASKS[at] = bytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * bytes);
+    }
+  }
+
+  private final int mostWords;
+
+  /** By number. The key of {@link #NONE} is that of no word. */
+  private volatile long[] keys = {-1, -1, -1, -1};
+
+  private int size = 1;
+
+  /** Open addressing, at most half full. */
+  private int[] slots = new int[64];
+
+  /** Parts of the hashes of some recent words that have no number. */
+  private final short[] metOnce;
+
+  /**
+   * @param mostBytes about how much heap it may take
+   */
+  public Vocabulary(int mostBytes) {
+    mostWords = Math.min(mostBytes / KEY_BYTES, CodedText.MOST_WORDS);
+    metOnce = new short[Integer.highestOneBit(mostWords / 4 + 1)];
+  }
+
+  /** Every number is below this. */
+  public int size() {
+    return size;
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * keys.length
+        + (long) Integer.BYTES * slots.length
+        + (long) Short.BYTES * metOnce.length;
+  }
+
+  /**
+   * Makes a word's key, and returns its hash.
+   *
+   * @param text has {@link #KEY_BYTES} from the word's start on
+   */
+  static int makeKey(byte[] text, int from, int length, long[] into, int at) {
+    int masks = length * KEY_LONGS;
+    long first = (long) BitUtil.VH_LE_LONG.get(text, from) & MASKS[masks];
+    long second = (long) BitUtil.VH_LE_LONG.get(text, from + Long.BYTES) & MASKS[masks + 1];
+    long third = (long) BitUtil.VH_LE_LONG.get(text, from + 2 * Long.BYTES) & MASKS[masks + 2];
+    long last = (long) BitUtil.VH_LE_LONG.get(text, from + 3 * Long.BYTES) & MASKS[masks + 3];
+    last |= (long) length << LENGTH_SHIFT;
+    into[at] = first;
+    into[at + 1] = second;
+    into[at + 2] = third;
+    into[at + 3] = last;
+    return hash(first, second, third, last);
+  }
+
+  private static int hash(long first, long second, long third, long last) {
+    return (int) (fold(first ^ SEED_0, second ^ SEED_1) + fold(third ^ SEED_2, last ^ SEED_3));
+  }
+
+  private static long fold(long left, long right) {
+    return (left * right) ^ Math.multiplyHigh(left, right);
+  }
+
+  /**
+   * Finds the numbers of some words, or {@link #NONE}. The reads of one loop do not depend on each
+   * other, so their cache misses overlap.
+   */
+  void find(long[] wanted, int[] hashes, int count, int[] numbers) {
+    int[] table = slots;
+    long[] held = keys;
+    for (int i = 0; i < count; i++) {
+      numbers[i] = table[hashes[i] & (table.length - 1)];
+    }
+    long differing = 0;
+    for (int i = 0; i < count; i++) {
+      long bits = difference(held, numbers[i], wanted, i);
+      differing |= ((bits | -bits) >>> (Long.SIZE - 1)) << i;
+    }
+    for (; differing != 0; differing &= differing - 1) {
+      int i = Long.numberOfTrailingZeros(differing);
+      numbers[i] = table[slotOf(wanted, i, hashes[i])];
+    }
+  }
+
+  private static long difference(long[] held, int number, long[] wanted, int index) {
+    int left = number * KEY_LONGS;
+    int right = index * KEY_LONGS;
+    return (held[left] ^ wanted[right])
+        | (held[left + 1] ^ wanted[right + 1])
+        | (held[left + 2] ^ wanted[right + 2])
+        | (held[left + 3] ^ wanted[right + 3]);
+  }
+
+  /** The word's slot, or else the free one that it would take. */
+  private int slotOf(long[] wanted, int index, int hash) {
+    int slot = hash & (slots.length - 1);
+    while (slots[slot] != NONE && difference(keys, slots[slot], wanted, index) != 0) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  /** Notes a word that {@link #find} missed, and returns the number that it has now, if any. */
+  int meet(long[] wanted, int index, int hash) {
+    if (size >= mostWords) {
+      return NONE;
+    }
+    int number = slots[slotOf(wanted, index, hash)];
+    if (number != NONE) {
+      return number;
+    }
+    int place = hash & (metOnce.length - 1);
+    short print = (short) (hash >>> Short.SIZE);
+    if (metOnce[place] == print) {
+      return add(wanted, index);
+    }
+    metOnce[place] = print;
+    return NONE;
+  }
+
+  private int add(long[] from, int index) {
+    if (size * KEY_LONGS == keys.length) {
+      keys = Arrays.copyOf(keys, 2 * keys.length);
+    }
+    System.arraycopy(from, index * KEY_LONGS, keys, size * KEY_LONGS, KEY_LONGS);
+    if (2 * size >= slots.length) {
+      slots = new int[2 * slots.length];
+      // In their order, so that the commonest words are in the first slots that are tried.
+      for (int number = 1; number < size; number++) {
+        place(number);
+      }
+    }
+    place(size);
+    return size++;
+  }
+
+  private void place(int number) {
+    long[] held = keys;
+    int at = number * KEY_LONGS;
+    slots[slotOf(held, number, hash(held[at], held[at + 1], held[at + 2], held[at + 3]))] = number;
+  }
+
+  /** Writes {@link #KEY_BYTES} that start with the word, and returns its length. */
+  int spell(int number, byte[] into, int at) {
+    long[] held = keys;
+    int from = number * KEY_LONGS;
+    BitUtil.VH_LE_LONG.set(into, at, held[from]);
+    BitUtil.VH_LE_LONG.set(into, at + Long.BYTES, held[from + 1]);
+    BitUtil.VH_LE_LONG.set(into, at + 2 * Long.BYTES, held[from + 2]);
+    BitUtil.VH_LE_LONG.set(into, at + 3 * Long.BYTES, held[from + 3]);
+    return (int) (held[from + 3] >>> LENGTH_SHIFT);
+  }
+
+  /** The word's UTF-8. */
+  public byte[] spell(int number) {
+    byte[] key = new byte[KEY_BYTES];
+    return Arrays.copyOf(key, spell(number, key, 0));
+  }
+
+  public void checkpoint(ByteWriter out) {
+    byte[] word = new byte[KEY_BYTES];
+    out.varint(size);
+    for (int number = 1; number < size; number++) {
+      int length = spell(number, word, 0);
+      out.varint(length).raw(word, 0, length);
+    }
+  }
+
+  public void open(ByteReader saved) {
+    long[] key = new long[KEY_LONGS];
+    for (int count = saved.varint32(); size < count; ) {
+      byte[] word = saved.sized();
+      makeKey(Arrays.copyOf(word, KEY_BYTES), 0, word.length, key, 0);
+      add(key, 0);
+    }
+  }
+}
