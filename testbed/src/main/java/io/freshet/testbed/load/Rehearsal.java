@@ -17,7 +17,9 @@ public final class Rehearsal {
   private static final int GATEWAYS = 3;
   private static final int CONNECTIONS = 4;
   private static final double CHANGES_A_SECOND = 10_000;
-  private static final double QUERIES_A_SECOND = 1500;
+
+  /** On a slow machine the time may all go to the first handshakes, so it lasts for these too. */
+  private static final int LEAST_QUERIES = 2000;
 
   private static final Duration BULK_PAUSE = Duration.ofMillis(100);
 
@@ -45,7 +47,7 @@ public final class Rehearsal {
           new Phase(
               Mix.QUILLMARKET,
               CHANGES_A_SECOND,
-              QUERIES_A_SECOND,
+              Phase.FLAT_OUT,
               Phase.DEFAULT_PROBES,
               true,
               Duration.ZERO,
@@ -53,7 +55,10 @@ public final class Rehearsal {
       return driver.run(
           phase,
           window -> {
-            while (!window.timeIsUp()) {
+            Measurement done = window.measurement();
+            while (!window.timeIsUp()
+                || done.count(Measurement.QUERIES) + done.count(Measurement.FAILED_QUERIES)
+                    < LEAST_QUERIES) {
               driver.bulkLoad(window, ITEMS, 1);
               Tasks.sleep(BULK_PAUSE);
             }
