@@ -60,6 +60,13 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One JVM for each six cores: these tests mostly wait for processes and timers. -->
+          <forkCount>0.167C</forkCount>
+        </configuration>
+      </plugin>
       <!-- Lists the jars that bin/freshet runs with in a checkout. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
