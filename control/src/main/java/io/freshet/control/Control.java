@@ -7,10 +7,12 @@ import io.freshet.control.cut.QuorumCuts;
 import io.freshet.control.group.ControlServer;
 import io.freshet.control.node.AdminClient;
 import io.freshet.control.node.ControlSeat;
+import io.freshet.control.node.Deputy;
 import io.freshet.control.node.Heartbeats;
 import io.freshet.control.node.LeaderLink;
 import io.freshet.control.node.LocalLayout;
 import io.freshet.control.node.MetadataClient;
+import io.freshet.control.node.Reception;
 import io.freshet.control.node.ShardHost;
 import io.freshet.control.wire.Usage;
 import io.freshet.model.Fence;
@@ -57,12 +59,15 @@ public final class Control {
     local = new LocalLayout(env);
     LeaderLink link = new LeaderLink(env, local, node.seeds());
     ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
-    new ControlServer(env, seat, cluster, () -> heads.get()).start();
+    Deputy deputy = new Deputy(env, local, link);
+    Reception reception = new Reception(env, local, link, seat, deputy);
+    new ControlServer(env, seat, reception, cluster, () -> heads.get()).start();
     heartbeats =
         new Heartbeats(
             env,
             local,
             link,
+            deputy,
             node,
             cluster.configuration(),
             new KeeperService(env).incarnation(),

@@ -12,10 +12,8 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +24,11 @@ import java.util.stream.Collectors;
 public final class ControlMachine implements StateMachine<Reply> {
   private static final byte[] LAYOUT_KEY = {'l'};
 
-  private static final int RECENT_DELTAS = 256;
-
   private final Loop loop;
   private final Executor worker;
   private final KeyValueStore store;
   private final MetadataTable metadata = new MetadataTable();
-  private final Deque<Delta> recent = new ArrayDeque<>();
+  private final RecentDeltas recent = new RecentDeltas();
 
   private final List<KeyValueStore.Write> unwritten = new ArrayList<>();
   private Layout layout = Layout.NONE;
@@ -72,15 +68,8 @@ public final class ControlMachine implements StateMachine<Reply> {
     return metadata;
   }
 
-  /** What takes a layout of this version to the latest: the recent deltas, or else the whole. */
   List<Delta> deltasAfter(long version) {
-    long missing = layout.version() - version;
-    if (missing <= 0) {
-      return List.of();
-    }
-    return version == 0 || missing > recent.size()
-        ? List.of(layout.whole())
-        : recent.stream().skip(recent.size() - missing).toList();
+    return recent.between(version, layout);
   }
 
   @Override
@@ -106,10 +95,7 @@ public final class ControlMachine implements StateMachine<Reply> {
     boolean follows = delta.getVersion() == layout.version() + 1;
     if (follows) {
       layout = layout.with(delta);
-      recent.addLast(delta);
-      if (recent.size() > RECENT_DELTAS) {
-        recent.removeFirst();
-      }
+      recent.add(delta);
     }
     return Reply.newBuilder().setAccepted(follows).build();
   }

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers requests for the control group: as its leader, or by saying where the leader is. */
+/** Answers requests for the control group: as its leader, or by leaving them to the node's desk. */
 public final class ControlServer {
   /** This node's standing in the cluster. */
   public interface Seat {
@@ -35,17 +35,25 @@ public final class ControlServer {
     /** Runs a listener after that replica comes, changes or goes. */
     void onChange(Runnable listener);
 
-    /** The leader as far as this node knows. */
-    @Nullable NodeId leader();
+    List<NodeId> seeds();
 
     /** Notes that a peer spoke for a cluster, and gives the reason if it is not this node's. */
     @Nullable String refusal(NodeId peer, String cluster);
+  }
+
+  /** Takes the requests that this node does not answer as the leader. */
+  public interface Desk {
+    /** Whether the sender should have asked a deputy. */
+    boolean isForDeputy(NodeId from, Request request);
+
+    CompletableFuture<Reply> answer(NodeId from, Request request);
   }
 
   private static final Duration FOUNDING_RETRY = Duration.ofMillis(200);
 
   private final Environment env;
   private final Seat seat;
+  private final Desk desk;
   private final ClusterSettings settings;
   private final Supplier<CompletableFuture<Fence>> heads;
   private @Nullable Controller controller;
@@ -53,11 +61,13 @@ public final class ControlServer {
   public ControlServer(
       Environment env,
       Seat seat,
+      Desk desk,
       ClusterSettings settings,
       Supplier<CompletableFuture<Fence>> heads) {
     this.heads = heads;
     this.env = env;
     this.seat = seat;
+    this.desk = desk;
     this.settings = settings;
   }
 
@@ -75,7 +85,7 @@ public final class ControlServer {
     }
     if (controller == null && replica != null && machine != null) {
       if (machine.layout().exists()) {
-        controller = new Controller(env, replica, machine, heads);
+        controller = new Controller(env, replica, machine, seat.seeds(), heads);
       } else {
         found(replica);
       }
@@ -109,12 +119,10 @@ public final class ControlServer {
     if (refusal != null) {
       return completedFuture(Reply.newBuilder().setRefusal(refusal).build());
     }
-    if (controller == null) {
-      NodeId leader = seat.leader();
-      return completedFuture(
-          Reply.newBuilder().setRedirect(leader == null ? "" : leader.address()).build());
-    }
-    CompletableFuture<Reply> reply = answer(controller, from, request);
+    CompletableFuture<Reply> reply =
+        controller == null || desk.isForDeputy(from, request)
+            ? desk.answer(from, request)
+            : answer(controller, from, request);
     Futures.guard(env.loop(), reply);
     return reply;
   }
@@ -122,7 +130,8 @@ public final class ControlServer {
   private static CompletableFuture<Reply> answer(Controller leader, NodeId from, Request request) {
     Reply.Builder reply = Reply.newBuilder();
     return switch (request.getKindCase()) {
-      case HEARTBEAT -> completedFuture(leader.heartbeat(from, request.getHeartbeat()));
+      case HEARTBEAT ->
+          completedFuture(leader.heartbeat(from, request.getHeartbeat(), request.getCarriedList()));
       case COMMAND -> leader.propose(request.getCommand());
       case OLDEST_VERSION -> completedFuture(reply.setNumber(leader.oldestVersion()).build());
 

@@ -1,9 +1,11 @@
 package io.freshet.control.group;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Replica;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.MissingCopies;
+import io.freshet.control.layout.Observations;
 import io.freshet.control.layout.Planner;
 import io.freshet.control.wire.Bulletin;
 import io.freshet.control.wire.Command;
@@ -18,6 +20,7 @@ import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import java.util.Collection;
@@ -25,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -35,9 +39,14 @@ final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final int TICKS_BETWEEN_CALLS = 4;
 
+  /** Every node applies every delta, so a large fleet gathers its news for longer. */
+  private static final int MEMBERS_A_TICK_BETWEEN_PLANS = 200;
+
   private final Environment env;
   private final Replica<ControlMachine, Reply> replica;
   private final ControlMachine machine;
+  private final Executor planner;
+  private final List<String> seeds;
   private final Roster roster;
   private final EpochEnder epochEnder;
   private final Loop.Timer ticker;
@@ -47,6 +56,8 @@ final class Controller {
   private GroupMembers controllers = GroupMembers.getDefaultInstance();
   private long plannedVersion;
   private long ticks;
+  private long plannedAtTick;
+  private boolean planAgainAtOnce;
   private boolean hasNews = true;
   private boolean planning;
   private boolean stopped;
@@ -55,15 +66,18 @@ final class Controller {
       Environment env,
       Replica<ControlMachine, Reply> replica,
       ControlMachine machine,
+      List<NodeId> seeds,
       Supplier<CompletableFuture<Fence>> heads) {
     this.env = env;
     this.replica = replica;
     this.machine = machine;
+    this.seeds = seeds.stream().map(NodeId::address).toList();
+    planner = env.workers().serial("planner");
     roster = new Roster(machine.layout());
     epochEnder = new EpochEnder(env, heads, this::plan);
     ticker = env.loop().repeat(Roster.TICK, this::tick);
     LOG.info("{} leads the control group of cluster {}", env.self(), machine.layout().cluster());
-    tell(roster.silent(), List.of());
+    callSilentNodes();
   }
 
   ControlMachine machine() {
@@ -75,15 +89,15 @@ final class Controller {
     ticker.cancel();
   }
 
-  Reply heartbeat(NodeId from, Heartbeat beat) {
-    boolean isNews = roster.heard(from.address(), beat);
-    hasNews |= isNews;
-    // A sealed shard's writes wait for the switch to its child, so that cannot wait for a tick.
-    boolean opened =
-        isNews
-            && beat.getShardReportsMap().values().stream()
-                .anyMatch(report -> report.getOpenedAt() > 0);
-    if (beat.getLeaving() || opened) {
+  /** Takes a node's own heartbeat, and those that it carries as a deputy. */
+  Reply heartbeat(NodeId from, Heartbeat beat, List<Heartbeat> carried) {
+    boolean urgent = false;
+    for (Heartbeat each : Iterables.concat(List.of(beat), carried)) {
+      boolean isNews = roster.heard(from.address(), each);
+      hasNews |= isNews;
+      urgent |= isNews && Protocol.isUrgent(each);
+    }
+    if (urgent) {
       plan();
     }
     return Reply.newBuilder().addAllDeltas(machine.deltasAfter(beat.getVersion())).build();
@@ -117,7 +131,7 @@ final class Controller {
   private void changed(Delta delta) {
     hasNews = true;
     roster.forget(delta.getForgottenList());
-    tell(roster.alive(), List.of(delta));
+    tell(roster.direct(), List.of(delta));
     for (Shard shard : delta.getShardsList()) {
       Split split = shard.getSplit();
       if (shard.hasSplit() && stages.put(shard.getNumber(), split.getStage()) != split.getStage()) {
@@ -139,18 +153,26 @@ final class Controller {
     }
   }
 
+  private void callSilentNodes() {
+    tell(roster.nextToCall(machine.layout(), seeds), List.of());
+  }
+
   private void tell(List<String> nodes, List<Delta> deltas) {
     Bulletin bulletin =
         Bulletin.newBuilder().setCluster(machine.layout().cluster()).addAllDeltas(deltas).build();
-    Broadcast.tell(env.rpc(), nodes, bulletin);
+    nodes.forEach(node -> env.rpc().send(new NodeId(node), Protocol.BULLETIN, bulletin));
   }
 
   private void tick() {
     ticks++;
     hasNews |= roster.tick(machine.layout());
     if (ticks % TICKS_BETWEEN_CALLS == 0) {
-      // This also keeps a wiped seed from founding a cluster of its own.
-      tell(roster.silent(), List.of());
+      callSilentNodes();
+    }
+    if (planning
+        || ticks - plannedAtTick
+            < machine.layout().members().size() / MEMBERS_A_TICK_BETWEEN_PLANS) {
+      return;
     }
     // A plan takes tens of milliseconds in a large fleet, so an idle leader makes none.
     if (hasNews
@@ -162,34 +184,49 @@ final class Controller {
 
   private void plan() {
     if (planning || stopped) {
-      hasNews = true;
+      planAgainAtOnce = true;
       return;
     }
+    planning = true;
+    planAgainAtOnce = false;
     hasNews = false;
     Layout layout = machine.layout();
     epochEnder.follow(layout.epochs());
     plannedVersion = layout.version();
     controllers = Layout.report(replica.members());
-    Delta delta =
-        Planner.plan(
-            layout,
-            roster.news(layout),
-            roster.observations(layout, controllers, sources(layout), epochEnder.floors()));
-    if (layout.isChangedBy(delta)) {
-      planning = true;
-      Callbacks.whenDone(
-          env.loop(),
-          propose(Command.newBuilder().setChange(delta).build()),
-          reply -> planned(reply.getAccepted()),
-          _ -> planned(false));
-    }
+    Delta news = roster.news(layout);
+    Observations seen =
+        roster.observations(layout, controllers, sources(layout), Map.copyOf(epochEnder.floors()));
+    // Off the loop, which must keep up the control group's heartbeats meanwhile.
+    Futures.guard(
+        env.loop(),
+        Futures.supply(env.loop(), planner, () -> Planner.plan(layout, news, seen))
+            .thenAccept(delta -> enact(layout, delta)));
   }
 
-  private void planned(boolean applied) {
-    planning = false;
+  private void enact(Layout layout, Delta delta) {
+    if (stopped || !layout.isChangedBy(delta)) {
+      planned();
+      return;
+    }
+    Callbacks.whenDone(
+        env.loop(),
+        propose(Command.newBuilder().setChange(delta).build()),
+        reply -> proposed(reply.getAccepted()),
+        _ -> proposed(false));
+  }
+
+  private void proposed(boolean applied) {
     hasNews = true;
     // Queries wait from an epoch's sealing until the next begins, so that cannot wait for a tick.
-    if (applied && machine.layout().epochs().stream().anyMatch(Epoch::getEnding)) {
+    planAgainAtOnce |= applied && machine.layout().epochs().stream().anyMatch(Epoch::getEnding);
+    planned();
+  }
+
+  private void planned() {
+    planning = false;
+    plannedAtTick = ticks;
+    if (planAgainAtOnce) {
       plan();
     }
   }

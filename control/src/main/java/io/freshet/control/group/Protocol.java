@@ -1,7 +1,7 @@
 package io.freshet.control.group;
 
 import io.freshet.control.wire.Bulletin;
-import io.freshet.control.wire.Chain;
+import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Hello;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
@@ -14,8 +14,10 @@ public final class Protocol {
       new Rpc.Method<>("control.request", Request.parser(), Reply.parser());
   public static final Rpc.Signal<Bulletin> BULLETIN =
       new Rpc.Signal<>("control.bulletin", Bulletin.parser());
-  public static final Rpc.Signal<Chain> CHAIN = new Rpc.Signal<>("control.chain", Chain.parser());
   public static final Rpc.Signal<Hello> HELLO = new Rpc.Signal<>("control.hello", Hello.parser());
+
+  /** A cluster of more nodes than this has deputies. */
+  public static final int MOST_DIRECT_NODES = 32;
 
   private static final int MIN_HEARTBEAT_MILLIS = 250;
 
@@ -24,5 +26,11 @@ public final class Protocol {
   /** Beats slow down in a large fleet, so that the leader gets at most 1,000 a second. */
   public static Duration heartbeatPeriod(int members) {
     return Duration.ofMillis(Math.max(MIN_HEARTBEAT_MILLIS, members));
+  }
+
+  /** Whether a heartbeat cannot wait: its node stops, or a sealed shard's writes wait for it. */
+  public static boolean isUrgent(Heartbeat beat) {
+    return beat.getLeaving()
+        || beat.getShardReportsMap().values().stream().anyMatch(report -> report.getOpenedAt() > 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.control.group;
 
+import com.google.common.collect.Iterables;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
 import io.freshet.control.layout.Speeds;
@@ -9,7 +10,9 @@ import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +38,14 @@ final class Roster {
   private static final long LENIENT_TICKS = ticks(Duration.ofSeconds(30));
   private static final long USAGE_TICKS = ticks(Duration.ofSeconds(10));
   private static final int GRACES_UNTIL_FORGOTTEN = 10;
+  private static final int MOST_CALLS = 8;
 
   private static final class Contact {
     @Nullable Heartbeat last;
+
+    /** The deputy that brought it, if any. */
+    @Nullable Contact via;
+
     long heardAt;
     long aliveSince;
     long lenientUntil;
@@ -49,18 +57,35 @@ final class Roster {
   private boolean usageChanged;
   private long now;
   private long patience;
+  private String lastCalled = "";
 
   /** Every node starts as the layout has it, and with its full time to be heard. */
   Roster(Layout layout) {
     layout.members().forEach((node, member) -> contact(node).alive = member.getAlive());
     layout.controllers().getWantedList().forEach(this::contact);
     setPatience(layout);
+    if (!Deputies.of(layout).isEmpty()) {
+      Contact unknownDeputy = new Contact();
+      contacts.forEach((node, contact) ->
+          contact.via = Deputies.goesDirect(layout, node) ? null : unknownDeputy);
+    }
   }
 
-  /** Notes a heartbeat, and says whether it brings anything new. */
-  boolean heard(String node, Heartbeat beat) {
+  /**
+   * Notes a heartbeat, and says whether it brings anything new.
+   *
+   * @param sender the node itself, or its deputy
+   */
+  boolean heard(String sender, Heartbeat beat) {
+    String node = beat.getSelf().getAddress();
     Contact contact = contact(node);
     Heartbeat before = contact.last;
+    if (before != null
+        && before.getIncarnation() == beat.getIncarnation()
+        && before.getNumber() > beat.getNumber()) {
+      return false;
+    }
+    contact.via = sender.equals(node) ? null : contact(sender);
     boolean wasAlive = contact.alive;
     if (!wasAlive) {
       contact.aliveSince = now;
@@ -79,7 +104,7 @@ final class Roster {
   }
 
   private static Heartbeat newsIn(Heartbeat beat) {
-    return beat.toBuilder().clearUsage().clearItemsByLedShard().build();
+    return beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard().build();
   }
 
   /**
@@ -96,7 +121,7 @@ final class Roster {
       usageChanged = false;
     }
     for (Contact contact : contacts.values()) {
-      long limit = now < contact.lenientUntil ? 2 * patience : patience;
+      long limit = now < contact.lenientUntil || lostItsDeputy(contact) ? 2 * patience : patience;
       if (contact.alive && now - contact.heardAt > limit) {
         contact.alive = false;
         changed = true;
@@ -110,13 +135,53 @@ final class Roster {
     return changed;
   }
 
-  /** The nodes that have missed beats, and so may not know who leads. */
-  List<String> silent() {
-    return nodesWhere(contact -> contact.last == null || now - contact.heardAt > patience / 2);
+  /** Such a node needs time to find another. */
+  private boolean lostItsDeputy(Contact contact) {
+    return contact.via != null && (!contact.via.alive || hasMissedBeats(contact.via));
   }
 
-  List<String> alive() {
-    return nodesWhere(contact -> contact.alive);
+  private boolean hasMissedBeats(Contact contact) {
+    return contact.last == null || now - contact.heardAt > patience / 2;
+  }
+
+  /**
+   * The nodes to call now, since they have missed beats and may not know who leads. Each call may
+   * open a connection, so those of a large fleet take turns.
+   *
+   * @param seeds never wait for a turn: uncalled, a wiped one might found a cluster of its own
+   */
+  List<String> nextToCall(Layout layout, Collection<String> seeds) {
+    List<String> called = new ArrayList<>();
+    List<String> waiting = new ArrayList<>();
+    Iterables.concat(
+            contacts.tailMap(lastCalled, false).entrySet(),
+            contacts.headMap(lastCalled, true).entrySet())
+        .forEach(entry -> {
+          String node = entry.getKey();
+          Contact contact = entry.getValue();
+          if (!hasMissedBeats(contact)) {
+            return;
+          }
+          if (contacts.size() <= Protocol.MOST_DIRECT_NODES
+              || seeds.contains(node)
+              || Deputies.goesDirect(layout, node)) {
+            called.add(node);
+          } else if (contact.via == null || now - contact.heardAt > patience) {
+            waiting.add(node);
+          }
+        });
+    // Those that still count as alive go first, since a call may keep them so.
+    waiting.sort(Comparator.comparing(node -> !contact(node).alive));
+    for (String node : Iterables.limit(waiting, MOST_CALLS)) {
+      called.add(node);
+      lastCalled = node;
+    }
+    return called;
+  }
+
+  /** The live nodes that get their deltas from the leader, and not from a deputy. */
+  List<String> direct() {
+    return nodesWhere(contact -> contact.alive && contact.via == null);
   }
 
   /** The lowest layout version that a live node is known to hold. */
@@ -136,6 +201,7 @@ final class Roster {
             layout.shards().isEmpty()
                 ? heartbeats().values().stream().map(Heartbeat::getSelf).toList()
                 : layout.members().values());
+    List<Member> members = new ArrayList<>();
     contacts.forEach((node, contact) -> {
       Member known = layout.members().get(node);
       Member described = contact.last == null ? known : contact.last.getSelf();
@@ -147,16 +213,19 @@ final class Roster {
       if (known != null) {
         next.setSpeed(Speeds.settle(known.getSpeed(), next.getSpeed())).setSlow(known.getSlow());
       }
-      Member member = next.setSlow(speeds.isSlow(next.build())).build();
-      if (!member.equals(known)) {
-        news.addMembers(member);
-      }
+      members.add(next.setSlow(speeds.isSlow(next.build())).build());
       if (layout.configuration().isEmpty()
           && contact.last != null
           && !contact.last.getFirstConfiguration().isEmpty()) {
         news.setConfiguration(contact.last.getFirstConfiguration());
       }
     });
+    Set<String> deputies =
+        Deputies.appoint(layout, members, node -> !hasMissedBeats(contact(node)));
+    members.stream()
+        .map(member -> member.toBuilder().setDeputy(deputies.contains(member.getAddress())).build())
+        .filter(member -> !member.equals(layout.members().get(member.getAddress())))
+        .forEach(news::addMembers);
     news.addAllForgotten(forgettable(layout));
     return layout
         .retire(news, news.getMembersList().stream().map(Member::getAddress).toList())

@@ -5,13 +5,11 @@ import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
-import io.freshet.control.group.Broadcast;
 import io.freshet.control.group.ControlMachine;
 import io.freshet.control.group.ControlServer;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Bulletin;
-import io.freshet.control.wire.Chain;
 import io.freshet.control.wire.Hello;
 import io.freshet.control.wire.Reply;
 import io.freshet.model.InvalidInputException;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +39,15 @@ public final class ControlSeat implements ControlServer.Seat {
   private final Environment env;
   private final LocalLayout local;
   private final LeaderLink link;
+  private final List<NodeId> seeds;
   private final List<NodeId> founders;
   private final int nodesToFound;
   private final HostedGroup<ControlMachine, Reply> group;
   private final Set<NodeId> newNodes = new HashSet<>();
+
+  /** The new nodes that the founders have not been told of since they last asked here. */
+  private final Set<String> untold = new TreeSet<>();
+
   private final List<Runnable> listeners = new ArrayList<>();
   private int roundsToListen;
   private volatile @Nullable String foundingWaitsFor;
@@ -58,6 +62,7 @@ public final class ControlSeat implements ControlServer.Seat {
     this.env = env;
     this.local = local;
     this.link = link;
+    seeds = node.seeds();
     founders = node.founders(env.self());
     nodesToFound = Math.max(cluster.nodes(), founders.size());
     if (isFounder() && !local.saved().exists() && !node.roles().contains(Role.CONTROL)) {
@@ -77,8 +82,7 @@ public final class ControlSeat implements ControlServer.Seat {
             store -> new ControlMachine(env.loop(), local.worker(), store),
             this::replicaChanged);
     env.rpc().listen(Protocol.BULLETIN, this::read);
-    env.rpc().listen(Protocol.CHAIN, (_, chain) -> readAndPassOn(chain));
-    env.rpc().listen(Protocol.HELLO, (from, _) -> greeted(from));
+    env.rpc().listen(Protocol.HELLO, this::greeted);
     local.onSave(this::followLayout);
     env.loop().execute(this::start);
   }
@@ -94,7 +98,12 @@ public final class ControlSeat implements ControlServer.Seat {
   }
 
   @Override
-  public @Nullable NodeId leader() {
+  public List<NodeId> seeds() {
+    return seeds;
+  }
+
+  /** The leader as far as this node knows. */
+  @Nullable NodeId leader() {
     Replica<ControlMachine, Reply> replica = replica();
     return replica != null && replica.leader() != null ? replica.leader() : link.leader();
   }
@@ -102,6 +111,9 @@ public final class ControlSeat implements ControlServer.Seat {
   @Override
   public @Nullable String refusal(NodeId peer, String cluster) {
     String own = local.latest().cluster();
+    if (cluster.isEmpty() && own.isEmpty()) {
+      untold.add(peer.address());
+    }
     if (cluster.isEmpty() || cluster.equals(own)) {
       return null;
     }
@@ -136,7 +148,12 @@ public final class ControlSeat implements ControlServer.Seat {
 
   private void sayHello() {
     if (!local.latest().exists()) {
-      founders.forEach(to -> env.rpc().send(to, Protocol.HELLO, Hello.getDefaultInstance()));
+      // Other nodes ask one seed, which speaks for them, so that no founder has to meet them all.
+      if (isFounder() || !untold.isEmpty()) {
+        Hello hello = Hello.newBuilder().addAllOthers(untold).build();
+        untold.clear();
+        founders.forEach(to -> env.rpc().send(to, Protocol.HELLO, hello));
+      }
       env.loop()
           .schedule(
               HELLO_PERIOD,
@@ -147,11 +164,12 @@ public final class ControlSeat implements ControlServer.Seat {
     }
   }
 
-  private void greeted(NodeId from) {
+  private void greeted(NodeId from, Hello hello) {
     if (!isFounder() || local.latest().exists() || group.isHeld()) {
       return;
     }
     newNodes.add(from);
+    newNodes.addAll(Layout.nodeIds(hello.getOthersList()));
     boolean enough = newNodes.size() >= nodesToFound;
     foundingWaitsFor =
         enough ? null : nodesToFound + " new nodes; " + newNodes.size() + " are here";
@@ -166,18 +184,15 @@ public final class ControlSeat implements ControlServer.Seat {
 
   private void read(NodeId from, Bulletin bulletin) {
     if (refusal(from, bulletin.getCluster()) == null) {
-      link.follow(from);
+      if (!bulletin.getPassedOn() && bulletin.getDeltasCount() == 0) {
+        link.answerCall(from);
+      } else if (!bulletin.getPassedOn()) {
+        link.follow(from);
+      }
       Layout layout = local.latest();
       if (layout.exists()) {
         local.apply(bulletin.getDeltasList());
       }
-    }
-  }
-
-  private void readAndPassOn(Chain chain) {
-    Broadcast.passOn(env.rpc(), chain);
-    if (chain.getBulletin().getCluster().equals(local.latest().cluster())) {
-      local.apply(chain.getBulletin().getDeltasList());
     }
   }
 

@@ -37,6 +37,7 @@ public final class Heartbeats {
   private final Environment env;
   private final LocalLayout local;
   private final LeaderLink link;
+  private final Deputy deputy;
   private final Member self;
   private final ByteString firstConfiguration;
   private final long incarnation;
@@ -48,6 +49,7 @@ public final class Heartbeats {
   private ByteString reportedConfiguration = ByteString.EMPTY;
   private final Map<Integer, Long> items = new TreeMap<>();
   private volatile @Nullable Usage usage;
+  private long beats;
   private int speed;
   private Warmth warmth = Warmth.READY;
   private boolean beatQueued;
@@ -56,6 +58,7 @@ public final class Heartbeats {
       Environment env,
       LocalLayout local,
       LeaderLink link,
+      Deputy deputy,
       NodeSettings settings,
       @Nullable Configuration first,
       long incarnation,
@@ -65,6 +68,7 @@ public final class Heartbeats {
     this.env = env;
     this.local = local;
     this.link = link;
+    this.deputy = deputy;
     String address = env.self().address();
     self =
         Member.newBuilder()
@@ -75,7 +79,8 @@ public final class Heartbeats {
             .setUrl(settings.url())
             .build();
     firstConfiguration = first == null ? ByteString.EMPTY : first.encode();
-    link.onNewLeader(this::beatSoon);
+    link.onNewTarget(this::beatSoon);
+    deputy.sendsWith(this::beatSoon);
     local.onChange(this::layoutChanged);
     env.loop().execute(this::beatRegularly);
   }
@@ -163,6 +168,7 @@ public final class Heartbeats {
     Heartbeat.Builder beat = Heartbeat.newBuilder().putAllItemsByLedShard(items);
     Optional.ofNullable(usage).ifPresent(beat::setUsage);
     return Request.newBuilder()
+        .addAllCarried(deputy.takeUnsent())
         .setHeartbeat(
             beat.setSelf(
                     self.toBuilder()
@@ -178,6 +184,7 @@ public final class Heartbeats {
                 .addAllProblems(problems.get())
                 .setLeaving(local.hasLeft())
                 .setIncarnation(incarnation)
+                .setNumber(++beats)
                 .setFirstConfiguration(
                     layout.configuration().isEmpty() ? firstConfiguration : ByteString.EMPTY));
   }

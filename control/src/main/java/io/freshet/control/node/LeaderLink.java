@@ -18,22 +18,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gets requests to the control leader, wherever it is. */
+/** Gets requests to the control leader, wherever it is. In a large fleet they go by a deputy. */
 public final class LeaderLink {
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final Duration CONTACT_LASTS = Duration.ofSeconds(5);
+
+  /** A deputy that knows no leader for so long may be cut off from it. */
+  private static final Duration LEADERLESS_DEPUTY_WAIT = Duration.ofSeconds(10);
 
   private record Contact(NodeId leader, long atNanos) {}
 
   private final Environment env;
   private final LocalLayout local;
   private final List<NodeId> seeds;
+  private final DeputyChoice deputies;
   private final Set<Call> calls = new LinkedHashSet<>();
-  private final List<Runnable> leaderListeners = new ArrayList<>();
+  private final List<Runnable> targetListeners = new ArrayList<>();
   private @Nullable NodeId leader;
   private int guesses;
   private long redirectedAtNanos;
+  private long pausedUntilNanos;
+  private long hopefulAtNanos;
   private volatile @Nullable Contact contact;
   private volatile String lastProblem = "no node has answered yet";
 
@@ -41,10 +47,15 @@ public final class LeaderLink {
     this.env = env;
     this.local = local;
     this.seeds = seeds;
+    deputies = new DeputyChoice(env, local);
+    // So that a fleet's new nodes do not all ask the same seed.
+    guesses = env.self().address().hashCode();
+    pausedUntilNanos = env.loop().nanoTime();
+    hopefulAtNanos = env.loop().nanoTime();
     redirectedAtNanos = env.loop().nanoTime() - RETRY_PAUSE.toNanos();
   }
 
-  /** Where requests go now; only a guess. */
+  /** Only a guess. */
   @Nullable NodeId leader() {
     return leader;
   }
@@ -57,22 +68,43 @@ public final class LeaderLink {
         : null;
   }
 
+  List<NodeId> knownDeputies() {
+    return deputies.ranked();
+  }
+
   /** Why the last request failed, for any thread. */
   String lastProblem() {
     return lastProblem;
   }
 
-  void onNewLeader(Runnable listener) {
-    leaderListeners.add(listener);
+  /** Runs a listener whenever requests begin to go to another node. */
+  void onNewTarget(Runnable listener) {
+    targetListeners.add(listener);
   }
 
   /** Takes a hint. Waiting calls go to that node at once, in case the last one is frozen. */
   void follow(NodeId node) {
     if (!node.equals(leader)) {
       leader = node;
-      List.copyOf(calls).stream().filter(call -> !node.equals(call.sentTo)).forEach(Call::send);
-      leaderListeners.forEach(Runnable::run);
+      pausedUntilNanos = env.loop().nanoTime();
+      retarget();
     }
+  }
+
+  /** The leader has called, because it does not hear this node. */
+  void answerCall(NodeId caller) {
+    boolean hadDeputy = deputies.deputy() != null;
+    deputies.goDirectForAWhile();
+    follow(caller);
+    if (hadDeputy) {
+      retarget();
+    }
+  }
+
+  private void retarget() {
+    NodeId target = target();
+    List.copyOf(calls).stream().filter(call -> !target.equals(call.sentTo)).forEach(Call::send);
+    targetListeners.forEach(Runnable::run);
   }
 
   /** Sends a request again and again until the leader answers, or fails at the limit. */
@@ -99,8 +131,23 @@ public final class LeaderLink {
    * one that is alive, for example when its disk is full.
    */
   void probe(Request.Builder heartbeat) {
-    NodeId to = target();
-    Callbacks.whenDone(env.loop(), attempt(to, heartbeat, FIRST_TIMEOUT), _ -> {}, _ -> doubt(to));
+    if (isPaused()) {
+      return;
+    }
+    probe(target(), heartbeat);
+    deputies.spares().forEach(spare -> probe(spare, heartbeat));
+  }
+
+  private void probe(NodeId to, Request.Builder heartbeat) {
+    Callbacks.whenDone(
+        env.loop(),
+        attempt(to, heartbeat, FIRST_TIMEOUT),
+        _ -> {},
+        _ -> {
+          if (!isPaused()) {
+            doubt(to);
+          }
+        });
   }
 
   private CompletableFuture<Reply> attempt(NodeId to, Request.Builder request, Duration timeout) {
@@ -110,7 +157,12 @@ public final class LeaderLink {
           lastProblem = problem;
           answer.completeExceptionally(new UnavailableException(problem));
         };
-    Request sent = request.setCluster(local.latest().cluster()).build();
+    if (isPaused()) {
+      fail.accept(lastProblem);
+      return answer;
+    }
+    Request sent =
+        request.setCluster(local.latest().cluster()).setDirect(deputies.wantsLeader()).build();
     Callbacks.whenDone(
         env.loop(),
         env.rpc().call(to, Protocol.REQUEST, sent, timeout),
@@ -118,6 +170,11 @@ public final class LeaderLink {
           if (!reply.getRefusal().isEmpty()) {
             doubt(to);
             fail.accept(reply.getRefusal());
+          } else if (reply.getPauseMillis() > 0 && !local.latest().exists()) {
+            leader = to;
+            pausedUntilNanos =
+                env.loop().nanoTime() + Duration.ofMillis(reply.getPauseMillis()).toNanos();
+            fail.accept(to + " has many nodes waiting to join");
           } else if (reply.hasRedirect()) {
             doubt(to);
             fail.accept(to + " is not the leader" + (isHint(reply, to) ? "" : ", and knows none"));
@@ -125,23 +182,42 @@ public final class LeaderLink {
               redirected(new NodeId(reply.getRedirect()));
             }
           } else {
-            contact = new Contact(to, env.loop().nanoTime());
+            answeredBy(to, reply);
             if (sent.getCluster().equals(local.latest().cluster())) {
               local.apply(reply.getDeltasList());
             }
             answer.complete(reply);
-            if (leader == null) {
-              leader = to;
-            }
           }
         },
         failure -> fail.accept(String.valueOf(failure.getMessage())));
     return answer;
   }
 
+  private void answeredBy(NodeId node, Reply reply) {
+    long now = env.loop().nanoTime();
+    deputies.answered(node);
+    if (reply.hasLeader() && reply.getLeader().isEmpty()) {
+      lastProblem = "the deputy " + node + " knows no leader";
+      if (now - hopefulAtNanos > LEADERLESS_DEPUTY_WAIT.toNanos()) {
+        doubt(node);
+      }
+      return;
+    }
+    NodeId answering = reply.hasLeader() ? new NodeId(reply.getLeader()) : node;
+    contact = new Contact(answering, now);
+    hopefulAtNanos = now;
+    if (leader == null || reply.hasLeader()) {
+      leader = answering;
+    }
+  }
+
   private void doubt(NodeId node) {
     if (node.equals(leader)) {
       leader = null;
+    }
+    if (deputies.doubt(node)) {
+      hopefulAtNanos = env.loop().nanoTime();
+      retarget();
     }
   }
 
@@ -156,11 +232,19 @@ public final class LeaderLink {
     }
   }
 
+  private boolean isPaused() {
+    return env.loop().nanoTime() - pausedUntilNanos < 0;
+  }
+
   private static boolean isHint(Reply reply, NodeId from) {
     return !reply.getRedirect().isEmpty() && !reply.getRedirect().equals(from.address());
   }
 
   private NodeId target() {
+    NodeId deputy = deputies.deputy();
+    if (deputy != null) {
+      return deputy;
+    }
     if (leader != null) {
       return leader;
     }

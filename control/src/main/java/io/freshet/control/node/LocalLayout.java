@@ -2,6 +2,7 @@ package io.freshet.control.node;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.group.RecentDeltas;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Shard;
@@ -29,6 +30,7 @@ public final class LocalLayout implements ClusterView {
   private final List<Consumer<ClusterMap>> watchers = new ArrayList<>();
   private final List<Runnable> changeListeners = new ArrayList<>();
   private final List<Runnable> saveListeners = new ArrayList<>();
+  private final RecentDeltas recent = new RecentDeltas();
   private volatile Layout latest;
   private volatile ClusterMap map;
   private Layout saved;
@@ -53,6 +55,10 @@ public final class LocalLayout implements ClusterView {
   /** As {@link #latest} in all that concerns this node, once a save has had time to finish. */
   Layout saved() {
     return saved;
+  }
+
+  List<Delta> deltasAfter(long version) {
+    return recent.between(version, latest);
   }
 
   /** The serial worker for the control module's disk work. */
@@ -105,6 +111,7 @@ public final class LocalLayout implements ClusterView {
       if (latest.isFollowedBy(delta)) {
         concernsThisNode |= concernsThisNode(delta);
         latest = latest.with(delta);
+        recent.add(delta);
         map = ClusterMaps.with(map, delta);
       }
     }

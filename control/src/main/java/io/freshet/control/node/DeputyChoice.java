@@ -1,0 +1,117 @@
+package io.freshet.control.node;
+
+import com.google.common.hash.Hashing;
+import io.freshet.control.group.Deputies;
+import io.freshet.control.layout.Layout;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which deputy this node speaks to. Each node ranks them in an order of its own, so they share the
+ * fleet evenly, and share the nodes of one that fails.
+ */
+final class DeputyChoice {
+  private static final long DOUBT_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private static final int SPARES = 3;
+
+  private final Environment env;
+  private final LocalLayout local;
+  private final Map<NodeId, Long> doubtedUntil = new HashMap<>();
+  private List<NodeId> ranked = List.of();
+  private long rankedVersion;
+  private long directUntil;
+  private boolean searching;
+  private @Nullable NodeId proven;
+
+  DeputyChoice(Environment env, LocalLayout local) {
+    this.env = env;
+    this.local = local;
+    directUntil = env.loop().nanoTime();
+  }
+
+  /** Null if this node speaks to the leader itself. */
+  @Nullable NodeId deputy() {
+    long now = env.loop().nanoTime();
+    if (now - directUntil < 0 || Deputies.goesDirect(local.latest(), env.self().address())) {
+      return null;
+    }
+    doubtedUntil.values().removeIf(until -> now - until >= 0);
+    return undoubted().findFirst().orElse(null);
+  }
+
+  /**
+   * The deputies to try beside the chosen one, until it answers. After a failure those are several,
+   * since many may have failed together and trying them in turn would outlast the leader's
+   * patience. After a mere change of choice it is the last that answered.
+   */
+  List<NodeId> spares() {
+    NodeId chosen = deputy();
+    if (chosen == null) {
+      return List.of();
+    }
+    if (searching) {
+      return undoubted().skip(1).limit(SPARES).toList();
+    }
+    return proven == null || proven.equals(chosen) ? List.of() : List.of(proven);
+  }
+
+  private Stream<NodeId> undoubted() {
+    return ranked().stream().filter(node -> !doubtedUntil.containsKey(node));
+  }
+
+  void answered(NodeId node) {
+    if (node.equals(deputy())) {
+      searching = false;
+      proven = node;
+    }
+  }
+
+  /** Whether this node knows of deputies, and wants the leader all the same. */
+  boolean wantsLeader() {
+    return deputy() == null && !ranked().isEmpty();
+  }
+
+  /** Passes a node over for a while, and says whether it was this node's deputy. */
+  boolean doubt(NodeId node) {
+    boolean chosen = node.equals(deputy());
+    searching |= chosen;
+    if (deputy() != null && ranked().contains(node)) {
+      doubtedUntil.putIfAbsent(node, env.loop().nanoTime() + DOUBT_NANOS);
+    }
+    return chosen;
+  }
+
+  /** The leader does not hear this node through its deputy. */
+  void goDirectForAWhile() {
+    if (deputy() != null) {
+      directUntil = env.loop().nanoTime() + DOUBT_NANOS;
+    }
+  }
+
+  List<NodeId> ranked() {
+    Layout layout = local.latest();
+    if (layout.version() != rankedVersion) {
+      rankedVersion = layout.version();
+      ranked =
+          Layout.nodeIds(Deputies.of(layout)).stream()
+              .sorted(Comparator.comparingInt(this::rank))
+              .toList();
+    }
+    return ranked;
+  }
+
+  private int rank(NodeId deputy) {
+    return Hashing.murmur3_32_fixed()
+        .hashString(env.self().address() + " " + deputy.address(), StandardCharsets.UTF_8)
+        .asInt();
+  }
+}
