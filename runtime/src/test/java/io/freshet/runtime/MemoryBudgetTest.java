@@ -4,6 +4,8 @@ import static io.freshet.runtime.memory.HeapShare.LARGE_REPLIES;
 import static io.freshet.runtime.memory.HeapShare.LIVE_WRITES;
 import static io.freshet.runtime.memory.HeapShare.UNSENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
@@ -28,6 +30,19 @@ class MemoryBudgetTest {
     first.close();
     assertThat(first.tryTake(LIVE_WRITES, 1)).as("closed").isFalse();
     assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void repliesLikeOneJustRefusedAreRefusedBeforeTheirSizeIsKnown() {
+    budget.open().holdForReply(LARGE_REPLIES.of(HEAP));
+    Reservation first = budget.open();
+    first.expectReply("long");
+    assertThatThrownBy(() -> first.holdForReply(1 << 20)).isInstanceOf(OverloadedException.class);
+
+    assertThatThrownBy(() -> budget.open().expectReply("long")).hasMessageContaining("85 MiB");
+    assertThatCode(() -> budget.open().expectReply("short")).doesNotThrowAnyException();
+    clock.addAndGet(1_000_000_000);
+    assertThatCode(() -> budget.open().expectReply("long")).doesNotThrowAnyException();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.freshet.runtime.memory;
 import io.freshet.runtime.OverloadedException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,11 +21,23 @@ public final class MemoryBudget {
 
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
   private static final long SMALL_REPLY_BYTES = 256 << 10;
+  private static final long REFUSAL_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Looking for stalled clients walks them all, so it rests after a walk that made no room. */
+  private static final long REST_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final int SHARES = HeapShare.values().length;
+
+  private record Refused(Object shape, long bytes, long atNanos) {}
 
   private final long heapBytes;
   private final LongSupplier nanoClock;
   private final long[] used = new long[SHARES];
+
+  private final long[] restsUntilNanos = new long[SHARES];
+
+  /** The last reply that found no room, for each hash of a shape. */
+  private final @Nullable Refused[] refused = new Refused[64];
 
   /** The longest waiting first. */
   private final Set<Reservation> awaitingClients = new LinkedHashSet<>();
@@ -32,6 +45,7 @@ public final class MemoryBudget {
   public MemoryBudget(long heapBytes, LongSupplier nanoClock) {
     this.heapBytes = heapBytes;
     this.nanoClock = nanoClock;
+    Arrays.fill(restsUntilNanos, nanoClock.getAsLong());
   }
 
   public long heapBytes() {
@@ -60,6 +74,9 @@ public final class MemoryBudget {
       return;
     }
     long now = nanoClock.getAsLong();
+    if (onlyStalled && now - restsUntilNanos[share.ordinal()] < 0) {
+      return;
+    }
     List<Reservation> candidates = new ArrayList<>(awaitingClients);
     for (int i = 0; i < candidates.size() && !fits(share, bytes); i++) {
       Reservation other = candidates.get(i);
@@ -68,12 +85,20 @@ public final class MemoryBudget {
         other.cutOff();
       }
     }
+    if (!fits(share, bytes)) {
+      restsUntilNanos[share.ordinal()] = now + REST_NANOS;
+    }
+  }
+
+  private int slotOf(Object shape) {
+    return Math.floorMod(shape.hashCode(), refused.length);
   }
 
   /** What one request holds. Once it is closed, it takes no more. */
   public final class Reservation implements AutoCloseable {
     private final long[] held = new long[SHARES];
     private @Nullable Runnable dropClient;
+    private @Nullable Object shape;
     private long stallsAtNanos;
     private boolean closed;
 
@@ -111,11 +136,40 @@ public final class MemoryBudget {
      * @throws OverloadedException where {@link #tryHoldForReply} would refuse
      */
     public void holdForReply(long totalBytes) {
-      if (!tryHoldForReply(totalBytes)) {
-        throw new OverloadedException(
-            "the %d MiB that this node has for large replies are in use; try again, or ask for less"
-                .formatted(HeapShare.LARGE_REPLIES.of(heapBytes) >> 20));
+      synchronized (MemoryBudget.this) {
+        if (!tryHoldForReply(totalBytes)) {
+          if (shape != null && !closed) {
+            refused[slotOf(shape)] = new Refused(shape, totalBytes, nanoClock.getAsLong());
+          }
+          throw noRoomForReply();
+        }
       }
+    }
+
+    /**
+     * Call it before the work that finds a reply's size. If a reply of the same shape has just been
+     * refused, this one must hold as much now, so that a flood of them is refused before that work.
+     *
+     * @param shape equal for requests whose replies tend to be equally large
+     * @throws OverloadedException if that much does not fit
+     */
+    public void expectReply(Object shape) {
+      synchronized (MemoryBudget.this) {
+        this.shape = shape;
+        Refused last = refused[slotOf(shape)];
+        if (last != null
+            && last.shape().equals(shape)
+            && nanoClock.getAsLong() - last.atNanos() < REFUSAL_MEMORY_NANOS
+            && !tryHoldForReply(last.bytes())) {
+          throw noRoomForReply();
+        }
+      }
+    }
+
+    private OverloadedException noRoomForReply() {
+      return new OverloadedException(
+          "the %d MiB that this node has for large replies are in use; try again, or ask for less"
+              .formatted(HeapShare.LARGE_REPLIES.of(heapBytes) >> 20));
     }
 
     /** Counts bytes that exist already. The clients that have waited longest make room for them. */

@@ -58,6 +58,7 @@ final class Sockets {
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new PacedAccepts())
             .childHandler(initializer(tls == null ? null : tls.server(), doorman))
             .bind(address)
             .awaitUninterruptibly();

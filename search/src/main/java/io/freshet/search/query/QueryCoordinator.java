@@ -72,6 +72,7 @@ public final class QueryCoordinator {
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
   private final SearchBatches batches;
+  private final LongPages longPages;
   private final WordTables statistics;
   private final SearchAdmission admission;
   private final Hub hub;
@@ -98,6 +99,7 @@ public final class QueryCoordinator {
     this.replicas = new ReplicaChooser(environment);
     this.leases = new ViewLeases(replicas);
     this.batches = new SearchBatches(replicas, leases);
+    this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
     this.admission = new SearchAdmission(environment);
     this.hub = new Hub(environment, replicas::spare);
@@ -265,8 +267,13 @@ public final class QueryCoordinator {
     return statistics
         .complete(request.search(), attempt)
         .thenCompose(search ->
-            new SearchRun(request.with(search), replicas, leases, shared, attempt, asked, memory)
-                .run())
+            longPages.run(
+                request,
+                memory,
+                () ->
+                    new SearchRun(
+                            request.with(search), replicas, leases, shared, attempt, asked, memory)
+                        .run()))
         .thenApply(page -> new Answer(request, page));
   }
 

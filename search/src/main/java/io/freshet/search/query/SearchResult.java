@@ -12,7 +12,7 @@ import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Highlight;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Piece;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,14 +57,21 @@ public record SearchResult(
   static SearchResult of(SearchRequest request, Page page) {
     SortedMap<Integer, Long> cut = new TreeMap<>();
     page.getCutList().forEach(sequence -> cut.put(cut.size(), sequence));
-    List<Hit> hits = new ArrayList<>(page.getRecordsCount());
-    for (FetchedItem record : page.getRecordsList()) {
-      hits.add(
-          new Hit(
-              RecordFetcher.decode(record),
-              page.getScores(hits.size()),
-              record.getHighlightsList()));
-    }
+    // Decoded as they are read, so that the loop never copies a large page.
+    List<Hit> hits =
+        new AbstractList<>() {
+          @Override
+          public Hit get(int at) {
+            FetchedItem record = page.getRecords(at);
+            return new Hit(
+                RecordFetcher.decode(record), page.getScores(at), record.getHighlightsList());
+          }
+
+          @Override
+          public int size() {
+            return page.getRecordsCount();
+          }
+        };
     return new SearchResult(
         request.configuration(),
         new Fence(cut),

@@ -15,12 +15,12 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.ext.web.Router;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,11 +38,11 @@ public final class HttpListener implements AutoCloseable {
   private final Vertx vertx;
   private final Dispatcher dispatcher;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
-  private final AtomicInteger connections = new AtomicInteger();
+  private final Connections connections = new Connections(MAX_CONNECTIONS);
 
   public HttpListener(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     dispatcher = new Dispatcher(routes, door, budget, meters);
-    meters.gauge("freshet.http.connections", connections);
+    meters.gauge("freshet.http.connections", connections, Connections::count);
     meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
     vertx =
         Vertx.vertx(
@@ -85,22 +85,23 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private Future<HttpServer> listenOnThisEventLoop(HttpServerOptions options) {
+    Router router = dispatcher.newRouter(vertx);
     return vertx
         .createHttpServer(options)
-        .connectionHandler(this::count)
+        .connectionHandler(this::opened)
         .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
         .invalidRequestHandler(this::refuseMalformed)
-        .requestHandler(dispatcher.newRouter(vertx))
+        .requestHandler(request -> {
+          connections.used(request.connection());
+          router.handle(request);
+        })
         .listen()
         .onSuccess(servers::add);
   }
 
-  private void count(HttpConnection connection) {
-    connection.closeHandler(_ -> connections.decrementAndGet());
+  private void opened(HttpConnection connection) {
     connection.exceptionHandler(failure -> LOG.debug("A connection failed", failure));
-    if (connections.incrementAndGet() > MAX_CONNECTIONS) {
-      connection.close();
-    }
+    connections.opened(connection);
   }
 
   private void refuseMalformed(HttpServerRequest request) {

@@ -1,8 +1,8 @@
 package io.freshet.server.http;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.freshet.model.json.Json;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -32,14 +32,15 @@ public record Reply(
       List<T> elements,
       BiConsumer<JsonGenerator, T> element,
       Consumer<JsonGenerator> rest) {
-    List<Consumer<JsonGenerator>> steps = new ArrayList<>(elements.size() + 2);
-    steps.add(out -> out.writeStartObject().writeArrayPropertyStart(name));
-    elements.forEach(each -> steps.add(out -> element.accept(out, each)));
-    steps.add(out -> {
-      rest.accept(out.writeEndArray());
-      out.writeEndObject().writeRaw('\n');
-    });
-    return inSteps("application/json", steps);
+    Consumer<JsonGenerator> start = out -> out.writeStartObject().writeArrayPropertyStart(name);
+    Iterable<Consumer<JsonGenerator>> middle =
+        Iterables.transform(elements, each -> out -> element.accept(out, each));
+    Consumer<JsonGenerator> end =
+        out -> {
+          rest.accept(out.writeEndArray());
+          out.writeEndObject().writeRaw('\n');
+        };
+    return inSteps("application/json", Iterables.concat(List.of(start), middle, List.of(end)));
   }
 
   /** One JSON value. */

@@ -4,22 +4,24 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
-import io.netty.channel.Channel;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.net.impl.ConnectionBase;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes one reply as fast as its client reads it, on the request's event loop. The request's
- * memory is given back when the last byte has left, or the connection has closed.
+ * Writes one reply as fast as its client reads it, on the request's event loop. A long one gives
+ * way while cores are short. The request's memory is given back when the last byte has left, or the
+ * connection has closed.
  */
 final class ReplySender {
   private static final Logger LOG = LoggerFactory.getLogger(ReplySender.class);
@@ -27,9 +29,22 @@ final class ReplySender {
   /** How long a refused body may go on arriving. Closing at once could lose the reply. */
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final int UNPACED_PIECES = 8;
+
+  /**
+   * How long a reply rests after a piece, for each unit of time that the piece waited for a core.
+   */
+  private static final int REST_PER_WAIT = 8;
+
+  /** Short enough that the reply's client never seems to have stalled. */
+  private static final long LONGEST_REST_MILLIS = 100;
+
   private final Context context = requireNonNull(Vertx.currentContext());
   private final HttpServerRequest request;
   private final Reservation memory;
+  private int piecesSent;
+  private long restOwedNanos;
 
   ReplySender(HttpServerRequest request, Reservation memory) {
     this.request = request;
@@ -75,27 +90,42 @@ final class ReplySender {
         memory.giveBack(HeapShare.UNSENT);
         memory.clientMoved(bytes);
         // Other requests get a turn between two pieces.
-        context.runOnContext(_ -> writeNext(rest));
+        context.runOnContext(_ -> writeAfterRest(rest));
       } else {
         memory.close();
       }
     });
   }
 
+  private void writeAfterRest(Iterator<byte[]> pieces) {
+    long millis = Math.min(LONGEST_REST_MILLIS, TimeUnit.NANOSECONDS.toMillis(restOwedNanos));
+    if (++piecesSent < UNPACED_PIECES || millis <= 0) {
+      writeNext(pieces);
+    } else {
+      restOwedNanos -= TimeUnit.MILLISECONDS.toNanos(millis);
+      context.owner().setTimer(millis, _ -> writeNext(pieces));
+    }
+  }
+
+  /** A clock that runs only while this thread is off its core. */
+  private static long nanosWithoutCore() {
+    return System.nanoTime() - THREADS.getCurrentThreadCpuTime();
+  }
+
   private void writeNext(Iterator<byte[]> pieces) {
     try {
+      long before = nanosWithoutCore();
       write(pieces.next(), pieces);
+      restOwedNanos += REST_PER_WAIT * (nanosWithoutCore() - before);
     } catch (RuntimeException e) {
       LOG.warn("A reply broke off", e);
       dropConnection();
     }
   }
 
-  /** The connection's own close would wait until the client has read what is queued. */
   private void dropConnection() {
     memory.close();
-    Channel channel = ((ConnectionBase) request.connection()).channel();
-    channel.unsafe().close(channel.voidPromise());
+    Connections.drop(request.connection());
   }
 
   private void closeIfBodyGoesOn() {

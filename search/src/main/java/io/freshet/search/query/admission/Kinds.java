@@ -5,8 +5,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Tells rare kinds of search from common ones, so that one page's flood does not shut out the
- * searches of another. Searches are of one kind if they have the same keys, and filter on the same
- * fields.
+ * searches of another. Searches are of one kind if they have the same keys, filter on the same
+ * fields, and ask for about as many hits.
  */
 final class Kinds {
   private static final long HALF_LIFE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -28,7 +28,8 @@ final class Kinds {
   }
 
   static int of(JsonNode search) {
-    return 31 * hashOfKeys(search) + hashOfKeys(search.path("filter"));
+    int digitsOfLimit = (int) Math.log10(Math.max(1, search.path("limit").asInt(0)));
+    return 31 * (31 * hashOfKeys(search) + digitsOfLimit) + hashOfKeys(search.path("filter"));
   }
 
   private static int hashOfKeys(JsonNode object) {
