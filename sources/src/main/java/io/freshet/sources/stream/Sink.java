@@ -134,7 +134,7 @@ public final class Sink implements AutoCloseable {
     room.acquire(flight.room());
     // One that failed stays, so that nothing overtakes it.
     flights.removeIf(other -> other.done.state() == Future.State.SUCCESS);
-    List<Flight> earlier = List.copyOf(flights);
+    List<Flight> earlier = new ArrayList<>(flights);
     flights.add(flight);
     flight.thread = Thread.startVirtualThread(() -> deliver(flight, earlier));
   }
@@ -153,6 +153,8 @@ public final class Sink implements AutoCloseable {
     } catch (Throwable failure) {
       flight.done.completeExceptionally(failure);
     } finally {
+      // An ended thread keeps its task, through which each flight would keep all before it.
+      earlier.clear();
       room.release(flight.room());
     }
   }
