@@ -69,6 +69,11 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
       return new Tuple(table, place, values, table.mapping().owns());
     }
 
+    @Override
+    public boolean comesInOrder() {
+      return true;
+    }
+
     boolean isUsable() {
       try {
         var _ = fields();

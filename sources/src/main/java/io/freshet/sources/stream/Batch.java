@@ -5,6 +5,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -180,7 +181,12 @@ final class Batch {
       return false;
     }
     List<Entry> entries = wave(slot.wave()).entries();
-    Change.Versioned folded = fold(entries.get(slot.index()).change(), change);
+    Change earlier = entries.get(slot.index()).change();
+    // The earlier may be a stray copy of an old event, whose values staging has long replaced.
+    if (!event.comesInOrder() && takesValuesFrom(earlier, change)) {
+      return false;
+    }
+    Change.Versioned folded = fold(earlier, change);
     if (folded != null) {
       entries.set(slot.index(), new Entry(folded, event));
       newest.put(
@@ -229,6 +235,12 @@ final class Batch {
       waves.add(new Wave(new ArrayList<>(), new LinkedHashMap<>()));
     }
     return waves.get(index);
+  }
+
+  private static boolean takesValuesFrom(Change earlier, Change later) {
+    return later instanceof Change.Amend amend
+        && earlier instanceof Change.Valued base
+        && !Arrays.equals(fill(amend.fields(), base.fields()).bytes(), amend.fields().bytes());
   }
 
   /** One change with the effect of both; null if there is none. */

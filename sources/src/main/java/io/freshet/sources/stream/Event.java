@@ -24,6 +24,11 @@ public interface Event {
     return false;
   }
 
+  /** Whether the source never sends an event after a newer one, except to replay all since. */
+  default boolean comesInOrder() {
+    return false;
+  }
+
   /** Why losing to a higher version would not show that the event is old; null if it would. */
   default @Nullable String doubtAboutVersion() {
     return null;

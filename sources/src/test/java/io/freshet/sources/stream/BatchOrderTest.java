@@ -17,7 +17,8 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Any order that batches allow must leave what the log leaves when it is applied one by one. */
@@ -34,30 +35,32 @@ class BatchOrderTest {
   private static final int OWNER = CONFIGURATION.owner();
   private static final List<Integer> GROUPS =
       CONFIGURATION.groups().stream().map(group -> group.id()).toList();
-  private static final Event EVENT = new AnyEvent("", Json.MAPPER.nullNode(), true);
 
-  private record AnyEvent(String position, JsonNode content, boolean canBeReadAgain)
+  private record AnyEvent(
+      String position, JsonNode content, boolean canBeReadAgain, boolean comesInOrder)
       implements Event {}
 
   private record Flight(Batch batch, Deque<Change> unsent) {}
 
-  @Test
-  void anyAllowedOrderLeavesTheLogsValuesAlsoAfterACrash() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anyAllowedOrderLeavesTheLogsValuesAlsoAfterACrash(boolean withoutStrays) {
+    Event event = new AnyEvent("", Json.MAPPER.nullNode(), true, withoutStrays);
     for (int seed = 0; seed < 20_000; seed++) {
       Random random = new Random(seed);
-      List<Change> log = log(random);
+      List<Change> log = log(random, withoutStrays);
       Shard inOrder = new Shard();
       log.forEach(inOrder::apply);
       Shard shard = new Shard();
-      int checkpoint = deliver(log, shard, random, random.nextInt(2 * log.size()));
-      deliver(log.subList(checkpoint, log.size()), shard, random, Integer.MAX_VALUE);
+      int checkpoint = deliver(log, event, shard, random, random.nextInt(2 * log.size()));
+      deliver(log.subList(checkpoint, log.size()), event, shard, random, Integer.MAX_VALUE);
 
       assertThat(shard.served()).as("seed %d: %s", seed, log).isEqualTo(inOrder.served());
     }
   }
 
   /** As a database writes it: both groups start whole, also after each creation. */
-  private static List<Change> log(Random random) {
+  private static List<Change> log(Random random, boolean withoutStrays) {
     List<Change> log = new ArrayList<>();
     for (int lives = 1 + random.nextInt(2); lives > 0; lives--) {
       for (int group : GROUPS) {
@@ -74,6 +77,11 @@ class BatchOrderTest {
             kept == 0
                 ? new Change.Put(ID, group, next(log), fields(log, 0))
                 : new Change.Amend(ID, group, next(log), fields(log, kept)));
+        if (!withoutStrays
+            && random.nextInt(4) == 0
+            && log.get(random.nextInt(log.size())) instanceof Change.Put stray) {
+          log.add(stray);
+        }
       }
       if (lives > 1 || random.nextInt(4) == 0) {
         log.add(new Change.Delete(ID, OWNER, next(log)));
@@ -98,14 +106,14 @@ class BatchOrderTest {
   }
 
   /** Stops after so many changes, and gives the length of the log that is durable as a whole. */
-  private static int deliver(List<Change> log, Shard shard, Random random, int changes) {
+  private static int deliver(List<Change> log, Event event, Shard shard, Random random, int changes) {
     List<Flight> flights = new ArrayList<>();
     List<Integer> starts = new ArrayList<>();
     for (int at = 0; at < log.size(); ) {
       starts.add(at);
       Batch batch = new Batch();
       for (int end = Math.min(log.size(), at + 1 + random.nextInt(4)); at < end; at++) {
-        batch.add(log.get(at), EVENT);
+        batch.add(log.get(at), event);
       }
       Deque<Change> unsent = new ArrayDeque<>();
       for (Batch.Wave wave : batch.waves) {
