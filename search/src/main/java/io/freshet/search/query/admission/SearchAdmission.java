@@ -1,4 +1,5 @@
 package io.freshet.search.query.admission;
+import java.util.List;
 
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
@@ -17,7 +18,9 @@ import tools.jackson.databind.JsonNode;
  */
 public final class SearchAdmission {
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long WAIT_IN_A_FLOOD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int FEW = 32;
   private static final long OVERLOAD_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
@@ -79,6 +82,7 @@ public final class SearchAdmission {
       long rest;
       synchronized (SearchAdmission.this) {
         turnNanos += RECENCY * (took - turnNanos);
+        ended.add(loop.nanoTime());
         rest = (long) (took * (1 / limit.value() - 1));
       }
       if (rest > 0) {
@@ -110,6 +114,7 @@ public final class SearchAdmission {
   private final Kinds kinds;
   private final Deque<Ticket> line = new ArrayDeque<>();
   private final Deque<Ticket> rareLine = new ArrayDeque<>();
+  private final RecentRate ended = new RecentRate();
   private int open;
   private double turnNanos;
   private long overloadedUntilNanos;
@@ -120,6 +125,11 @@ public final class SearchAdmission {
     overloadedUntilNanos = loop.nanoTime();
     refusals = environment.meters().counter("freshet.query.throttled");
     environment.meters().gauge("freshet.query.limit", limit, SearchLimit::value);
+  }
+
+  /** Tells it how many gateways share the search nodes. */
+  public synchronized void shareAmong(int gateways) {
+    limit.shareAmong(gateways);
   }
 
   /**
@@ -145,9 +155,14 @@ public final class SearchAdmission {
     if (line.isEmpty()) {
       return false;
     }
-    return now - overloadedUntilNanos < 0
-        ? line.size() * turnNanos / limit.value() > WAIT_IN_OVERLOAD_NANOS
-        : now - line.element().arrivedNanos > LONGEST_WAIT_NANOS / 2;
+    double expectedWait = line.size() * turnNanos / limit.value();
+    if (now - overloadedUntilNanos < 0) {
+      return expectedWait > WAIT_IN_OVERLOAD_NANOS;
+    }
+    // A pause also makes the wait look long, but it gathers searches only at the usual rate.
+    boolean flooded =
+        expectedWait > WAIT_IN_A_FLOOD_NANOS && line.size() > ended.perSecond(now) + FEW;
+    return flooded || now - line.element().arrivedNanos > WAIT_IN_A_FLOOD_NANOS;
   }
 
   private void turnEnded() {
@@ -158,28 +173,40 @@ public final class SearchAdmission {
   }
 
   private void startNext() {
+    for (Ticket late = nextLate(); late != null; late = nextLate()) {
+      late.turn.completeExceptionally(refusal());
+    }
     for (Ticket next = next(); next != null; next = next()) {
-      if (loop.nanoTime() - next.arrivedNanos > LONGEST_WAIT_NANOS || next.turn.isDone()) {
-        synchronized (this) {
-          open--;
-        }
-        if (!next.turn.isDone()) {
-          next.turn.completeExceptionally(refusal());
-        }
-      } else {
-        next.start();
+      next.start();
+    }
+  }
+
+  private synchronized @Nullable Ticket nextLate() {
+    for (Deque<Ticket> waiting : List.of(rareLine, line)) {
+      Ticket first = firstWanted(waiting);
+      if (first != null && loop.nanoTime() - first.arrivedNanos > LONGEST_WAIT_NANOS) {
+        return waiting.remove();
       }
     }
+    return null;
   }
 
   /** Rare kinds have a turn of their own beyond the limit. */
   private synchronized @Nullable Ticket next() {
-    Ticket next = open < limit.value() + 1 ? rareLine.poll() : null;
-    if (next == null && open < limit.value()) {
-      next = line.poll();
+    Deque<Ticket> from = firstWanted(rareLine) == null ? line : rareLine;
+    if (firstWanted(from) == null || open >= limit.value() + (from.element().rare ? 1 : 0)) {
+      return null;
     }
-    open += next == null ? 0 : 1;
-    return next;
+    open++;
+    return from.remove();
+  }
+
+  /** Drops those at the front whose clients have left. */
+  private static @Nullable Ticket firstWanted(Deque<Ticket> waiting) {
+    while (!waiting.isEmpty() && waiting.element().turn.isDone()) {
+      waiting.remove();
+    }
+    return waiting.peek();
   }
 
   private OverloadedException refusal() {

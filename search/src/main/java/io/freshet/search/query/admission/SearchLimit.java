@@ -15,11 +15,20 @@ final class SearchLimit {
   private static final int LONG_WAITS_OF_A_QUEUE = 3;
   private static final long TIME_OF_A_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final double FIRST = 32;
+  // At rest, all gateways together allow about what a fleet answers in a tenth of a second, so a
+  // sudden flood builds no long queue on the nodes before the limits have come down.
+  private static final double AT_REST_IN_ALL = 384;
+  private static final double LEAST_AT_REST = 8;
+  private static final double MOST_AT_REST = 32;
+
+  /** A limit that no search waits for says nothing of the nodes any more. */
+  private static final double UNUSED_DECAY = 0.01;
+
   private static final double LEAST = 0.125;
   private static final double MOST = 1024;
 
-  private double limit = FIRST;
+  private double atRest = MOST_AT_REST;
+  private double limit = atRest;
   private int longWaits;
   private long firstLongWaitNanos;
   private long lastLongWaitNanos;
@@ -27,6 +36,12 @@ final class SearchLimit {
   /** Below 1, the share of the time in which one search may be open. */
   double value() {
     return limit;
+  }
+
+  void shareAmong(int gateways) {
+    double before = atRest;
+    atRest = Math.clamp(AT_REST_IN_ALL / Math.max(1, gateways), LEAST_AT_REST, MOST_AT_REST);
+    limit = limit == before ? atRest : limit;
   }
 
   /** Whether the nodes seem to have a queue. */
@@ -52,11 +67,14 @@ final class SearchLimit {
       }
     } else {
       longWaits = 0;
-      if (waitedNanos < TARGET_NANOS / 2 && (wanted || limit < FIRST)) {
+      if (waitedNanos < TARGET_NANOS / 2 && (wanted || limit < atRest)) {
         limit += wanted ? Math.min(1, limit) / 2 : 0.25 / round;
       } else if (wanted) {
         limit += Math.min(1, limit) / 4 / round;
       }
+    }
+    if (!wanted && limit > atRest) {
+      limit -= UNUSED_DECAY;
     }
     limit = Math.clamp(limit, LEAST, MOST);
   }

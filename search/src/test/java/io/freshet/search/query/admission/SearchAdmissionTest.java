@@ -30,6 +30,7 @@ class SearchAdmissionTest {
   private final List<SearchAdmission> gateways = new ArrayList<>();
   private final List<Long> millis = new ArrayList<>();
   private long busyUntilNanos = loop.nanoTime();
+  private long longestWaitNanos;
   private int refused;
   private int rareRefused;
 
@@ -52,6 +53,15 @@ class SearchAdmissionTest {
     assertThat(refused).as("once the overload is over").isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 24, 96})
+  void aSuddenFloodBuildsNoLongQueueOnTheNodes(int count) {
+    start(count);
+    offer(600, 10);
+    offer(10_000, 5);
+    assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(1));
+  }
+
   @Test
   void aPauseOfTheNodesRefusesNobody() {
     start(3);
@@ -64,6 +74,7 @@ class SearchAdmissionTest {
   private void start(int count) {
     for (int i = 0; i < count; i++) {
       gateways.add(new SearchAdmission(environment));
+      gateways.getLast().shareAmong(count);
     }
   }
 
@@ -103,6 +114,7 @@ class SearchAdmissionTest {
 
   private void run(SearchAdmission.Ticket ticket, long arrived) {
     long waited = Math.max(0, busyUntilNanos - loop.nanoTime());
+    longestWaitNanos = Math.max(longestWaitNanos, waited);
     busyUntilNanos = loop.nanoTime() + waited + WORK_NANOS;
     loop.schedule(
         Duration.ofNanos(waited + WORK_NANOS + TRIP_NANOS),
