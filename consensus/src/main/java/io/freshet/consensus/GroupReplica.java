@@ -423,8 +423,8 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
    */
   CompletableFuture<Void> close(boolean keep) {
     closed = true;
-    if (keep) {
-      checkpoint();
+    if (keep && running != null) {
+      running.checkpointBeforeStopping();
     }
     halt();
     return steps;

@@ -63,7 +63,15 @@ final class HeapLog {
     return entry(Math.min(first, state.log().snapshotIndex()));
   }
 
-  /** The manifest of the state after an entry, which must be the last one applied. */
+  /**
+   * The manifest of the newest state that no member is known to be behind, within one membership.
+   */
+  Checkpoint sharedCheckpoint() {
+    long oldest = Math.max(first, state.committedGroupMembers().getLogIndex());
+    return checkpoint(Math.min(oldest, state.lastApplied()));
+  }
+
+  /** The manifest of the state after an applied entry, with no change of members since. */
   Checkpoint checkpoint(long index) {
     RaftGroupMembers members = state.committedGroupMembers();
     return Checkpoint.newBuilder()

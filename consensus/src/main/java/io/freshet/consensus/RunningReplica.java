@@ -247,15 +247,28 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   /** Syncs the store, and so frees the log of the entries applied so far. It never fails. */
   CompletableFuture<Void> checkpoint() {
+    return checkpoint(raft.checkpoint());
+  }
+
+  /**
+   * As {@link #checkpoint()}, but the log keeps what a member may lack. A peer that stopped a
+   * moment earlier would otherwise need a copy of the whole store, for the sake of one entry.
+   */
+  void checkpointBeforeStopping() {
+    checkpoint(raft.heapLog().sharedCheckpoint());
+  }
+
+  private CompletableFuture<Void> checkpoint(Checkpoint freed) {
     if (checkpointing.isDone() && raft.lastApplied() > stored.checkpoint().getIndex()) {
       CompletableFuture<Void> done = new CompletableFuture<>();
       checkpointing = done;
       Outcomes.handle(
           services.loop(),
           writeBack().thenCompose(at -> services.stores().sync(store, at).thenApply(_ -> at)),
-          at -> {
-            if (stored.state().getStore() == store.id()) {
-              services.log().write(stored.edit().setCheckpoint(at));
+          _ -> {
+            if (stored.state().getStore() == store.id()
+                && freed.getIndex() > stored.checkpoint().getIndex()) {
+              services.log().write(stored.edit().setCheckpoint(freed));
             }
             done.complete(null);
           },

@@ -80,6 +80,8 @@ class BadStoreTest {
     cluster.node(id(0)).kill();
     cluster.world.runFor(ofSeconds(2));
     cluster.world.await(cluster.propose(cluster.awaitLeader("a-lost"), "a-lost", 10));
+    // The logs must let go of that entry, or they would bring the sound store up to date.
+    cluster.write(1000);
     cluster.world.runFor(ofSeconds(1));
     for (NodeId node : List.of(id(1), id(2))) {
       cluster.world.await(cluster.consensus(node).close());

@@ -23,6 +23,25 @@ class ReplicationTest {
   private final World world = cluster.world;
 
   @Test
+  void aPeerThatStoppedAMomentEarlierCatchesUpWithoutACopy() {
+    cluster.write(50);
+    NodeId early = cluster.leader();
+    List<NodeId> later = cluster.followers();
+    cluster.world.await(cluster.consensus(early).close());
+    cluster.node(early).kill();
+    cluster.write(5);
+    cluster.world.runFor(ofSeconds(1));
+    for (NodeId node : later) {
+      cluster.world.await(cluster.consensus(node).close());
+      cluster.node(node).kill();
+    }
+
+    cluster.founders.forEach(cluster::start);
+    cluster.assertConverges();
+    assertThat(cluster.count(early, "copies")).isZero();
+  }
+
+  @Test
   void followersApplyAnEntryWithTheNextOneOrTheNextHeartbeat() {
     cluster.write(5);
     world.runFor(ofMillis(5));
