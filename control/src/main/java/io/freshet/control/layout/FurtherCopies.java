@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  *
  * <p>Every copy applies every change, and a search costs the same wherever it runs. So room alone
  * is no reason for a copy. One is made only where it lets searches use more or better cores: on a
- * machine that has no search copy, and on a faster machine for each that a slow one holds.
+ * machine that has no search copy, and on a faster machine where a shard has several slow ones. One
+ * slow copy needs no stand-in: searches avoid it, and hosts that starve a machine come and go.
  */
 public final class FurtherCopies {
   private static final double MADE_UP_TO = 0.8;
@@ -150,7 +151,8 @@ public final class FurtherCopies {
     }
     return isSpare(member)
         || (!member.getSlow()
-            && others.stream().filter(node -> !layout.member(node).getSlow()).count() < required);
+            && others.stream().filter(node -> !layout.member(node).getSlow()).count()
+                < required - 1);
   }
 
   private boolean isSpare(Member member) {

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,13 +106,19 @@ class FleetLayoutTest extends ModelFleet {
   }
 
   @Test
-  void copyOnASlowMachineHasAStandInForAsLongAsThereIsRoom() {
+  void shardWithTwoSlowCopiesHasAStandInForAsLongAsThereIsRoom() {
     calm = true;
     items = 10_000_000;
     start(48, 0);
-    setSpeeds(number -> number < 6 ? 1000 : 3000);
     converge();
-    assertThat(furtherCopies()).isEqualTo(6);
+    List<String> slow =
+        Stream.concat(
+                layout.shards().get(0).getSearch().getWantedList().stream().limit(2),
+                layout.shards().get(1).getSearch().getWantedList().stream().limit(1))
+            .toList();
+    setSpeeds(number -> slow.contains("n" + number) ? 1000 : 3000);
+    converge();
+    assertThat(furtherCopies()).isEqualTo(1);
 
     items = 25_000_000;
     converge();

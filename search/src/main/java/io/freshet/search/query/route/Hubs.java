@@ -41,9 +41,12 @@ final class Hubs {
         new ArrayList<>(gateways.stream().filter(at -> at.isReady() && !at.draining()).toList());
     fit.sort(Comparator.comparingInt(Hubs::lot));
 
-    // Hubs are spared the ranking, so two of them should not hold copies of the same shard.
+    // Hubs are spared the ranking, as slow machines are, and a shard can spare only one copy.
     BitSet spared = new BitSet();
     BitSet none = new BitSet();
+    map.nodes().values().stream()
+        .filter(NodeInfo::slow)
+        .forEach(node -> spared.or(shards.getOrDefault(node.id(), none)));
     Comparator<NodeInfo> bestFirst =
         Comparator.comparing(NodeInfo::slow)
             .thenComparing(node -> shards.getOrDefault(node.id(), none).intersects(spared))
