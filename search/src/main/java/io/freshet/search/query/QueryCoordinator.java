@@ -102,6 +102,7 @@ public final class QueryCoordinator {
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
     this.admission = new SearchAdmission(environment);
+    cluster.watch(admission::follow);
     this.hub = new Hub(environment, replicas::spare);
     environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);

@@ -1,6 +1,8 @@
 package io.freshet.search.query.admission;
-import java.util.List;
 
+import com.google.common.collect.Maps;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Role;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.OverloadedException;
@@ -8,6 +10,7 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -127,8 +130,11 @@ public final class SearchAdmission {
     environment.meters().gauge("freshet.query.limit", limit, SearchLimit::value);
   }
 
-  /** Tells it how many gateways share the search nodes. */
-  public synchronized void shareAmong(int gateways) {
+  public void follow(ClusterMap map) {
+    shareAmong(Maps.filterValues(map.nodes(), node -> node.roles().contains(Role.GATEWAY)).size());
+  }
+
+  synchronized void shareAmong(int gateways) {
     limit.shareAmong(gateways);
   }
 
