@@ -3,6 +3,7 @@ package io.freshet.search;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's records and indexes on one node. One worker at a time calls it. Whatever it throws,
@@ -16,6 +17,11 @@ public interface ShardIndex extends AutoCloseable {
 
     /** Removes a closed index from the disk. */
     void delete(int shard, long index);
+
+    /** Where to put the files of another node's index; null if these indexes have no files. */
+    default IndexFiles.@Nullable Target receiveFiles(int shard, long index) {
+      return null;
+    }
 
     /** The numbers of the indexes that the disk holds of a shard. */
     List<Long> stored(int shard);
@@ -45,6 +51,11 @@ public interface ShardIndex extends AutoCloseable {
    */
   default boolean tidy() {
     return false;
+  }
+
+  /** Its files as of about now, to be read on another thread; null if it has none. */
+  default IndexFiles.@Nullable Source offerFiles() {
+    return null;
   }
 
   /** A view of everything applied. It is asked for only while the progress is exact. */

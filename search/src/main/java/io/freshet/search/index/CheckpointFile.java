@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 record CheckpointFile(ByteReader description, Columns columns) {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
-  private static final String NAME = "checkpoint";
+  static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
   private static final int VERSION = 9;

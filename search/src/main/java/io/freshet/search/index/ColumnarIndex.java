@@ -7,6 +7,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
+import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -23,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
@@ -64,6 +66,10 @@ final class ColumnarIndex implements ShardIndex {
   /** Set from any thread. The next call of the writer throws it, and nothing more is saved. */
   private volatile @Nullable RuntimeException failure;
 
+  /** While its files are being read for another node, none is removed. */
+  private final AtomicInteger offers = new AtomicInteger();
+
+  private volatile boolean closed;
   private Progress progress = Progress.EMPTY;
   private long configurationVersion;
   private @Nullable Job<Snapshot> checkpoint;
@@ -176,7 +182,9 @@ final class ColumnarIndex implements ShardIndex {
     }
     long oldestSnapshot = columns.forgetReleased();
     records.freePlacesBefore(oldestSnapshot);
-    retired.removeBefore(Math.min(oldestSnapshot, durableSnapshot));
+    if (offers.get() == 0) {
+      retired.removeBefore(Math.min(oldestSnapshot, durableSnapshot));
+    }
     account(columns.bytes() + columns.undoBytes() + records.bytes());
   }
 
@@ -226,6 +234,13 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   @Override
+  public IndexFiles.Source offerFiles() {
+    change(() -> checkpoint = checkpoint == null ? startCheckpoint() : checkpoint);
+    offers.incrementAndGet();
+    return new OfferedFiles(folder, checkpoint, () -> !closed, offers::decrementAndGet);
+  }
+
+  @Override
   public IndexView openView() {
     throwIfFailed();
     verify(progress.isExact(), "a view needs exact progress, not %s", progress);
@@ -248,6 +263,7 @@ final class ColumnarIndex implements ShardIndex {
 
   @Override
   public void close() {
+    closed = true;
     try {
       IOUtils.close(this::saveForClosing, this::closeParts);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
+import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.PoliteThread;
@@ -61,6 +62,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public ShardIndex open(int shard, Configuration configuration) {
     Path folder = folder(shard, configuration.index());
     try {
+      IOUtils.rm(ReceivedFiles.incomingFor(folder));
       return new ColumnarIndex(resources, folder, configuration);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the index in " + folder + ": " + e, e);
@@ -70,10 +72,15 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   @Override
   public void delete(int shard, long index) {
     try {
-      IOUtils.rm(folder(shard, index));
+      IOUtils.rm(folder(shard, index), ReceivedFiles.incomingFor(folder(shard, index)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public IndexFiles.Target receiveFiles(int shard, long index) {
+    return new ReceivedFiles(folder(shard, index));
   }
 
   @Override

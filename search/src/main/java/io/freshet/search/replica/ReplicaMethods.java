@@ -1,6 +1,8 @@
 package io.freshet.search.replica;
 
 import io.freshet.runtime.Rpc;
+import io.freshet.search.replica.wire.FilePiece;
+import io.freshet.search.replica.wire.FilesRequest;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 
@@ -12,6 +14,9 @@ public final class ReplicaMethods {
   /** The same, for the pieces of a catch-up, out of the way of live traffic. */
   public static final Rpc.Method<Publication, ReplicaState> PUBLISH_PIECE =
       new Rpc.Method<>("search.publish-piece", Publication.parser(), ReplicaState.parser(), true);
+
+  static final Rpc.Method<FilesRequest, FilePiece> FILES =
+      new Rpc.Method<>("search.files", FilesRequest.parser(), FilePiece.parser(), true);
 
   private ReplicaMethods() {}
 }

@@ -5,6 +5,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.search.IndexFiles;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.replica.wire.Generation;
@@ -109,6 +110,33 @@ final class SearchReplica {
   /** Drops the index, which the assembler then fills again. */
   CompletableFuture<Void> rebuild() {
     return Futures.run(loop, worker, this::dropIndex);
+  }
+
+  /** Fails unless the replica holds the cut's view, as a copy of it should soon. */
+  CompletableFuture<IndexFiles.Source> offerFiles() {
+    return Futures.supply(
+        loop,
+        worker,
+        () -> {
+          IndexFiles.Source files =
+              index == null || index.progress().oldest() == 0 || views.current().isEmpty()
+                  ? null
+                  : index.offerFiles();
+          if (files == null) {
+            throw new UnavailableException("its replica is not current");
+          }
+          return files;
+        });
+  }
+
+  CompletableFuture<Void> replaceWith(IndexFiles.Target files) {
+    return Futures.run(
+        loop,
+        worker,
+        () -> {
+          closeIndex();
+          files.install();
+        });
   }
 
   void delete() {

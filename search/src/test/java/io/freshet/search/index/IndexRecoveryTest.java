@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.ItemRecord;
+import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -56,6 +57,56 @@ class IndexRecoveryTest {
     assertThat(index.progress().newest()).isPositive();
     advance(index, shard.change(1)).run(shard);
     index.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {21, 22, 23})
+  void filesThatAreCopiedWhileTheIndexChangesOpenAtExactlyOneSequence(long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    ModelShard shard = new ModelShard(random, 300);
+    Map<Long, ModelShard.State> history = new HashMap<>();
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    Path folder = root.resolve("copy");
+    try (ShardIndex index = node.open(root.resolve("source"));
+        IndexFiles.Target target = new ReceivedFiles(folder)) {
+      Runnable change =
+          () -> {
+            for (int generation = 0; generation < 10; generation++) {
+              ModelShard.State state = shard.change(100);
+              history.put(state.sequence(), state);
+              advance(index, state).view().release();
+              node.step();
+            }
+          };
+      change.run();
+      change.run();
+      try (IndexFiles.Source source = index.offerFiles()) {
+        for (IndexFiles.Piece piece = source.next(); piece != null; piece = source.next()) {
+          target.write(piece);
+          change.run();
+        }
+      }
+      target.install();
+    }
+    try (ShardIndex copy = new SteppedNode(random, TINY_HEAP).open(folder)) {
+      SearchView view = (SearchView) copy.openView();
+      new ViewCheck(view, history.get(copy.progress().newest())).run(shard);
+      view.release();
+      advance(copy, shard.change(1)).run(shard);
+    }
+  }
+
+  @Test
+  void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
+    Random random = new Random(24);
+    ShardIndex index = new SteppedNode(random, TINY_HEAP).open(root);
+    advance(index, new ModelShard(random, 300).change(300)).view().release();
+    try (IndexFiles.Source source = index.offerFiles()) {
+      assertThat(source.next()).isNotNull();
+      index.close();
+      assertThatThrownBy(source::next).hasMessageContaining("closed");
+    }
   }
 
   @Test

@@ -106,7 +106,8 @@ class BatchOrderTest {
   }
 
   /** Stops after so many changes, and gives the length of the log that is durable as a whole. */
-  private static int deliver(List<Change> log, Event event, Shard shard, Random random, int changes) {
+  private static int deliver(
+      List<Change> log, Event event, Shard shard, Random random, int changes) {
     List<Flight> flights = new ArrayList<>();
     List<Integer> starts = new ArrayList<>();
     for (int at = 0; at < log.size(); ) {
