@@ -69,6 +69,9 @@ public final class FaultsCommand implements Subcommand {
   @Option(names = "--separate-roles", description = "Runs 11 specialised nodes in place of 3.")
   private boolean separateRoles;
 
+  @Option(names = "--wide", description = "Runs 11 nodes, of which a search must ask four.")
+  private boolean wide;
+
   @Option(names = "--tls", description = "Runs the nodes with credentials.")
   private boolean tls;
 
@@ -158,6 +161,9 @@ public final class FaultsCommand implements Subcommand {
 
   /** What a fault needs and was not given. */
   private @Nullable String need(Fault fault) {
+    if (wide && (separateRoles || fault.movesReplicas())) {
+      return "another layout than --wide";
+    }
     if (fault == Fault.FULL_DISK && smallDisk == null) {
       return "--small-disk";
     }
@@ -185,7 +191,8 @@ public final class FaultsCommand implements Subcommand {
             ? Files.createTempDirectory(smallDisk, "faults-")
             : null;
     Path first = fault == Fault.UPGRADE && earlier != null ? earlier.toRealPath() : null;
-    List<String> roles = separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
+    List<String> roles =
+        wide ? Nodes.Layout.WIDE : separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
     if (fault.movesReplicas()) {
       roles = Nodes.Layout.withSpare(roles);
     }

@@ -88,6 +88,9 @@ final class Trial implements AutoCloseable {
     List<Client> others = new ArrayList<>(sweeps ? List.of() : features.of(load.features()));
     others.addAll(features.of(load.workload(), load.rate(), load.items()));
     List<Client> clients = Stream.concat(main.stream(), others.stream()).toList();
+    if (load.workload() == Workload.CORRECTIONS) {
+      recorder.askForShortPages();
+    }
     List<String> troubles = new ArrayList<>();
     try {
       try (Pacer pacer = new Pacer(recorder, load.seed())) {

@@ -44,6 +44,7 @@ public final class Recorder {
   private final Http http;
   private final Services services;
   private volatile boolean givenUp;
+  private volatile boolean shortPages;
 
   public Recorder(Http http, Services services) {
     this(http, services, System.nanoTime());
@@ -67,6 +68,13 @@ public final class Recorder {
   /** Each node in turn, struck or not. */
   int nextNode() {
     return Math.floorMod(turn.getAndIncrement(), http.nodes());
+  }
+
+  /**
+   * From now on a search asks for just as many hits as it could get, as most real ones ask for few.
+   */
+  public void askForShortPages() {
+    shortPages = true;
   }
 
   /** Ends all resending. */
@@ -133,7 +141,10 @@ public final class Recorder {
     long start = now();
     Http.Reply reply =
         question.isSearch()
-            ? http.post(node, question.path(), question.toSearch())
+            ? http.post(
+                node,
+                question.path(),
+                question.toSearch(shortPages ? question.items().size() : Question.MAX_HITS))
             : http.get(node, question.path());
     Event.Read read =
         new Event.Read(

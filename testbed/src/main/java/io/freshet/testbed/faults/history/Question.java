@@ -86,8 +86,8 @@ public record Question(
         : "/v1/items/" + item + (awaited == null ? "" : "?wait_for=" + awaited.token());
   }
 
-  public ObjectNode toSearch() {
-    ObjectNode search = JsonNodeFactory.instance.objectNode().put("limit", MAX_HITS);
+  public ObjectNode toSearch(int limit) {
+    ObjectNode search = JsonNodeFactory.instance.objectNode().put("limit", limit);
     ObjectNode filter = search.put("count", true).putObject("filter");
     if (kind == Kind.BY_IDS) {
       items.stream().map(Item::toString).forEach(filter.putArray("id")::add);

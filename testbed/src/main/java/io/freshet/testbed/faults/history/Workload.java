@@ -6,7 +6,10 @@ import java.util.Locale;
 public enum Workload {
   /** The main load, and the clients of the features. */
   USUAL,
-  /** Adds {@link Correction}s, and reused ids that one plain search by a word finds. */
+  /**
+   * Adds {@link Correction}s, and reused ids that one plain search by a word finds. Its pages are
+   * short.
+   */
   CORRECTIONS,
   /** A {@link Listing} in place of the usual load, whose owner group no table can fill. */
   SWEEPS;

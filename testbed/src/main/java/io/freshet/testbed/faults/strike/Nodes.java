@@ -62,6 +62,14 @@ public final class Nodes implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
 
+    /** No node holds more than a quarter of the shards, so searches travel in batches, by hubs. */
+    public static final List<String> WIDE =
+        Stream.of(
+                Collections.nCopies(3, "control,staging,assembler,gateway,source"),
+                Collections.nCopies(8, "search"))
+            .flatMap(List::stream)
+            .toList();
+
     /** Adds a node like the last one that has the staging role. */
     public static List<String> withSpare(List<String> roles) {
       String staging = roles.stream().filter(it -> it.contains("staging")).toList().getLast();
@@ -175,6 +183,9 @@ public final class Nodes implements AutoCloseable {
     command.add("--seeds=" + String.join(",", address(0), address(1), address(2)));
     command.add("--nodes=" + all().size());
     command.add("--roles=" + layout.roles().get(node));
+    if (layout.roles().equals(Layout.WIDE)) {
+      command.addAll(List.of("--shards=4", "--search-copies=2"));
+    }
     if (layout.tls()) {
       command.add("--credentials=" + dir.resolve("secrets/node"));
     }
