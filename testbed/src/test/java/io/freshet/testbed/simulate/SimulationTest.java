@@ -62,6 +62,7 @@ class SimulationTest {
     Set<Check> forked = Set.of(Check.ACKNOWLEDGED_WRITES_SURVIVE, Check.SERVED_EXACTLY_AT_THE_CUT);
     assertThat(
             LongStream.rangeClosed(1, 200)
+                .parallel()
                 .mapToObj(
                     seed -> new Trial(Scenario.AMBUSH, 5, seed, Set.of(Defence.TRUE_MAJORITY)))
                 .map(trial -> trial.run().violation())
