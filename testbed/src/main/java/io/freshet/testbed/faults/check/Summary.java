@@ -75,7 +75,7 @@ public final class Summary {
 
   private static String features(List<Event> history) {
     List<Event.Backup> backups = Event.only(Event.Backup.class, history);
-    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys,\n             %d scripted steps, %d rankings compared, %d provisional"
+    return "%d searches paged, %d pages of the feed, %d of %d backups whole, %d restored, %d uses of keys,\n             %d scripted steps and %d queries of them, %d rankings compared, %d provisional"
         .formatted(
             Event.only(Event.Walk.class, history).size(),
             Event.only(Event.Fed.class, history).size(),
@@ -84,6 +84,7 @@ public final class Summary {
             Event.only(Event.Restored.class, history).size(),
             Event.only(Event.KeyUse.class, history).size(),
             Event.only(Event.Step.class, history).size(),
+            Event.only(Event.Glimpse.class, history).size(),
             RankingCheck.comparable(history).size(),
             Event.only(Event.Ranking.class, history).stream()
                 .filter(Event.Ranking::provisional)

@@ -8,9 +8,11 @@ import io.freshet.testbed.faults.history.Line;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -22,28 +24,36 @@ final class Corrector implements Client {
   private final Recorder recorder;
   private final Operator operator;
   private final List<String> ids;
+  private final List<Writer> writers;
 
   Corrector(ScriptedIds requests, String run) {
     this.requests = requests;
     recorder = requests.recorder();
     operator = requests.operator();
     ids = IntStream.range(0, IDS).mapToObj(number -> Correction.id(run, number)).toList();
+    writers = ids.stream().map(Writer::new).toList();
   }
 
+  /** Bulk rows are slow under load, so each id begins it at another step. */
   @Override
   public void create() {
-    for (String id : ids) {
+    for (int i = 0; i < IDS; i++) {
+      Writer writer = writers.get(i);
+      long first = i;
       operator.await(
-          id + " to be created",
-          () -> requests.send(recorder.nextNode(), Correction.creation(id)).isOk());
+          writer.id + " to be created",
+          () -> requests.send(recorder.nextNode(), Correction.creation(writer.id)).isOk());
+      operator.await(
+          writer.id + " to reach its first step", Duration.ZERO, () -> writer.reaches(first));
     }
   }
 
   @Override
   public void start(Pacer pacer) {
     for (int i = 0; i < IDS; i++) {
-      Writer writer = new Writer(ids.get(i), pacer);
-      pacer.writeSingly(Duration.ofMillis(200 + 30L * i), _ -> writer::takeStep);
+      Writer writer = writers.get(i);
+      pacer.writeSingly(
+          Duration.ofMillis(200 + 30L * i), _ -> () -> writer.takeStep(pacer::isReading));
     }
     pacer.read(Duration.ofMillis(50), _ -> () -> requests.glimpse(ScriptedIds.byIds(ids), ids));
   }
@@ -57,18 +67,24 @@ final class Corrector implements Client {
   private final class Writer {
     private final Map<Long, String> fences = new HashMap<>();
     private final String id;
-    private final Pacer pacer;
     private long number;
 
     /** A mistyped row that got no answer could land after its correction, and would rightly win. */
     private boolean retired;
 
-    Writer(String id, Pacer pacer) {
+    Writer(String id) {
       this.id = id;
-      this.pacer = pacer;
     }
 
-    void takeStep() {
+    boolean reaches(long step) {
+      if (number < step) {
+        Instant end = Instant.now().plus(Duration.ofMinutes(1));
+        takeStep(() -> Instant.now().isBefore(end));
+      }
+      return retired || number >= step;
+    }
+
+    void takeStep(BooleanSupplier goesOn) {
       JsonNode fence = operator.get("/v1/fence").path("fence");
       if (retired || !fence.isString()) {
         return;
@@ -76,7 +92,7 @@ final class Corrector implements Client {
       fences.put(++number, fence.asString());
       Line line = Correction.line(id, number, step -> requireNonNull(fences.get(step)));
       long start = recorder.now();
-      while (pacer.isReading()) {
+      while (goesOn.getAsBoolean()) {
         Http.Reply reply = requests.send(requests.http().pick(), line);
         if (!Event.asksForRetry(reply.status())) {
           record(start, reply.json().path("outcome").asString(""));
@@ -86,6 +102,7 @@ final class Corrector implements Client {
         retired |= reply.status() != 429 && Correction.step(number) == Correction.Step.MISTYPE;
         Tasks.sleep(ScriptedIds.PAUSE);
       }
+      retired = true;
       record(start, Event.Answer.NONE.outcome());
     }
 

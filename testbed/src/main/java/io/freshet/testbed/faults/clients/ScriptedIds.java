@@ -27,7 +27,8 @@ record ScriptedIds(Recorder recorder, Http http, Operator operator) {
     Http.Reply reply =
         http.call(
             node, "POST", "/v1/changes" + line.query(), line.json().toString().getBytes(UTF_8));
-    if (!reply.isOk() && !Event.asksForRetry(reply.status())) {
+    // A conflict is an outcome, which the script judges.
+    if (!reply.isOk() && reply.status() != 409 && !Event.asksForRetry(reply.status())) {
       recorder.failed(line + " got " + reply);
     }
     return reply;
