@@ -10,11 +10,14 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.replica.wire.FilesRequest;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.io.UncheckedIOException;
@@ -54,6 +57,8 @@ public final class SearchReplicas implements Views {
   private final Readiness readiness;
   private final Map<Key, SearchReplica> replicas = new ConcurrentSkipListMap<>(Key.ORDER);
 
+  private final Map<Key, HeadStart> headStarts = new HashMap<>();
+
   /** An index keeps its worker, so that removing it comes before opening it again. */
   private final Map<Key, Executor> workers = new HashMap<>();
 
@@ -70,6 +75,8 @@ public final class SearchReplicas implements Views {
     this.readiness = readiness;
     env.rpc().serve(ReplicaMethods.PUBLISH, (_, publication) -> receive(publication));
     env.rpc().serve(ReplicaMethods.PUBLISH_PIECE, (_, publication) -> receive(publication));
+    FileSender sender = new FileSender(env, this::offerFiles);
+    env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
   }
 
@@ -116,6 +123,8 @@ public final class SearchReplicas implements Views {
           new UnavailableException(env.self() + " has no search replica of shard " + shard));
     }
     report(shard, false);
+    // Whatever was wrong with it may be wrong with its peers too.
+    requireNonNull(headStarts.get(new Key(shard, index))).forgo();
     return replica.rebuild();
   }
 
@@ -135,6 +144,7 @@ public final class SearchReplicas implements Views {
       boolean placedHere = map.placement(key.shard()).search().contains(env.self());
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
+        headStarts.remove(key);
       }
       if (!placedHere || configuration.index() != servingIndex) {
         report(key.shard(), false);
@@ -157,6 +167,7 @@ public final class SearchReplicas implements Views {
       SearchReplica replica =
           new SearchReplica(env.loop(), shard, key.index(), indexes, workerOf(key));
       replicas.put(key, replica);
+      headStarts.put(key, new HeadStart(env, shard, key.index(), indexes, workerOf(key)));
       // Opens the index now, so that it can serve the cut even while no assembler runs.
       Futures.guard(env.loop(), replica.receive(Publication.getDefaultInstance(), configuration));
     }
@@ -189,9 +200,14 @@ public final class SearchReplicas implements Views {
     ClusterMap map = cluster.map();
     Configuration present = map == null ? null : map.configuration();
     Configuration configuration = present == null ? null : present.ofIndex(key.index());
-    if (closed || replica == null || present == null || configuration == null) {
+    if (closed || replica == null || map == null || present == null || configuration == null) {
       return failedFuture(
           new UnavailableException(env.self() + " has no search replica of shard " + shard));
+    }
+    HeadStart headStart = requireNonNull(headStarts.get(key));
+    if (headStart.isUnderWay()) {
+      return failedFuture(
+          new UnavailableException(env.self() + " is copying the index of shard " + shard));
     }
     CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
     // Only the index that serves can let another node's replica go.
@@ -204,8 +220,29 @@ public final class SearchReplicas implements Views {
               && state.getViewsCount() > 0
               && replica.equals(replicas.get(key))) {
             report(shard, true);
+          } else if (headStart.wouldHelp(state, publication.getCut())) {
+            headStart.begin(
+                replica, peersOf(shard, map), () -> !closed && replica.equals(replicas.get(key)));
           }
         });
+  }
+
+  /** Those that lead the shard or are slow have the least time to spare. */
+  private List<NodeId> peersOf(int shard, ClusterMap map) {
+    Placement placement = map.placement(shard);
+    return placement.search().stream()
+        .filter(node -> !node.equals(env.self()) && map.isAlive(node))
+        .sorted(
+            Comparator.comparing((NodeId node) -> requireNonNull(map.nodes().get(node)).slow())
+                .thenComparing(node -> placement.staging().indexOf(node) == 0))
+        .toList();
+  }
+
+  private CompletableFuture<IndexFiles.Source> offerFiles(FilesRequest request) {
+    SearchReplica replica = replicas.get(new Key(request.getShard(), request.getIndex()));
+    return closed || replica == null
+        ? failedFuture(new UnavailableException("it has no such replica"))
+        : replica.offerFiles();
   }
 
   private void report(int shard, boolean isReady) {
