@@ -1,4 +1,6 @@
 package io.freshet.testbed.queries;
+import java.lang.management.ManagementFactory;
+import java.util.LongSummaryStatistics;
 
 import static java.util.Objects.requireNonNull;
 
@@ -52,6 +54,8 @@ final class ChangingIndexes implements AutoCloseable {
   private long sequence;
 
   private long qualityRows;
+  private final LongSummaryStatistics writerNanos = new LongSummaryStatistics();
+  private boolean isLoaded;
 
   /** Loads the catalogue and changes it twice over, unless an earlier run left it in the folder. */
   ChangingIndexes(Path folder, long seed, int items, int shardCount, @Nullable PackageList text) {
@@ -77,6 +81,12 @@ final class ChangingIndexes implements AutoCloseable {
     while (sequence < 3L * items) {
       change(GENERATION);
     }
+    isLoaded = true;
+  }
+
+  /** The CPU that applying a generation and opening its views has taken since the load. */
+  long meanMicros() {
+    return (long) writerNanos.getAverage() / 1000;
   }
 
   SortedMap<Integer, IndexView> views() {
@@ -140,6 +150,7 @@ final class ChangingIndexes implements AutoCloseable {
   private void apply(List<ItemRecord> records) {
     Map<Integer, List<ItemRecord>> byShard =
         records.stream().collect(Collectors.groupingBy(record -> shardOf(record.id())));
+    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (int shard = 0; shard < shards.size(); shard++) {
       shards
           .get(shard)
@@ -151,6 +162,9 @@ final class ChangingIndexes implements AutoCloseable {
       if (older != null) {
         older.release();
       }
+    }
+    if (isLoaded) {
+      writerNanos.accept(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start);
     }
   }
 

@@ -1,4 +1,5 @@
 package io.freshet.testbed.queries;
+import io.freshet.search.query.Shares;
 
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
@@ -36,14 +37,9 @@ public final class LocalSearches {
   public List<RankedItem> run(JsonNode body, SortedMap<Integer, IndexView> views)
       throws IOException {
     SearchRequest request = RequestParser.parse(body, configuration);
-    Deadline deadline = new Deadline(System::nanoTime, Duration.ofMinutes(1));
-    if (table == null) {
-      Search count = Search.newBuilder().setCountWords(true).build();
-      table = new WordTable(answer(count, views, deadline).getWordCounts());
-    }
-    Search search = request.search();
-    QueryReply.Builder reply =
-        answer(WordTable.isNeededBy(search) ? table.applyTo(search) : search, views, deadline);
+    Deadline deadline = deadline();
+    Search search = scored(request.search(), views);
+    QueryReply.Builder reply = answer(search, views);
     List<RankedItem> hits = search.hasVector() ? reply.getNeighboursList() : reply.getHitsList();
     if (request.fetch() != null) {
       RecordFetcher fetcher = new RecordFetcher(request.fetch(), deadline);
@@ -54,10 +50,27 @@ public final class LocalSearches {
     return hits;
   }
 
-  private QueryReply.Builder answer(
-      Search search, SortedMap<Integer, IndexView> views, Deadline deadline) throws IOException {
+  /** What a gateway would first ask of a node that has this share of the items. */
+  Search callFor(JsonNode body, double share, SortedMap<Integer, IndexView> views)
+      throws IOException {
+    return Shares.narrow(scored(RequestParser.parse(body, configuration).search(), views), share);
+  }
+
+  private Search scored(Search search, SortedMap<Integer, IndexView> views) throws IOException {
+    if (table == null) {
+      Search count = Search.newBuilder().setCountWords(true).build();
+      table = new WordTable(answer(count, views).getWordCounts());
+    }
+    return WordTable.isNeededBy(search) ? table.applyTo(search) : search;
+  }
+
+  QueryReply.Builder answer(Search search, SortedMap<Integer, IndexView> views) throws IOException {
     QueryReply.Builder reply = QueryReply.newBuilder();
-    new NodeSearch(search, views, cache, deadline).answer(reply);
+    new NodeSearch(search, views, cache, deadline()).answer(reply);
     return reply;
+  }
+
+  private static Deadline deadline() {
+    return new Deadline(System::nanoTime, Duration.ofMinutes(1));
   }
 }

@@ -1,4 +1,5 @@
 package io.freshet.testbed.queries;
+import java.util.concurrent.locks.LockSupport;
 
 import io.freshet.cli.Subcommand;
 import io.freshet.model.InvalidInputException;
@@ -29,8 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
     header = "Time each kind of query on one thread while the index changes, or through HTTP.",
     description = "Example: freshet bench-queries --dir timing --items 500000")
 public final class QueryBenchCommand implements Subcommand {
-  /** About what a node sees at peak: new views every 25 ms, each with hundreds of changes. */
-  private static final Duration VIEW_LIFE = Duration.ofMillis(25);
+  /** A replica on a busy fleet opens 25 views a second. */
+  private static final Duration VIEW_LIFE = Duration.ofMillis(40);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -79,6 +80,15 @@ public final class QueryBenchCommand implements Subcommand {
 
   @Option(names = "--bulk-rows", description = "New quality scores for each view. Default: none.")
   private int bulkRows;
+
+  @Option(
+      names = "--nodes",
+      description =
+          "Times one of so many nodes that share a search: it ranks its few hits, and neither parses nor fetches. Default: 1.")
+  private int nodes = 1;
+
+  @Option(names = "--rate", description = "Searches a second. Default: as many as it can.")
+  private int rate;
 
   @Option(
       names = "--packages",
@@ -140,11 +150,17 @@ public final class QueryBenchCommand implements Subcommand {
             indexes.change(changes);
           },
           body -> {
+            var call = nodes == 1 ? null : node.callFor(body, 1.0 / nodes, indexes.views());
             long start = THREADS.getCurrentThreadCpuTime();
-            node.run(body, indexes.views());
+            if (call == null) {
+              node.run(body, indexes.views());
+            } else {
+              node.answer(call, indexes.views()).build();
+            }
             return (THREADS.getCurrentThreadCpuTime() - start) / 1000;
           });
-      if (kinds.containsKey("vector")) {
+      System.out.printf("The writer's CPU for a generation: %d microseconds%n", indexes.meanMicros());
+      if (kinds.containsKey("vector") && nodes == 1) {
         List<Search> searches =
             Stream.generate(draws::vectorSearch).limit(RECALL_SEARCHES).toList();
         List<List<RankedItem>> hits = new ArrayList<>();
@@ -170,15 +186,16 @@ public final class QueryBenchCommand implements Subcommand {
       time(kind, newView, query);
     }
     System.out.printf(
-        "%-20s %8s %8s %8s %8s %8s%n", unit, "mean", "p50", "p99", "first", "queries");
+        "%-20s %8s %8s %8s %8s %8s %8s%n", unit, "mean", "p50", "p99", "p99.9", "first", "queries");
     for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
       Histogram micros = time(kind.getValue(), newView, query);
       System.out.printf(
-          "%-20s %8.0f %8d %8d %8d %8d%n",
+          "%-20s %8.0f %8d %8d %8d %8d %8d%n",
           kind.getKey(),
           micros.getMean(),
           micros.getValueAtPercentile(50),
           micros.getValueAtPercentile(99),
+          micros.getValueAtPercentile(99.9),
           first.get(kind.getKey()),
           micros.getTotalCount());
     }
@@ -189,9 +206,12 @@ public final class QueryBenchCommand implements Subcommand {
     Histogram micros = new Histogram(3);
     for (long end = System.nanoTime() + (long) (seconds * 1e9); System.nanoTime() < end; ) {
       newView.run();
-      for (long stale = System.nanoTime() + VIEW_LIFE.toNanos(); System.nanoTime() < stale; ) {
+      long stale = System.nanoTime() + VIEW_LIFE.toNanos();
+      long due = Math.ceilDiv(rate * VIEW_LIFE.toMillis(), 1000);
+      for (int done = 0; rate > 0 ? done < due : System.nanoTime() < stale; done++) {
         micros.recordValue(query.run(kind.get()));
       }
+      LockSupport.parkNanos(stale - System.nanoTime());
     }
     return micros;
   }

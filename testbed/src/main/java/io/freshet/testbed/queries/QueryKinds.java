@@ -28,6 +28,7 @@ final class QueryKinds {
     QueryStream keywords = new QueryStream(seed, false);
     withVectors = new QueryStream(seed);
     Supplier<ObjectNode> vector = () -> vectorSearch().toJson();
+    kinds.put("mix", () -> inOwnWords(withVectors.at(dice.nextInt(1 << 30))));
     kinds.put("viewers", () -> inOwnWords(keywords.at(dice.nextInt(1 << 30))));
     kinds.put("one-word", () -> boosted(words(1)));
     kinds.put("two-words", () -> boosted(words(2)));
@@ -96,7 +97,7 @@ final class QueryKinds {
   }
 
   private ObjectNode inOwnWords(Search search) {
-    return text == null ? search.toJson() : search.toJson().put("q", words(search.words().size()));
+    return text == null || search.vector() != null ? search.toJson() : search.toJson().put("q", words(search.words().size()));
   }
 
   private String longWord() {
