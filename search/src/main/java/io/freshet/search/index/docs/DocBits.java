@@ -47,10 +47,12 @@ public final class DocBits extends DocSet {
   @Override
   public int retain(int[] docs, int from, int to) {
     int kept = from;
-    for (int i = from; i < to; i++) {
-      int doc = docs[i];
-      docs[kept] = doc;
-      kept += (int) (word(pages, doc) >>> doc) & 1;
+    for (int first = from; first < to; first += Long.SIZE) {
+      long own = 0;
+      for (int i = Math.min(to, first + Long.SIZE) - 1; i >= first; i--) {
+        own = own << 1 | word(pages, docs[i]) >>> docs[i] & 1;
+      }
+      kept = closeUp(docs, first, own, kept);
     }
     return kept;
   }

@@ -63,6 +63,18 @@ public abstract class DocSet {
     return kept;
   }
 
+  /**
+   * Moves some of the 64 docs from {@code first} on to an index, and returns where they end. Tests
+   * that only fill such bits write nothing, so their cache misses overlap.
+   */
+  protected static int closeUp(int[] docs, int first, long chosen, int to) {
+    int next = to;
+    for (long left = chosen; left != 0; left &= left - 1) {
+      docs[next++] = docs[first + Long.numberOfTrailingZeros(left)];
+    }
+    return next;
+  }
+
   /** False if its docs can only be tested one by one, at some cost. */
   public boolean isListed() {
     return true;

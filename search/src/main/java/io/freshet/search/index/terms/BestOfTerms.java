@@ -121,9 +121,9 @@ public final class BestOfTerms extends WeightedDocs {
   }
 
   @Override
-  public void addBounds(int[] batch, int count, float scale, float[] bounds) {
+  public void codes(int[] batch, int count, int[] into) {
     for (int i = 0; i < count; i++) {
-      bounds[i] += scale * (codes[batch[i]] & CODE_MASK);
+      into[i] = codes[batch[i]] & CODE_MASK;
     }
   }
 

@@ -1,4 +1,5 @@
 package io.freshet.search.index.terms;
+import java.util.List;
 
 import static io.freshet.search.index.terms.DiskSegment.INT;
 import static io.freshet.search.index.terms.DiskSegment.LONG;
@@ -87,10 +88,12 @@ final class BitPostings extends Postings {
   @Override
   public int retain(int[] docs, int from, int to) {
     int kept = from;
-    for (int i = from; i < to; i++) {
-      int doc = docs[i];
-      docs[kept] = doc;
-      kept += (int) (word(doc) >>> doc) & 1;
+    for (int first = from; first < to; first += Long.SIZE) {
+      long own = 0;
+      for (int i = Math.min(to, first + Long.SIZE) - 1; i >= first; i--) {
+        own = own << 1 | word(docs[i]) >>> docs[i] & 1;
+      }
+      kept = closeUp(docs, first, own, kept);
     }
     return kept;
   }
@@ -133,13 +136,21 @@ final class BitPostings extends Postings {
   }
 
   @Override
-  public void addBounds(int[] docs, int length, float scale, float[] bounds) {
+  public void codes(int[] docs, int length, int[] into) {
+    // Two loops, so that the cache misses of each overlap.
     for (int i = 0; i < length; i++) {
       int doc = docs[i];
       long word = word(doc);
-      // A doc that it lacks reads its neighbour's code, which saves a branch.
-      bounds[i] += scale * (code(rank(doc, word)) & -((int) (word >>> doc) & 1));
+      into[i] = rank(doc, word) | ((int) (word >>> doc) & 1) - 1;
     }
+    for (int i = 0; i < length; i++) {
+      into[i] = code(into[i]) & ~(into[i] >> (Integer.SIZE - 1));
+    }
+  }
+
+  @Override
+  public List<Tier> tiers() {
+    return tiersAt(file, codes + count);
   }
 
   @Override

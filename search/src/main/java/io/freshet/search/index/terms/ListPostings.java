@@ -1,4 +1,5 @@
 package io.freshet.search.index.terms;
+import java.util.List;
 
 import static io.freshet.search.index.terms.DiskSegment.INT;
 
@@ -95,11 +96,16 @@ public final class ListPostings extends Postings {
   }
 
   @Override
-  public void addBounds(int[] docs, int length, float scale, float[] bounds) {
+  public void codes(int[] docs, int length, int[] codes) {
     for (int i = 0; i < length; i++) {
       int index = indexOf(docs[i]);
-      bounds[i] += index < 0 ? 0 : scale * (entry(index) & CODE_MASK);
+      codes[i] = index < 0 ? 0 : entry(index) & CODE_MASK;
     }
+  }
+
+  @Override
+  public List<Tier> tiers() {
+    return file == null ? List.of() : tiersAt(file, offset + (long) Integer.BYTES * count);
   }
 
   @Override

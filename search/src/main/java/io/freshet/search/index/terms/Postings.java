@@ -1,4 +1,6 @@
 package io.freshet.search.index.terms;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -30,6 +32,13 @@ public abstract class Postings extends WeightedDocs {
   @Override
   public final int ceiling() {
     return ceiling;
+  }
+
+  /** Only stored text has tiers, and they follow its docs. */
+  final List<Tier> tiersAt(MemorySegment file, long afterDocs) {
+    return count >= Tier.LEAST_POSTINGS && gaps instanceof StoredLists
+        ? Tier.read(file, afterDocs, ceiling)
+        : List.of();
   }
 
   /** How many of its docs are lower than this one, or -1 if it lacks the doc. */

@@ -1,4 +1,5 @@
 package io.freshet.search.index.terms;
+import java.util.List;
 
 import io.freshet.search.index.docs.DocSet;
 
@@ -7,9 +8,14 @@ public abstract class WeightedDocs extends DocSet {
   /** No code is higher. */
   public abstract int ceiling();
 
-  /** Adds each doc's code, times the scale, to its bound. The docs rise. */
-  public abstract void addBounds(int[] docs, int count, float scale, float[] bounds);
+  /** Reads each doc's code, which is 0 for a doc that it lacks. The docs rise. */
+  public abstract void codes(int[] docs, int count, int[] codes);
 
-  /** The same for the highest code among each 64 docs of a window. */
+  /** Its best docs again, the very best first; often none. */
+  public List<Tier> tiers() {
+    return List.of();
+  }
+
+  /** For each 64 docs of a window, adds their highest code times the scale to their bound. */
   public abstract void addBlockBounds(int base, float scale, float[] bounds);
 }

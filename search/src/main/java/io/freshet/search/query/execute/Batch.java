@@ -10,6 +10,7 @@ import io.freshet.search.index.docs.DocSet;
 record Batch(
     int[] docs,
     int[] ordinals,
+    int[] codes,
     long[] numbers,
     long[] boostValues,
     float[] scores,
@@ -20,6 +21,7 @@ record Batch(
 
   private Batch() {
     this(
+        new int[MatchCollector.BATCH],
         new int[MatchCollector.BATCH],
         new int[MatchCollector.BATCH],
         new long[MatchCollector.BATCH],

@@ -27,6 +27,15 @@ final class Matcher {
   /** Walking this many postings costs as much as seeking one doc. */
   private static final int POSTINGS_PER_SEEK = 12;
 
+  /** Passing over so many bits costs as much as passing over one entry of a list. */
+  private static final int BITS_PER_ENTRY = Integer.getInteger("bpe", 200);
+
+  /** With fewer candidates than one in so many docs, bits are tested rather than intersected. */
+  private static final int DOCS_PER_TESTED_BIT = Integer.getInteger("dpt", 1500);
+
+  /** With fewer, testing the candidates costs less than bounding all their blocks. */
+  private static final int DOCS_PER_THINNED_CANDIDATE = Integer.getInteger("thin", 64);
+
   /** A batch this full is worth passing on. */
   private static final int LEAST_BATCH = BATCH / 4;
 
@@ -60,13 +69,25 @@ final class Matcher {
   double estimate(List<Segment> segments) {
     double sum = 0;
     for (Segment segment : segments) {
-      double docs = segment.maxDoc();
-      for (DocSet set : matches(segment).superset().parts()) {
-        docs *= Math.min(1, (double) set.size() / segment.maxDoc());
-      }
-      sum += docs;
+      sum += estimate(segment, matches(segment));
     }
     return sum;
+  }
+
+  static double estimate(Segment segment, DocSet matches) {
+    double docs = segment.maxDoc();
+    for (DocSet set : matches.superset().parts()) {
+      docs *= Math.min(1, (double) set.size() / segment.maxDoc());
+    }
+    return docs;
+  }
+
+  /** About what finding these docs costs, in entries of a list. */
+  static double cost(Segment segment, DocSet docs) {
+    List<DocSet> listed = docs.superset().parts();
+    return listed.getFirst() instanceof ListPostings lead
+        ? lead.size()
+        : (double) listed.size() * segment.maxDoc() / BITS_PER_ENTRY;
   }
 
   /** Whether nothing rules out most items. */
@@ -143,25 +164,38 @@ final class Matcher {
       return;
     }
     List<DocSet> listed = docs.superset().parts();
-    List<DocSet> costly = new ArrayList<>(0);
-    for (DocSet part : docs.parts()) {
-      if (!part.isListed()) {
-        costly.add(part);
-      }
-    }
-    Delivery delivery = new Delivery(DocSets.all(costly), collector.get());
+    Delivery delivery = Delivery.of(docs, collector.get());
     if (listed.getFirst() instanceof ListPostings lead) {
-      followList(lead, listed, delivery);
+      followList(lead, lead, listed, delivery);
     } else {
       intersectWindows(segment.maxDoc(), listed, delivery);
     }
   }
 
-  private record Delivery(DocSet costly, MatchCollector collector) {}
-
-  private void followList(ListPostings lead, List<DocSet> all, Delivery delivery)
+  /**
+   * Looks only among the docs of a list.
+   *
+   * @param implied holds all of the list, and so need not be asked
+   */
+  void searchAlong(ListPostings list, DocSet implied, DocSet docs, MatchCollector collector)
       throws IOException {
-    List<DocSet> sets = new ArrayList<>(all.subList(1, all.size()));
+    followList(list, implied, docs.superset().parts(), Delivery.of(docs, collector));
+  }
+
+  private record Delivery(DocSet costly, MatchCollector collector) {
+    static Delivery of(DocSet docs, MatchCollector collector) {
+      return new Delivery(
+          docs.isListed()
+              ? DocSets.EVERY
+              : DocSets.all(docs.parts().stream().filter(part -> !part.isListed()).toList()),
+          collector);
+    }
+  }
+
+  private void followList(ListPostings lead, DocSet implied, List<DocSet> all, Delivery delivery)
+      throws IOException {
+    List<DocSet> sets = new ArrayList<>(all);
+    sets.remove(implied);
     sets.sort(ORDER_OF_ASKING);
     int count = 0;
     for (int first = 0, size = (int) lead.size(); first < size; ) {
@@ -183,7 +217,9 @@ final class Matcher {
     List<DocSet> sought = new ArrayList<>(0);
     double candidates = maxDoc;
     for (DocSet set : sets) {
-      boolean isWalked = walked.isEmpty() || set.walkCost() <= POSTINGS_PER_SEEK * candidates;
+      boolean isWalked = walked.isEmpty()
+              || (set.walkCost() <= POSTINGS_PER_SEEK * candidates
+                  && candidates * DOCS_PER_TESTED_BIT >= maxDoc);
       (isWalked ? walked : sought).add(set);
       candidates *= Math.min(1, (double) set.size() / maxDoc);
     }
@@ -197,7 +233,9 @@ final class Matcher {
       }
       boolean isSure = sought.isEmpty() && delivery.costly == DocSets.EVERY;
       if (isLeft && !(isSure && delivery.collector.takeWhole(window, base))) {
-        delivery.collector.thin(window, base);
+        if (candidates * DOCS_PER_THINNED_CANDIDATE > maxDoc) {
+          delivery.collector.thin(window, base);
+        }
         count = unpack(base, count, sought, delivery);
       }
     }

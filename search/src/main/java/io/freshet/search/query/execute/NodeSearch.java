@@ -75,7 +75,7 @@ public final class NodeSearch {
   private TopHits rank(Matcher matcher) throws IOException {
     TopHits top = new TopHits(search.getDepth(), search.getAfter());
     if (hasWords && search.getSortCount() == 0) {
-      rankByWords(matcher, new Contenders(top, search.getDepth()));
+      new WordRanking(shards, words, matcher, boosts, new Contenders(top, search.getDepth())).run();
       return top;
     }
     TopHits quick = new Shortcuts(search, shards, matcher, cache, boosts, this::collector).rank();
@@ -98,27 +98,6 @@ public final class NodeSearch {
     return search.getSortCount() == 0
         ? new BoostCollector(segment, top, boosts, batch)
         : new SortCollector(segment, top, search.getSortList(), doc -> score(segment, doc), batch);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void rankByWords(Matcher matcher, Contenders contenders) throws IOException {
-    for (boolean wholeFields : new boolean[] {true, false}) {
-      for (Segment segment : shards.segments()) {
-        DocSet docs = matcher.matches(segment);
-        SegmentWords found = words.in(segment);
-        if (wholeFields && docs != DocSets.NONE) {
-          docs = DocSets.all(List.of(found.marked(), docs));
-        }
-        if (docs != DocSets.NONE) {
-          ScoreCollector collector =
-              new ScoreCollector(segment, found, contenders, boosts, batch, wholeFields);
-          if (collector.isHopeful()) {
-            matcher.search(segment, docs, () -> collector);
-          }
-        }
-      }
-      contenders.settle();
-    }
   }
 
   /** For a sort that has the score among its keys. */

@@ -1,4 +1,6 @@
 package io.freshet.search.query.execute;
+import io.freshet.search.index.docs.DocSets;
+import java.util.List;
 
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.ListPostings;
@@ -10,12 +12,15 @@ import io.freshet.search.index.terms.ListPostings;
  * <p>A collector takes either the few docs that have the query as a whole field, or all others. So
  * the others' bounds need not allow for what a whole field earns.
  */
+@SuppressWarnings("ReferenceEquality")
 final class ScoreCollector implements MatchCollector {
   private final Segment segment;
   private final SegmentWords words;
   private final Contenders contenders;
   private final Boosts boosts;
-  private final Batch batch;
+  private final Batch batch = Batch.ofThisThread();
+  private final WordBounds bounds;
+  private DocSet required = DocSets.EVERY;
   private final boolean takesWholeFields;
   private final float head;
 
@@ -24,46 +29,54 @@ final class ScoreCollector implements MatchCollector {
       SegmentWords words,
       Contenders contenders,
       Boosts boosts,
-      Batch batch,
       boolean takesWholeFields) {
     this.segment = segment;
     this.words = words;
     this.contenders = contenders;
     this.boosts = boosts;
-    this.batch = batch;
+    this.bounds = words.bounds();
     this.takesWholeFields = takesWholeFields;
     this.head = takesWholeFields ? words.highestWholeFieldScore() : 0;
   }
 
   /** What words must score, beside a whole field, for the highest boost to carry a doc in. */
-  private float needed() {
+  float needed() {
     return contenders.bar() / boosts.ceiling() - head;
   }
 
+  WordBounds bounds() {
+    return bounds;
+  }
+
+  /** Adds a condition that is tested only for the docs that pass every bound. */
+  void requireLast(DocSet docs) {
+    required = required == DocSets.EVERY ? docs : DocSets.all(List.of(required, docs));
+  }
+
   boolean isHopeful() {
-    return words.ceiling() >= needed();
+    return bounds.ceiling() >= needed();
   }
 
   @Override
   public int leastCode(ListPostings list) {
-    return words.leastCode(list, needed());
+    return bounds.leastCode(list, needed());
   }
 
   @Override
   public void thin(long[] window, int base) {
     float needed = needed();
     if (needed > 0) {
-      float[] bounds = batch.bounds();
-      words.boundBlocks(base, bounds);
+      float[] blocks = batch.bounds();
+      bounds.boundBlocks(base, blocks);
       for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
-        window[i] &= ~(Float.floatToRawIntBits(bounds[i] - needed) >> (Integer.SIZE - 1));
+        window[i] &= ~(Float.floatToRawIntBits(blocks[i] - needed) >> (Integer.SIZE - 1));
       }
     }
   }
 
   @Override
   public int keepHopeful(int[] docs, int count) {
-    return words.keepReaching(needed(), docs, count, batch.bounds());
+    return bounds.keepReaching(needed(), docs, count, batch);
   }
 
   @Override
@@ -75,7 +88,7 @@ final class ScoreCollector implements MatchCollector {
     float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
       float bound = (batch.bounds()[i] + head) * factors[i];
-      if (bound >= bar) {
+      if (bound >= bar && required.contains(docs[i])) {
         contenders.add(new Contenders.Contender(this, docs[i], factors[i], bound));
       }
     }

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 final class SegmentWords {
-  /** A longer list is not walked to bound its blocks, since seeking its candidates costs less. */
-  private static final int LEAST_DOCS_PER_WALKED_POSTING = 16;
 
   /** It is the same order in every segment, so scores are summed alike. */
   private static final Comparator<Occurrences> WEIGHTIEST_FIRST =
@@ -31,10 +29,6 @@ final class SegmentWords {
   private final Occurrences.Reader reader;
   private final List<Occurrences> earning = new ArrayList<>();
   private final DocSet wanted;
-  private final float ceiling;
-
-  /** For each that earns, the most that the later ones add. */
-  private final float[] ceilingsAfter;
 
   private @Nullable DocSet marked;
   private @Nullable Postings marker;
@@ -51,13 +45,6 @@ final class SegmentWords {
     }
     wanted = query.any && !clauses.isEmpty() ? DocSets.any(clauses) : DocSets.all(clauses);
     earning.sort(WEIGHTIEST_FIRST);
-    ceilingsAfter = new float[earning.size()];
-    float sum = 0;
-    for (int i = earning.size() - 1; i >= 0; i--) {
-      ceilingsAfter[i] = sum;
-      sum += earning.get(i).scale * earning.get(i).bounds.ceiling();
-    }
-    ceiling = sum;
   }
 
   private DocSet anyOf(List<WordQuery.Form> forms, List<Occurrences> found) {
@@ -98,61 +85,9 @@ final class SegmentWords {
     return sum;
   }
 
-  /** No {@link #score} is higher. */
-  float ceiling() {
-    return ceiling;
-  }
-
-  /**
-   * Closes up the docs whose {@link #score} may reach what is needed, each with a bound of it, and
-   * says how many they are. A doc that has fallen short is not looked up in further lists.
-   */
-  int keepReaching(float needed, int[] docs, int count, float[] bounds) {
-    Arrays.fill(bounds, 0, count, 0);
-    int left = count;
-    for (int i = 0; i < earning.size() && left > 0; i++) {
-      Occurrences form = earning.get(i);
-      form.bounds.addBounds(docs, left, form.scale, bounds);
-      left = closeUp(needed - ceilingsAfter[i], docs, left, bounds);
-    }
-    return left;
-  }
-
-  private static int closeUp(float least, int[] docs, int count, float[] bounds) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      float bound = bounds[i];
-      docs[kept] = docs[i];
-      bounds[kept] = bound;
-      kept += ~Float.floatToRawIntBits(bound - least) >>> (Integer.SIZE - 1);
-    }
-    return kept;
-  }
-
-  /** Gives each 64 docs of a window a bound of their scores. */
-  void boundBlocks(int base, float[] bounds) {
-    int longest = reader.segment.maxDoc() / LEAST_DOCS_PER_WALKED_POSTING;
-    float unwalked = 0;
-    for (Occurrences form : earning) {
-      unwalked += form.bounds.walkCost() > longest ? form.scale * form.bounds.ceiling() : 0;
-    }
-    Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, unwalked);
-    for (Occurrences form : earning) {
-      if (form.bounds.walkCost() <= longest) {
-        form.bounds.addBlockBounds(base, form.scale, bounds);
-      }
-    }
-  }
-
-  /** A doc with a lower code in this list has a lower {@link #score}. */
-  int leastCode(ListPostings list, float score) {
-    for (Occurrences form : earning) {
-      if (form.bounds == list) {
-        float others = ceiling - form.scale * list.ceiling();
-        return Math.clamp((long) ((score - others) / form.scale), 0, list.ceiling() + 1);
-      }
-    }
-    return 0;
+  /** New bounds of {@link #score}, for one pass over the segment. */
+  WordBounds bounds() {
+    return new WordBounds(earning, reader.segment.maxDoc());
   }
 
   /** The docs in which a field may be the whole query. */

@@ -1,0 +1,88 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.DiskSegment.INT;
+import static io.freshet.search.index.terms.Postings.CODE_BITS;
+import static io.freshet.search.index.terms.Postings.CODE_MASK;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Those postings of a frequent term whose codes lie in one range, as a list of their own. The first
+ * tier has the highest codes, and each is about as long as all before it. A search that finds its
+ * hits in the first few never reads the rest of the term.
+ *
+ * <p>Tiers are stored as ints: their number, each one's end followed by its {@code ceilingAfter},
+ * and then the entries.
+ *
+ * @param ceilingAfter no posting that is in neither this tier nor an earlier one has a higher code
+ */
+public record Tier(ListPostings docs, int ceilingAfter) {
+  /** A shorter list is read whole in a few microseconds. */
+  public static final int LEAST_POSTINGS = 4096;
+
+  private static final int LEAST_ENTRIES = 512;
+
+  // All tiers together take at most these shares. Past them, reading the term itself is as quick.
+  private static final int POSTINGS_PER_ENTRY = 5;
+  private static final int DOCS_PER_ENTRY = 24;
+
+  /** Only for a term that has {@link #LEAST_POSTINGS}. */
+  static void write(int[] entries, int count, int maxDoc, IndexOutput out) throws IOException {
+    int[] byCode = new int[CODE_MASK + 1];
+    for (int i = 0; i < count; i++) {
+      byCode[entries[i] & CODE_MASK]++;
+    }
+    int room = Math.min(count / POSTINGS_PER_ENTRY, maxDoc / DOCS_PER_ENTRY);
+    int[] tierOfCode = new int[byCode.length];
+    IntsRefBuilder starts = new IntsRefBuilder();
+    IntsRefBuilder heads = new IntsRefBuilder();
+    int taken = 0;
+    int code = CODE_MASK;
+    while (taken + byCode[code] <= room) {
+      int start = taken;
+      while (taken + byCode[code] <= room
+          && (byCode[code] == 0 || taken - start < Math.max(LEAST_ENTRIES, start))) {
+        tierOfCode[code] = heads.length();
+        taken += byCode[code--];
+      }
+      starts.append(start);
+      heads.append(taken << CODE_BITS | code);
+    }
+    int[] tiered = new int[taken];
+    int[] next = starts.ints();
+    for (int i = 0; i < count; i++) {
+      if ((entries[i] & CODE_MASK) > code) {
+        tiered[next[tierOfCode[entries[i] & CODE_MASK]]++] = entries[i];
+      }
+    }
+    out.writeInt(heads.length());
+    for (int i = 0; i < heads.length(); i++) {
+      out.writeInt(heads.intAt(i));
+    }
+    for (int entry : tiered) {
+      out.writeInt(entry);
+    }
+  }
+
+  static List<Tier> read(MemorySegment file, long offset, int ceiling) {
+    int count = file.get(INT, offset);
+    long entries = offset + Integer.BYTES * (1L + count);
+    List<Tier> tiers = new ArrayList<>(count);
+    for (int i = 0, start = 0, highest = ceiling; i < count; i++) {
+      int head = file.get(INT, offset + Integer.BYTES * (1L + i));
+      int end = head >>> CODE_BITS;
+      long first = entries + (long) Integer.BYTES * start;
+      tiers.add(
+          new Tier(
+              new ListPostings(file, first, end - start, highest, NumberLists.NONE), head & CODE_MASK));
+      start = end;
+      highest = head & CODE_MASK;
+    }
+    return tiers;
+  }
+}

@@ -1,0 +1,112 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.ListPostings;
+import io.freshet.search.index.terms.Tier;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Ranks matches by their words and boosts. The few docs that may have the query as a whole field go
+ * first. Then each segment's tiers do, for as long as they promise to spare it a pass over all
+ * matches.
+ */
+@SuppressWarnings("ReferenceEquality")
+final class WordRanking {
+  /** A bit set that passes more of the docs is asked only about those that pass every bound. */
+  private static final double SHARE_OF_A_WEAK_SET = 0.6;
+
+  /** Tiers may take this share of a whole pass's cost just to raise the bar. */
+  private static final double SHARE_FOR_A_START = Double.parseDouble(System.getProperty("start", "0.1"));
+
+  /** By how much the bar is expected to rise in the tiers that are left. */
+  private static final float LIKELY_RISE = Float.parseFloat(System.getProperty("rise", "1.03"));
+
+  /** Reading a match's codes costs as much as passing over so many entries of a list. */
+  private static final int ENTRIES_PER_MATCH = 8;
+
+  private final List<Segment> segments;
+  private final WordQuery words;
+  private final Matcher matcher;
+  private final Boosts boosts;
+  private final Contenders contenders;
+
+  WordRanking(ShardSet shards, WordQuery words, Matcher matcher, Boosts boosts, Contenders contenders) {
+    this.segments = shards.segments();
+    this.words = words;
+    this.matcher = matcher;
+    this.boosts = boosts;
+    this.contenders = contenders;
+  }
+
+  void run() throws IOException {
+    for (Segment segment : segments) {
+      rankWholeFields(segment, words.in(segment));
+    }
+    contenders.settle();
+    for (Segment segment : segments) {
+      rankOthers(segment, words.in(segment));
+    }
+    contenders.settle();
+  }
+
+  private void rankWholeFields(Segment segment, SegmentWords found) throws IOException {
+    if (found.wanted() != DocSets.NONE && found.marked() != DocSets.NONE) {
+      matcher.search(
+          segment,
+          DocSets.all(List.of(found.marked(), matcher.matches(segment))),
+          () -> new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ true));
+    }
+  }
+
+  private void rankOthers(Segment segment, SegmentWords found) throws IOException {
+    if (found.wanted() == DocSets.NONE) {
+      return;
+    }
+    ScoreCollector collector =
+        new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ false);
+    DocSet matches = collector.isHopeful() ? matcher.matches(segment) : DocSets.NONE;
+    if (matches == DocSets.NONE) {
+      return;
+    }
+    List<DocSet> strong = new ArrayList<>();
+    for (DocSet part : matches.parts()) {
+      if (part instanceof DocBits bits && bits.size() > SHARE_OF_A_WEAK_SET * segment.maxDoc()) {
+        collector.requireLast(bits);
+      } else {
+        strong.add(part);
+      }
+    }
+    DocSet docs = DocSets.all(strong);
+    rankTiers(segment, docs, collector);
+    if (collector.isHopeful()) {
+      matcher.search(segment, docs, () -> collector);
+    }
+  }
+
+  private void rankTiers(Segment segment, DocSet docs, ScoreCollector collector) throws IOException {
+    if (docs.size() < Tier.LEAST_POSTINGS / 8 || segment.maxDoc() < Tier.LEAST_POSTINGS) {
+      return;
+    }
+    WordBounds bounds = collector.bounds();
+    double wholePass = Matcher.cost(segment, docs) + ENTRIES_PER_MATCH * Matcher.estimate(segment, docs);
+    bounds.readTiers();
+    long spent = 0;
+    while (collector.isHopeful()) {
+      WordBounds.Word word = bounds.nextTier();
+      if (word == null
+          || (spent + word.nextTierSize() > SHARE_FOR_A_START * wholePass
+              && bounds.entriesToFallBelow(LIKELY_RISE * collector.needed()) > wholePass)) {
+        return;
+      }
+      ListPostings tier = word.startTier();
+      matcher.searchAlong(tier, word.all, docs, collector);
+      word.endTier();
+      spent += tier.size();
+      contenders.settle();
+    }
+  }
+}
