@@ -67,25 +67,19 @@ final class Rankings {
   }
 
   /**
-   * How many neighbours to ask of such a node. Each costs it the read of a record, so they are
-   * fewer than hits: up to one search in twenty finds a node that has more of the best.
-   */
-  static int neighboursForShare(int depth, double share) {
-    double expected = depth * share;
-    return Math.min(depth, (int) Math.ceil(expected + 2.7 * Math.sqrt(expected) + 0.3));
-  }
-
-  /**
    * Tells which of these replies may have kept back one of the best, their nodes having been asked
-   * for few. A node that was asked for few neighbours adds one more, which stands for the rest.
+   * for few.
    */
   static Predicate<QueryReply> mayKeepBack(
-      List<QueryReply> replies, int hits, int neighbours, int depth) {
+      List<QueryReply> replies, int hits, int depth) {
     List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
     List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
+    float lastCosine = byVector.size() < depth ? Float.NEGATIVE_INFINITY : byVector.getLast().getScore();
     return reply ->
-        (hits < depth && hasAmong(reply.getHitsList(), hits, byWords))
-            || hasAmong(reply.getNeighboursList(), neighbours + 1, byVector);
+        (reply.hasLeastCosine() && reply.getLeastCosine() > lastCosine)
+            || (hits < depth
+                && (hasAmong(reply.getHitsList(), hits, byWords)
+                    || hasAmong(reply.getNeighboursList(), hits, byVector)));
   }
 
   private static boolean hasAmong(List<RankedItem> own, int count, List<RankedItem> best) {

@@ -68,14 +68,12 @@ final class SearchRun {
     int depth = request.search().getDepth();
     boolean asksAll = shards.cardinality() == attempt.map().shards().size();
     double share = asksAll ? replicas.largestShare(attempt.map()) : 1;
-    int few = Rankings.depthForShare(depth, share);
-    int nearest = Rankings.neighboursForShare(depth, share);
-    Search search = searchFor(few, nearest);
+    Search search = Shares.narrow(request.search(), share);
     return (batches == null
             ? scatter(search).askThroughRelays(shards)
             : batches.rank(attempt, shards, search, depth, some -> callFor(search, some)))
         .thenCompose(first ->
-            nearest == depth ? completedFuture(first) : deepen(first, new BitSet(), few, nearest))
+            search.equals(request.search()) ? completedFuture(first) : deepen(first, new BitSet(), search.getDepth()))
         .whenComplete((_, _) -> lease.end())
         .thenCompose(this::fetchPage);
   }
@@ -85,9 +83,9 @@ final class SearchRun {
    *
    * @param deep the shards that have given all already
    */
-  private CompletableFuture<Gathered> deepen(Gathered sofar, BitSet deep, int few, int nearest) {
+  private CompletableFuture<Gathered> deepen(Gathered sofar, BitSet deep, int few) {
     int depth = request.search().getDepth();
-    Predicate<QueryReply> mayKeepBack = Rankings.mayKeepBack(sofar.replies(), few, nearest, depth);
+    Predicate<QueryReply> mayKeepBack = Rankings.mayKeepBack(sofar.replies(), few, depth);
     BitSet again = new BitSet();
     List<QueryReply> kept = new ArrayList<>(sofar.replies().size());
     for (QueryReply reply : sofar.replies()) {
@@ -102,17 +100,9 @@ final class SearchRun {
     }
     deep.or(again);
     Gathered rest = new Gathered(kept, sofar.missing(), sofar.obstacle());
-    return scatter(searchFor(depth, depth))
+    return scatter(request.search())
         .ask(again)
-        .thenCompose(more -> deepen(rest.plus(more), deep, few, nearest));
-  }
-
-  private Search searchFor(int depth, int nearest) {
-    Search.Builder asked = request.search().toBuilder().setDepth(depth);
-    if (asked.hasVector()) {
-      asked.getVectorBuilder().setNeeded(nearest);
-    }
-    return asked.build();
+        .thenCompose(more -> deepen(rest.plus(more), deep, few));
   }
 
   private Scatter scatter(Search search) {

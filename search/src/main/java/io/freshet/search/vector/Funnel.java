@@ -66,10 +66,11 @@ final class Funnel {
 
   /** Leaves no slot waiting. */
   void settle() throws IOException {
-    int tests = Math.clamp((long) (shortlist.missing() / acceptedShare()), LEAST_BAND, MOST_BAND);
+    int tests = Math.clamp((long) shortlist.slotsToFill(acceptedShare()), LEAST_BAND, MOST_BAND);
     while (hopeful.size() + compared.size() > 0) {
       hopeful.moveBest(CODES_PER_TEST * tests, band);
       compareBand();
+      compared.dropBelow(shortlist.leastCosine());
       compared.moveBest(tests, band);
       testBand();
       hopeful.dropBelow(threshold());
@@ -88,6 +89,7 @@ final class Funnel {
       }
       for (int i = from; i < to; i++) {
         float cosine = shortlist.target.cosine(slotsOf(i).code(band.number(i), components));
+        shortlist.noteCompared(cosine);
         compared.addIf(cosine >= least, cosine, band.part(i), band.number(i));
       }
     }

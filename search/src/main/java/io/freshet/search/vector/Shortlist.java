@@ -1,4 +1,5 @@
 package io.freshet.search.vector;
+import org.jspecify.annotations.Nullable;
 
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.util.Comparator;
@@ -23,37 +24,63 @@ final class Shortlist {
   private final int wanted;
   private final float rounding;
   private final FloatHeap best;
-  private final FloatHeap needed;
+
+  /** The nearest of all compared slots, if only so many count. */
+  private @Nullable FloatHeap nearest;
+
+  private int reach;
+  private float floor = Float.NEGATIVE_INFINITY;
   private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(BY_COSINE);
   private float threshold = Float.NEGATIVE_INFINITY;
 
-  Shortlist(Code target, int wanted, int needed) {
+  Shortlist(Code target, int wanted) {
     this.target = target;
     this.wanted = wanted;
     this.rounding = ROUNDING_STEPS * target.scale();
     this.best = new FloatHeap(wanted);
-    this.needed = new FloatHeap(needed);
   }
 
-  /** A cosine that the needed candidates are sure to have, once none is missing. It only rises. */
+  void stayWithin(int slots) {
+    reach = slots;
+    nearest = new FloatHeap(slots);
+  }
+
+  /** Takes the cosine of any slot's code, before the filter has been asked. */
+  void noteCompared(float cosine) {
+    if (nearest != null && cosine > floor) {
+      nearest.offer(cosine);
+      floor = nearest.size() < reach ? floor : nearest.peek();
+      threshold = Math.max(threshold, floor);
+    }
+  }
+
+  float floor() {
+    return floor;
+  }
+
+  /** How many more slots must be tested before there is a threshold, if this share is accepted. */
+  double slotsToFill(double acceptedShare) {
+    return Math.min(missing() / acceptedShare, nearest == null ? Double.MAX_VALUE : reach - nearest.size());
+  }
+
+  /** A vector with a lower cosine is not wanted. It only rises. */
   float threshold() {
     return threshold;
   }
 
-  /** What a vector's code must have for it to be among the needed. */
+  /** What a vector's code must have for it to be wanted. */
   float leastCosine() {
     return threshold - rounding;
   }
 
-  int missing() {
+  private int missing() {
     return wanted - best.size();
   }
 
   void add(int source, int ordinal, float cosine) {
     best.offer(cosine - rounding);
-    needed.offer(cosine - rounding);
     if (missing() == 0) {
-      threshold = needed.peek();
+      threshold = Math.max(threshold, best.peek());
     }
     worstFirst.add(new Candidate(source, ordinal, cosine, cosine + rounding));
     if (worstFirst.size() > wanted + MOST_EXTRA_CANDIDATES) {
@@ -63,7 +90,7 @@ final class Shortlist {
 
   List<Candidate> bestFirst() {
     return worstFirst.stream()
-        .filter(candidate -> missing() > 0 || candidate.highestCosine() >= best.peek())
+        .filter(candidate -> candidate.highestCosine() >= threshold)
         .sorted(BY_COSINE.reversed())
         .toList();
   }

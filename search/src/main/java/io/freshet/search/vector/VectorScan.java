@@ -27,6 +27,9 @@ public final class VectorScan {
   /** So does one whose filter can accept no more items. */
   private static final int FEW_ACCEPTED = 256;
 
+  /** Finding more of the nearest slots would save nothing. */
+  private static final int MOST_REACH = 4096;
+
   /** The search begins with about so many centres. */
   private static final int NEAREST_CENTRES = 24;
 
@@ -76,8 +79,7 @@ public final class VectorScan {
   private final VectorIndex.Kind kind;
   private final int dimensions;
   private final Code target;
-  private final int wanted;
-  private final int needed;
+  private final Shortlist shortlist;
   private final List<ShardScan> shards = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
   private final long[] sketches;
@@ -88,14 +90,12 @@ public final class VectorScan {
 
   /**
    * @param vector not all zeros; it is compared only with vectors of its own length
-   * @param needed so many of the wanted must be the nearest, and the rest may be merely near
    */
-  public VectorScan(FieldRef field, float[] vector, int wanted, int needed) {
+  public VectorScan(FieldRef field, float[] vector, int wanted) {
     kind = new VectorIndex.Kind(field, Code.widthFor(vector.length));
     dimensions = vector.length;
     target = requireNonNull(Code.of(vector));
-    this.wanted = wanted;
-    this.needed = needed;
+    shortlist = new Shortlist(target, wanted);
     sketches = new long[Part.LONGEST_READ * Sketch.words(kind.width())];
   }
 
@@ -116,19 +116,35 @@ public final class VectorScan {
     }
   }
 
+  /** How many slots its views have. Some hold vectors that have been replaced. */
+  public long size() {
+    return size;
+  }
+
+  /** Lets it ignore all but so many of the nearest slots, whether or not they are accepted. */
+  public void stayWithin(double slots) {
+    if (slots <= MOST_REACH && !isExhaustive()) {
+      shortlist.stayWithin((int) Math.ceil(slots));
+    }
+  }
+
+  /** After the search, the cosine below which it has ignored vectors for being out of its reach. */
+  public float floor() {
+    return shortlist.floor();
+  }
+
   /** Whether it has so few vectors to choose from that it compares every code, and misses none. */
-  public boolean isExhaustive() {
+  private boolean isExhaustive() {
     return size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
   }
 
   /** Ends the search. */
   public List<Candidate> bestFirst() throws IOException {
     boolean few = isExhaustive();
-    Shortlist shortlist = new Shortlist(target, wanted, few ? wanted : needed);
     Funnel funnel = new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / size), !few);
-    if (size > FEW_SLOTS && !isFilterTooNarrow(funnel, shortlist)) {
+    if (size > FEW_SLOTS && !isFilterTooNarrow(funnel)) {
       offerNearest();
-      visitClusters(funnel, () -> isFilterTooNarrow(funnel, shortlist));
+      visitClusters(funnel, () -> isFilterTooNarrow(funnel));
       clusters.clear();
     }
     // Without a threshold no cluster can be ruled out, so none is looked at until it must be.
@@ -196,8 +212,8 @@ public final class VectorScan {
   }
 
   /** Whether filling the shortlist from near slots would cost more than visiting all accepted. */
-  private boolean isFilterTooNarrow(Funnel funnel, Shortlist shortlist) {
-    return SLOTS_PER_TEST * shortlist.missing() / funnel.acceptedShare()
+  private boolean isFilterTooNarrow(Funnel funnel) {
+    return SLOTS_PER_TEST * shortlist.slotsToFill(funnel.acceptedShare())
         > costOfSievingAll(funnel) + SLOTS_PER_LOOKUP * likelyAccepted(funnel);
   }
 

@@ -116,24 +116,29 @@ class VectorIndexTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CLUSTERED", "UNSTRUCTURED"})
-  void aSearchThatNeedsFewFindsThoseAndStillFillsItsPage(Shape shape) throws IOException {
+  void aSearchOfShortReachFindsWhatIsAboveItsFloor(Shape shape) throws IOException {
     churn(shape, ITEMS, 30_000);
+    int above = 0;
     int recalled = 0;
-    for (int query = 0; query < 60; query++) {
-      int oneIn = new int[] {1, 20, 700}[query % 3];
+    for (int query = 0; query < 90; query++) {
+      int oneIn = new int[] {1, 5, 20}[query % 3];
       IntPredicate filter = ordinal -> ordinal % oneIn == 0;
       float[] target = shape.draw(random);
-      VectorScan scan = new VectorScan(FIELD, target, 8, 3);
+      VectorScan scan = new VectorScan(FIELD, target, 20);
       scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
+      scan.stayWithin(4 * oneIn);
       List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
-      assertThat(found)
-          .hasSizeGreaterThanOrEqualTo(8)
-          .doesNotHaveDuplicates()
-          .allMatch(filter::test);
-      List<Integer> truth = nearest(model.keySet().stream().filter(filter::test), target);
-      recalled += (int) truth.stream().limit(3).filter(found::contains).count();
+      assertThat(found).doesNotHaveDuplicates().allMatch(filter::test);
+      assertThat(scan.floor()).isFinite();
+      for (int near : nearest(model.keySet().stream().filter(filter::test), target)) {
+        if (VectorUtil.cosine(model.get(near), target) > scan.floor()) {
+          above++;
+          recalled += found.contains(near) ? 1 : 0;
+        }
+      }
     }
-    assertThat(recalled / 180.0).isGreaterThanOrEqualTo(0.95);
+    assertThat(above).isBetween(180, 720);
+    assertThat((double) recalled / above).isGreaterThanOrEqualTo(0.95);
   }
 
   @Test
@@ -192,7 +197,7 @@ class VectorIndexTest {
   /** The view lists each item once, and at the angle of the vector that it had then. */
   private void assertHolds(VectorIndex.View view, Map<Integer, float[]> held) throws IOException {
     float[] target = Shape.UNSTRUCTURED.draw(random);
-    VectorScan scan = new VectorScan(FIELD, target, ITEMS, ITEMS);
+    VectorScan scan = new VectorScan(FIELD, target, ITEMS);
     scan.add(0, view, new Only(ITEMS, _ -> true));
     List<VectorScan.Candidate> all = scan.bestFirst();
     assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
@@ -216,7 +221,7 @@ class VectorIndexTest {
   }
 
   private int recalled(float[] target, IntPredicate filter) throws IOException {
-    VectorScan scan = new VectorScan(FIELD, target, 20, 20);
+    VectorScan scan = new VectorScan(FIELD, target, 20);
     scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
     List<Integer> found =
         nearest(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal), target);

@@ -1,4 +1,5 @@
 package io.freshet.testbed.queries;
+import io.freshet.search.query.wire.QueryReply;
 import java.util.concurrent.locks.LockSupport;
 
 import io.freshet.cli.Subcommand;
@@ -160,12 +161,14 @@ public final class QueryBenchCommand implements Subcommand {
             return (THREADS.getCurrentThreadCpuTime() - start) / 1000;
           });
       System.out.printf("The writer's CPU for a generation: %d microseconds%n", indexes.meanMicros());
-      if (kinds.containsKey("vector") && nodes == 1) {
+      if (kinds.containsKey("vector")) {
         List<Search> searches =
             Stream.generate(draws::vectorSearch).limit(RECALL_SEARCHES).toList();
-        List<List<RankedItem>> hits = new ArrayList<>();
+        List<VectorRecall.Ranked> hits = new ArrayList<>();
         for (Search search : searches) {
-          hits.add(node.run(search.toJson().put("limit", VectorRecall.DEPTH), indexes.views()));
+          var call = node.callFor(search.toJson().put("limit", VectorRecall.DEPTH), 1.0 / nodes, indexes.views());
+          QueryReply.Builder reply = node.answer(call, indexes.views());
+          hits.add(new VectorRecall.Ranked(reply.getNeighboursList(), call.getDepth(), reply.hasLeastCosine() ? reply.getLeastCosine() : -1));
         }
         System.out.printf(
             "Vector recall@%d: %.3f%n",

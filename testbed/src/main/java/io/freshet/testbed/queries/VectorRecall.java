@@ -26,6 +26,9 @@ final class VectorRecall {
   private static final int CATEGORY = Group.CATALOG.fields().indexOf("category");
   private static final int DURATION = Group.CATALOG.fields().indexOf("duration");
 
+  /** A node's neighbours. It was asked for so many, and ignored those below a cosine. */
+  record Ranked(List<RankedItem> hits, int depth, float leastCosine) {}
+
   private record Neighbour(ItemId id, float cosine) {}
 
   private final List<Search> searches;
@@ -68,15 +71,24 @@ final class VectorRecall {
     }
   }
 
-  /** The share of the true neighbours that are in each search's hits. */
-  double of(List<List<RankedItem>> hits) {
+  /** The share of the true neighbours that are in each reply, of those that it claims to cover. */
+  double of(List<Ranked> replies) {
+    int wanted = 0;
     int found = 0;
     for (int i = 0; i < searches.size(); i++) {
-      Set<ItemId> truth = worstFirst.get(i).stream().map(Neighbour::id).collect(Collectors.toSet());
-      for (RankedItem hit : hits.get(i)) {
+      Ranked reply = replies.get(i);
+      Set<ItemId> truth =
+          worstFirst.get(i).stream()
+              .sorted(Comparator.comparingDouble(Neighbour::cosine).reversed())
+              .limit(reply.depth())
+              .filter(neighbour -> neighbour.cosine() >= reply.leastCosine())
+              .map(Neighbour::id)
+              .collect(Collectors.toSet());
+      wanted += truth.size();
+      for (RankedItem hit : reply.hits()) {
         found += truth.contains(ItemId.fromUtf8(hit.getId().toByteArray())) ? 1 : 0;
       }
     }
-    return (double) found / worstFirst.stream().mapToInt(PriorityQueue::size).sum();
+    return (double) found / wanted;
   }
 }

@@ -90,9 +90,19 @@ final class Matcher {
         : (double) listed.size() * segment.maxDoc() / BITS_PER_ENTRY;
   }
 
+  /** Whether there is no costly test, which {@link #estimate} would overlook. */
+  boolean isListed(List<Segment> segments) {
+    for (Segment segment : segments) {
+      if (!matches(segment).isListed()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether nothing rules out most items. */
   boolean matchesMost(List<Segment> segments) {
-    return segments.stream().allMatch(segment -> matches(segment).isListed())
+    return isListed(segments)
         && 2 * estimate(segments)
             > segments.stream().mapToLong(segment -> segment.contents().docs().size()).sum();
   }

@@ -1,4 +1,6 @@
 package io.freshet.search.query.execute;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.NearVector;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,58 +22,70 @@ import java.util.function.IntPredicate;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
 final class Neighbours {
+  /** With this margin, a node is asked again in about one search in three hundred. */
+  private static final double DEVIATIONS = 3;
+
   private final ShardSet shards;
   private final Matcher filter;
   private final Deadline deadline;
   private final FieldRef field;
   private final float[] target;
 
-  /** So many are ranked. If one more is wanted, it tells the gateway how near the rest are. */
-  private final int needed;
-
+  private final NearVector near;
   private final int wanted;
 
-  Neighbours(Search search, ShardSet shards, Matcher filter, Deadline deadline) {
+  Neighbours(Search search, ShardSet shards, Matcher filter) {
     this.filter = filter;
     this.shards = shards;
-    this.deadline = deadline;
-    this.field = Segment.ref(search.getVector().getField());
-    this.target = Floats.toArray(search.getVector().getValuesList());
-    int depth = search.getDepth();
-    int asked = search.getVector().getNeeded();
-    this.needed = asked == 0 ? depth : Math.min(depth, asked);
-    this.wanted = Math.min(depth, needed + 1);
+    this.deadline = shards.deadline();
+    this.near = search.getVector();
+    this.field = Segment.ref(near.getField());
+    this.target = new float[near.getValuesCount()];
+    for (int i = 0; i < target.length; i++) {
+      target[i] = near.getValues(i);
+    }
+    this.wanted = search.getDepth();
   }
 
-  List<RankedItem> find() throws IOException {
-    VectorScan scan = new VectorScan(field, target, wanted, needed);
+  void addTo(QueryReply.Builder reply) throws IOException {
+    VectorScan scan = new VectorScan(field, target, wanted);
     shards
         .views()
         .forEach((shard, view) -> {
           deadline.check();
           scan.add(shard, view.vectors(), new Passing(filter, view, shards.segmentsOf(shard)));
         });
-    List<Candidate> candidates = scan.bestFirst();
+    if (near.getShown() > 0 && filter.isListed(shards.segments())) {
+      scan.stayWithin(reach(filter.estimate(shards.segments()) / scan.size()));
+    }
     TopHits top = new TopHits(wanted, PageCursor.getDefaultInstance());
-    // An exact value is in a record, which may be on the disk.
-    int exact = needed == wanted || scan.isExhaustive() ? candidates.size() : needed;
-    float lowest = Float.MAX_VALUE;
-    for (int i = 0; i < candidates.size() && i <= exact; i++) {
-      Candidate candidate = candidates.get(i);
+    for (Candidate candidate : scan.bestFirst()) {
+      // An exact value is in a record, which may be on the disk.
       if (candidate.highestCosine() < top.worstScore()) {
         break;
       }
       deadline.check();
       SearchView view = requireNonNull(shards.views().get(candidate.source()));
       int ordinal = candidate.ordinal();
-      float score =
-          i < exact
-              ? cosine(requireNonNull(view.value(ordinal, field.group())))
-              : Math.min(candidate.cosine(), Math.nextDown(lowest));
-      lowest = Math.min(lowest, score);
+      float score = cosine(requireNonNull(view.value(ordinal, field.group())));
       top.offerScored(score, (int) view.hashes().get(ordinal), candidate.source(), view, ordinal);
     }
-    return top.inOrder();
+    reply.addAllNeighbours(top.inOrder());
+    if (scan.floor() > Float.NEGATIVE_INFINITY) {
+      reply.setLeastCosine(scan.floor());
+    }
+  }
+
+  /**
+   * How many of this node's vectors, accepted or not, are at most likely to be nearer than the last
+   * hit of the merged page. Their count varies by chance, and so does where the page ends.
+   *
+   * @param accepted the share of the vectors that pass the filter
+   */
+  private double reach(double accepted) {
+    double expected = near.getShown() * near.getShare() / Math.min(1, accepted);
+    double variance = expected + expected * expected * Math.max(0, 1 - accepted) / near.getShown();
+    return expected + DEVIATIONS * Math.sqrt(variance) + 2;
   }
 
   /** Accepts the items of one shard that are visible and pass the filter. */

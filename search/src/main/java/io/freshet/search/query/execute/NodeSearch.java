@@ -61,9 +61,7 @@ public final class NodeSearch {
       reply.addAllHits(rank(matcher).inOrder());
     }
     if (search.getDepth() > 0 && search.hasVector()) {
-      reply.addAllNeighbours(
-          new Neighbours(search, shards, new Matcher(restrictions, shards), shards.deadline())
-              .find());
+      new Neighbours(search, shards, new Matcher(restrictions, shards)).addTo(reply);
     }
     if (search.getCount() || search.getFacetsCount() > 0) {
       Counts counts = new Counts(search.getFacetsList(), shards);
