@@ -117,7 +117,12 @@ final class FieldIndexes implements Closeable {
     pending = new PendingGroups(space.columns());
     hidden = space.columns().column("hidden");
     filters = new FilterCache(space.columns());
-    text = new TermIndex(space, "text", filters::rewritten);
+    text =
+        new TermIndex(
+            space,
+            "text",
+            filters::rewritten,
+            new Sections(space.columns(), keywords.values(), filters)::choose);
     termIndexes.add(text);
   }
 

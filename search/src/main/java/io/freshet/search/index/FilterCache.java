@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.terms.DocOrder;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import java.time.Duration;
@@ -151,21 +152,23 @@ final class FilterCache {
   }
 
   /** A new segment's bits are those of its sources, closed up. */
-  void rewritten(List<SegmentView> sources, int id) {
+  void rewritten(DocOrder order, int id) {
+    List<SegmentView> sources = order.sources();
     sources.forEach(this::testNewDocs);
     for (Kept one : kept.values()) {
-      DocBits.Builder docs = one.in(id);
-      int next = 0;
-      for (SegmentView source : sources) {
-        DocBits old = one.in(source.id()).freeze();
-        for (int doc = 0; doc < source.maxDoc(); doc += Long.SIZE) {
-          long taken = source.docs().word(doc);
-          docs.add(next, Long.compress(old.word(doc), taken));
-          next += Long.bitCount(taken);
-        }
-      }
+      List<DocBits> old = sources.stream().map(source -> one.in(source.id()).freeze()).toList();
+      DocBits.Builder.Appender docs = one.in(id).new Appender();
+      order
+          .stretches()
+          .forEach((source, from, to) ->
+              docs.append(old.get(source), sources.get(source).docs(), from, to));
     }
-    tested.put(id, sources.stream().mapToInt(source -> (int) source.docs().size()).sum());
+    tested.put(id, order.size());
+  }
+
+  /** Whether it keeps a test of this column. */
+  boolean tests(Column column) {
+    return byColumn.containsKey(column);
   }
 
   void upkeep(long nowNanos, TermIndex text) {

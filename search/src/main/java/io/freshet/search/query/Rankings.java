@@ -70,11 +70,11 @@ final class Rankings {
    * Tells which of these replies may have kept back one of the best, their nodes having been asked
    * for few.
    */
-  static Predicate<QueryReply> mayKeepBack(
-      List<QueryReply> replies, int hits, int depth) {
+  static Predicate<QueryReply> mayKeepBack(List<QueryReply> replies, int hits, int depth) {
     List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
     List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
-    float lastCosine = byVector.size() < depth ? Float.NEGATIVE_INFINITY : byVector.getLast().getScore();
+    float lastCosine =
+        byVector.size() < depth ? Float.NEGATIVE_INFINITY : byVector.getLast().getScore();
     return reply ->
         (reply.hasLeastCosine() && reply.getLeastCosine() > lastCosine)
             || (hits < depth

@@ -73,7 +73,9 @@ final class SearchRun {
             ? scatter(search).askThroughRelays(shards)
             : batches.rank(attempt, shards, search, depth, some -> callFor(search, some)))
         .thenCompose(first ->
-            search.equals(request.search()) ? completedFuture(first) : deepen(first, new BitSet(), search.getDepth()))
+            search.equals(request.search())
+                ? completedFuture(first)
+                : deepen(first, new BitSet(), search.getDepth()))
         .whenComplete((_, _) -> lease.end())
         .thenCompose(this::fetchPage);
   }

@@ -11,7 +11,8 @@ public final class Shares {
 
   /** The result is equal to the search if the node must rank a whole page. */
   public static Search narrow(Search search, double share) {
-    Search.Builder asked = search.toBuilder().setDepth(Rankings.depthForShare(search.getDepth(), share));
+    Search.Builder asked =
+        search.toBuilder().setDepth(Rankings.depthForShare(search.getDepth(), share));
     if (asked.hasVector() && share <= MOST_SHARE_OF_FEW_NEIGHBOURS) {
       asked.getVectorBuilder().setShare((float) share).setShown(search.getDepth());
     }

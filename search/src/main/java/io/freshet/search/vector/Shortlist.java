@@ -1,11 +1,11 @@
 package io.freshet.search.vector;
-import org.jspecify.annotations.Nullable;
 
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.hnsw.FloatHeap;
+import org.jspecify.annotations.Nullable;
 
 /** The vectors whose codes have been compared, and that may be among the nearest. */
 final class Shortlist {
@@ -60,7 +60,8 @@ final class Shortlist {
 
   /** How many more slots must be tested before there is a threshold, if this share is accepted. */
   double slotsToFill(double acceptedShare) {
-    return Math.min(missing() / acceptedShare, nearest == null ? Double.MAX_VALUE : reach - nearest.size());
+    return Math.min(
+        missing() / acceptedShare, nearest == null ? Double.MAX_VALUE : reach - nearest.size());
   }
 
   /** A vector with a lower cosine is not wanted. It only rises. */

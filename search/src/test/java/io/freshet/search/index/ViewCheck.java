@@ -230,8 +230,7 @@ record ViewCheck(SearchView view, ModelShard.State state) {
             expected.put(id, VectorUtil.cosine(vector, target));
           }
         });
-    VectorScan scan =
-        new VectorScan(ModelShard.VECTOR, target, expected.size() + 1);
+    VectorScan scan = new VectorScan(ModelShard.VECTOR, target, expected.size() + 1);
     scan.add(0, view.vectors(), new Only(((ColumnarView) view).snapshot.items(), _ -> true));
     for (VectorScan.Candidate found : scan.bestFirst()) {
       assertThat(found.highestCosine() - expected.remove(view.id(found.ordinal())))

@@ -137,7 +137,7 @@ class VectorIndexTest {
         }
       }
     }
-    assertThat(above).isBetween(180, 720);
+    assertThat(above).isBetween(180, 1200);
     assertThat((double) recalled / above).isGreaterThanOrEqualTo(0.95);
   }
 

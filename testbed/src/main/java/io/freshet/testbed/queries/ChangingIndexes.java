@@ -1,6 +1,4 @@
 package io.freshet.testbed.queries;
-import java.lang.management.ManagementFactory;
-import java.util.LongSummaryStatistics;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,10 +21,12 @@ import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
 import io.freshet.testbed.workload.Mix;
 import io.freshet.testbed.workload.Write;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;

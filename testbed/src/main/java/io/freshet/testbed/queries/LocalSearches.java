@@ -1,11 +1,11 @@
 package io.freshet.testbed.queries;
-import io.freshet.search.query.Shares;
 
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
+import io.freshet.search.query.Shares;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
 import io.freshet.search.query.execute.RecordFetcher;

@@ -1,11 +1,9 @@
 package io.freshet.testbed.queries;
-import io.freshet.search.query.wire.QueryReply;
-import java.util.concurrent.locks.LockSupport;
 
 import io.freshet.cli.Subcommand;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
-import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.QueryReply;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.workload.Search;
 import java.io.IOException;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -156,19 +155,26 @@ public final class QueryBenchCommand implements Subcommand {
             if (call == null) {
               node.run(body, indexes.views());
             } else {
-              node.answer(call, indexes.views()).build();
+              node.answer(call, indexes.views());
             }
             return (THREADS.getCurrentThreadCpuTime() - start) / 1000;
           });
-      System.out.printf("The writer's CPU for a generation: %d microseconds%n", indexes.meanMicros());
+      System.out.printf(
+          "The writer's CPU for a generation: %d microseconds%n", indexes.meanMicros());
       if (kinds.containsKey("vector")) {
         List<Search> searches =
             Stream.generate(draws::vectorSearch).limit(RECALL_SEARCHES).toList();
         List<VectorRecall.Ranked> hits = new ArrayList<>();
         for (Search search : searches) {
-          var call = node.callFor(search.toJson().put("limit", VectorRecall.DEPTH), 1.0 / nodes, indexes.views());
+          var call =
+              node.callFor(
+                  search.toJson().put("limit", VectorRecall.DEPTH), 1.0 / nodes, indexes.views());
           QueryReply.Builder reply = node.answer(call, indexes.views());
-          hits.add(new VectorRecall.Ranked(reply.getNeighboursList(), call.getDepth(), reply.hasLeastCosine() ? reply.getLeastCosine() : -1));
+          hits.add(
+              new VectorRecall.Ranked(
+                  reply.getNeighboursList(),
+                  call.getDepth(),
+                  reply.hasLeastCosine() ? reply.getLeastCosine() : -1));
         }
         System.out.printf(
             "Vector recall@%d: %.3f%n",

@@ -97,7 +97,9 @@ final class QueryKinds {
   }
 
   private ObjectNode inOwnWords(Search search) {
-    return text == null || search.vector() != null ? search.toJson() : search.toJson().put("q", words(search.words().size()));
+    return text == null || search.vector() != null
+        ? search.toJson()
+        : search.toJson().put("q", words(search.words().size()));
   }
 
   private String longWord() {

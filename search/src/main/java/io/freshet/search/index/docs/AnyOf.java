@@ -1,8 +1,10 @@
 package io.freshet.search.index.docs;
 
 import com.google.common.collect.Lists;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A union. */
 final class AnyOf extends DocSet {
@@ -39,6 +41,22 @@ final class AnyOf extends DocSet {
       added |= sets.get(i).addTo(window, base);
     }
     return added;
+  }
+
+  @Override
+  public int @Nullable [] sizesByWindow() {
+    int[] sums = {};
+    for (DocSet set : sets) {
+      int[] sizes = set.sizesByWindow();
+      if (sizes == null) {
+        return null;
+      }
+      sums = sums.length < sizes.length ? Arrays.copyOf(sums, sizes.length) : sums;
+      for (int i = 0; i < sizes.length; i++) {
+        sums[i] = Math.min(WINDOW, sums[i] + sizes[i]);
+      }
+    }
+    return sums;
   }
 
   @Override

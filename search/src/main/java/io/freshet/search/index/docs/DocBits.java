@@ -13,9 +13,11 @@ public final class DocBits extends DocSet {
   private static final long[] EMPTY = new long[WINDOW_LONGS];
 
   private final long[][] pages;
+  private final int[] sizes;
   private final int size;
 
-  private DocBits(long[][] pages, int size) {
+  private DocBits(long[][] pages, int[] sizes, int size) {
+    this.sizes = sizes;
     this.pages = pages;
     this.size = size;
   }
@@ -24,6 +26,11 @@ public final class DocBits extends DocSet {
   @Override
   public long size() {
     return size;
+  }
+
+  @Override
+  public int[] sizesByWindow() {
+    return sizes;
   }
 
   private static long[] page(long[][] pages, int doc) {
@@ -50,7 +57,7 @@ public final class DocBits extends DocSet {
     for (int first = from; first < to; first += Long.SIZE) {
       long own = 0;
       for (int i = Math.min(to, first + Long.SIZE) - 1; i >= first; i--) {
-        own = own << 1 | word(pages, docs[i]) >>> docs[i] & 1;
+        own = (own << 1) | ((word(pages, docs[i]) >>> docs[i]) & 1);
       }
       kept = closeUp(docs, first, own, kept);
     }
@@ -86,6 +93,7 @@ public final class DocBits extends DocSet {
     Builder builder = new Builder();
     builder.pages = pages.clone();
     builder.isOwn = new boolean[pages.length];
+    builder.sizes = sizes.clone();
     builder.size = size;
     builder.frozen = this;
     return builder;
@@ -98,6 +106,7 @@ public final class DocBits extends DocSet {
     /** By page, whether no frozen state has it. */
     private boolean[] isOwn = {};
 
+    private int[] sizes = {};
     private int size;
     private @Nullable DocBits frozen;
 
@@ -127,7 +136,9 @@ public final class DocBits extends DocSet {
       long old = word(pages, doc);
       if (old != bits) {
         ownPage(doc >>> WINDOW_BITS)[(doc >>> 6) & (WINDOW_LONGS - 1)] = bits;
-        size += Long.bitCount(bits) - Long.bitCount(old);
+        int more = Long.bitCount(bits) - Long.bitCount(old);
+        sizes[doc >>> WINDOW_BITS] += more;
+        size += more;
       }
     }
 
@@ -136,6 +147,7 @@ public final class DocBits extends DocSet {
         int known = pages.length;
         pages = Arrays.copyOf(pages, number + 1);
         isOwn = Arrays.copyOf(isOwn, number + 1);
+        sizes = Arrays.copyOf(sizes, number + 1);
         Arrays.fill(pages, known, pages.length, EMPTY);
       }
       if (!isOwn[number]) {
@@ -146,9 +158,27 @@ public final class DocBits extends DocSet {
       return pages[number];
     }
 
+    /** Fills an empty builder from its first doc on. */
+    public final class Appender {
+      private int next;
+
+      /** Appends the bits of those docs in [from, to) that are taken. */
+      public void append(DocBits bits, DocBits taken, int from, int to) {
+        for (int doc = from; doc < to; doc = (doc | (Long.SIZE - 1)) + 1) {
+          long mask =
+              taken.word(doc) & (-1L << doc) & (to > (doc | (Long.SIZE - 1)) ? -1 : ~(-1L << to));
+          long closed = Long.compress(bits.word(doc), mask);
+          if (closed != 0) {
+            add(next, closed);
+          }
+          next += Long.bitCount(mask);
+        }
+      }
+    }
+
     public DocBits freeze() {
       if (frozen == null) {
-        frozen = new DocBits(pages.clone(), size);
+        frozen = new DocBits(pages.clone(), sizes.clone(), size);
         Arrays.fill(isOwn, false);
       }
       return frozen;

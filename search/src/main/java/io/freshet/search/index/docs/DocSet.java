@@ -2,6 +2,7 @@ package io.freshet.search.index.docs;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Some docs of one segment. It may be asked in any order, and is quickest when docs rise. */
 public abstract class DocSet {
@@ -73,6 +74,14 @@ public abstract class DocSet {
       docs[next++] = docs[first + Long.numberOfTrailingZeros(left)];
     }
     return next;
+  }
+
+  /**
+   * For each window, the most docs that it has there; none in those past the end. It must not be
+   * changed, and is null if that is not known.
+   */
+  public int @Nullable [] sizesByWindow() {
+    return null;
   }
 
   /** False if its docs can only be tested one by one, at some cost. */

@@ -1,5 +1,4 @@
 package io.freshet.search.index.terms;
-import java.util.List;
 
 import static io.freshet.search.index.terms.DiskSegment.INT;
 import static io.freshet.search.index.terms.DiskSegment.LONG;
@@ -8,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.store.IndexOutput;
 
 /**
@@ -91,7 +91,7 @@ final class BitPostings extends Postings {
     for (int first = from; first < to; first += Long.SIZE) {
       long own = 0;
       for (int i = Math.min(to, first + Long.SIZE) - 1; i >= first; i--) {
-        own = own << 1 | word(docs[i]) >>> docs[i] & 1;
+        own = (own << 1) | ((word(docs[i]) >>> docs[i]) & 1);
       }
       kept = closeUp(docs, first, own, kept);
     }
@@ -141,7 +141,7 @@ final class BitPostings extends Postings {
     for (int i = 0; i < length; i++) {
       int doc = docs[i];
       long word = word(doc);
-      into[i] = rank(doc, word) | ((int) (word >>> doc) & 1) - 1;
+      into[i] = rank(doc, word) | (((int) (word >>> doc) & 1) - 1);
     }
     for (int i = 0; i < length; i++) {
       into[i] = code(into[i]) & ~(into[i] >> (Integer.SIZE - 1));

@@ -1,9 +1,9 @@
 package io.freshet.search.index.terms;
-import java.util.List;
 
 import static io.freshet.search.index.terms.DiskSegment.INT;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Postings as a list of entries, in a file or on the heap. */
@@ -48,7 +48,8 @@ public final class ListPostings extends Postings {
     return low;
   }
 
-  int seek(int doc) {
+  /** The index of its first doc that is not below this one, or its size. */
+  public int seek(int doc) {
     int from = hint;
     int index = seek(doc, from > 0 && entry(from - 1) >>> CODE_BITS >= doc ? 0 : from);
     hint = index;

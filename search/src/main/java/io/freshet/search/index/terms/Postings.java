@@ -1,7 +1,7 @@
 package io.freshet.search.index.terms;
+
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.IntsRefBuilder;
 

@@ -4,21 +4,28 @@ import io.freshet.search.index.upkeep.Job;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 
-/**
- * A drain or a merge that is under way.
- *
- * @param kept the sources, each with the docs that are written
- */
-record Rewrite(List<Segment> sources, List<SegmentView> kept, Job<Segment> result) {
-  /** Has the docs that are current now written to a new segment, in which none counts yet. */
+/** A drain or a merge that is under way. */
+record Rewrite(List<Segment> sources, Job<Written> result) {
+  record Written(Segment segment, DocOrder order) {}
+
+  /**
+   * Has the docs that are current now written to a new segment, in which none counts yet.
+   *
+   * @param sections gives an item's section to the lane's thread
+   */
   static Rewrite start(
-      Executor lane, List<Segment> sources, int id, Path path, boolean isText, Yardstick by) {
+      Executor lane,
+      List<Segment> sources,
+      int id,
+      Path path,
+      boolean isText,
+      Yardstick by,
+      IntUnaryOperator sections) {
     List<SegmentView> kept = sources.stream().map(Segment::currentDocs).toList();
     return new Rewrite(
         sources,
-        kept,
         Job.start(
             lane,
             () -> {
@@ -27,13 +34,10 @@ record Rewrite(List<Segment> sources, List<SegmentView> kept, Job<Segment> resul
                   stored.check();
                 }
               }
-              return new Segment(id, SegmentWriter.write(path, kept, isText, by), ordinals(kept));
+              DocOrder order = new DocOrder(kept, sections);
+              return new Written(
+                  new Segment(id, SegmentWriter.write(path, order, isText, by), order.ordinals),
+                  order);
             }));
-  }
-
-  private static int[] ordinals(List<SegmentView> sources) {
-    IntStream.Builder ordinals = IntStream.builder();
-    sources.forEach(source -> source.docs().forEach(doc -> ordinals.add(source.ordinals()[doc])));
-    return ordinals.build().toArray();
   }
 }

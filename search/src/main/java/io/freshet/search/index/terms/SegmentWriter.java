@@ -25,7 +25,9 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the docs that count in some segments, in their order, as one {@link DiskSegment}. */
+/**
+ * Writes the docs that count in some segments, in a {@link DocOrder}, as one {@link DiskSegment}.
+ */
 final class SegmentWriter {
   private static final int BATCH = 1024;
 
@@ -38,30 +40,38 @@ final class SegmentWriter {
   private final int[] newDocsOfBatch = new int[BATCH];
   private final byte[] bytesOfBatch = new byte[Integer.BYTES * BATCH];
   private final LongsRef samples = new LongsRef();
-  private int maxDoc;
+  private final DocOrder order;
+  private final int maxDoc;
   private int termCount;
 
   // The entries of the term that is being written.
   private int[] entries = {};
   private int count;
 
+  // The same term's postings in all sources, one source after another: their moves and their codes.
+  private int[] moves = {};
+  private byte[] codes = {};
+  private int taken;
+  private final Stretches stretches = new Stretches();
+
   private final class Source {
     final SegmentView segment;
     final TermCursor terms;
 
-    /** By doc, its doc in the result, or -1. */
-    final int[] newDocs;
+    final int number = sources.size();
 
     /** Null if its codes can be copied. */
     final @Nullable Layout reweighed;
 
     @Nullable BytesRef term;
 
+    /** Of the term that is being written: its positions, and where its postings were taken to. */
+    NumberLists gaps = NumberLists.NONE;
+
+    int firstTaken;
+
     Source(SegmentView segment) {
       this.segment = segment;
-      newDocs = new int[segment.maxDoc()];
-      Arrays.fill(newDocs, -1);
-      segment.docs().forEach(doc -> newDocs[doc] = maxDoc++);
       Dictionary dictionary = segment.dictionary();
       reweighed = dictionary.yardstick().equals(yardstick) ? null : new Layout(dictionary);
       terms = dictionary.terms();
@@ -69,22 +79,23 @@ final class SegmentWriter {
     }
   }
 
-  private SegmentWriter(
-      List<SegmentView> kept, boolean isText, Yardstick yardstick, IndexOutput out) {
+  private SegmentWriter(DocOrder order, boolean isText, Yardstick yardstick, IndexOutput out) {
     this.isText = isText;
     this.yardstick = yardstick;
     this.out = out;
     positions = new ListsWriter(out, StoredLists.POSITIONS_SKIP_BITS);
-    kept.forEach(segment -> sources.add(new Source(segment)));
+    this.order = order;
+    maxDoc = order.size();
+    order.sources().forEach(segment -> sources.add(new Source(segment)));
   }
 
-  static DiskSegment write(Path path, List<SegmentView> kept, boolean isText, Yardstick yardstick)
+  static DiskSegment write(Path path, DocOrder order, boolean isText, Yardstick yardstick)
       throws IOException {
     String name = path.getFileName().toString();
     try (Directory folder =
         new MMapDirectory(requireNonNull(path.getParent()), NoLockFactory.INSTANCE)) {
       try (IndexOutput out = folder.createOutput(name, IOContext.DEFAULT)) {
-        new SegmentWriter(kept, isText, yardstick, out).write(folder, name + ".terms");
+        new SegmentWriter(order, isText, yardstick, out).write(folder, name + ".terms");
       }
       folder.sync(List.of(name));
       folder.syncMetaData();
@@ -143,6 +154,8 @@ final class SegmentWriter {
 
   private void writeTerm(BytesRef term, IndexOutput terms) throws IOException {
     count = 0;
+    taken = 0;
+    stretches.clear();
     positions.start();
     for (Source source : sources) {
       if (source.term != null && source.term.bytesEquals(term)) {
@@ -150,6 +163,8 @@ final class SegmentWriter {
         source.term = source.terms.next();
       }
     }
+    entries = ArrayUtil.grow(entries, taken);
+    stretches.forEach(this::append);
     if (count == 0) {
       return;
     }
@@ -163,6 +178,9 @@ final class SegmentWriter {
       BitPostings.write(entries, count, maxDoc, out);
     } else {
       writeEntries();
+    }
+    if (isText && count >= Tier.LEAST_POSTINGS) {
+      Tier.write(entries, count, maxDoc, out);
     }
     if (termCount++ % DiskSegment.TERMS_PER_SAMPLE == 0) {
       samples.longs = ArrayUtil.grow(samples.longs, samples.length + 1);
@@ -187,25 +205,25 @@ final class SegmentWriter {
   }
 
   private void take(Source source, Postings postings, boolean isMarker) throws IOException {
-    entries = ArrayUtil.grow(entries, count + postings.count);
+    moves = ArrayUtil.grow(moves, taken + postings.count);
+    codes = ArrayUtil.grow(codes, taken + postings.count);
+    source.gaps = postings.gaps;
+    source.firstTaken = taken;
+    int[] byDoc = order.moves[source.number];
     for (int first = 0, previous = -1; first < postings.count; ) {
       int read = postings.read(first, previous, batch);
       previous = batch[read - 1] >>> CODE_BITS;
       for (int i = 0; i < read; i++) {
-        newDocsOfBatch[i] = source.newDocs[batch[i] >>> CODE_BITS];
+        moves[taken + i] = byDoc[batch[i] >>> CODE_BITS];
       }
       if (source.reweighed != null && !isMarker) {
         reweigh(source.reweighed, postings, first, read);
       }
-      int kept = count;
       for (int i = 0; i < read; i++) {
-        entries[kept] = newDocsOfBatch[i] << CODE_BITS | (batch[i] & CODE_MASK);
-        kept += ~newDocsOfBatch[i] >>> (Integer.SIZE - 1);
+        codes[taken + i] = (byte) batch[i];
       }
-      count = kept;
-      if (isText) {
-        postings.gaps.copy(first, newDocsOfBatch, read, positions);
-      }
+      DocOrder.addStretches(moves, source.number, taken, taken + read, stretches);
+      taken += read;
       first += read;
       if (read == BATCH) {
         PoliteThread.giveWay();
@@ -213,10 +231,28 @@ final class SegmentWriter {
     }
   }
 
+  /** Takes a stretch of the postings, which is no longer than a batch, into the term. */
+  private void append(int number, int from, int to) throws IOException {
+    int kept = count;
+    for (int i = from; i < to; i++) {
+      entries[kept] = DocOrder.newDocOf(moves[i]) << CODE_BITS | (codes[i] & CODE_MASK);
+      kept += ~moves[i] >>> (Integer.SIZE - 1);
+    }
+    if (isText && kept > count) {
+      Source source = sources.get(number);
+      System.arraycopy(moves, from, newDocsOfBatch, 0, to - from);
+      source.gaps.copy(from - source.firstTaken, newDocsOfBatch, to - from, positions);
+    }
+    count = kept;
+    if (from / BATCH != to / BATCH) {
+      PoliteThread.giveWay();
+    }
+  }
+
   private void reweigh(Layout layout, Postings postings, int first, int read) {
     IntsRefBuilder held = positions.numbers;
     for (int i = 0; i < read; i++) {
-      if (newDocsOfBatch[i] >= 0) {
+      if (moves[taken + i] >= 0) {
         postings.positionsAt(first + i, held);
         int code = yardstick.code(layout.at(batch[i] >>> CODE_BITS), held.ints(), held.length());
         batch[i] = (batch[i] & ~CODE_MASK) | code;
@@ -227,9 +263,15 @@ final class SegmentWriter {
   private void writeLayouts() throws IOException {
     ListsWriter layouts = new ListsWriter(out, StoredLists.LAYOUTS_SKIP_BITS);
     layouts.start();
-    for (Source source : sources) {
-      source.segment.dictionary().layouts().copy(0, source.newDocs, source.newDocs.length, layouts);
-    }
+    order
+        .stretches()
+        .forEach((number, from, to) ->
+            sources
+                .get(number)
+                .segment
+                .dictionary()
+                .layouts()
+                .copy(from, Arrays.copyOfRange(order.moves[number], from, to), to - from, layouts));
     layouts.finish();
   }
 }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class TermIndex implements Closeable {
   private final Path folder;
   private final boolean isText;
   private final Listener listener;
+  private final Supplier<IntUnaryOperator> sections;
   private Map<Integer, Float> weights = Map.of();
   private Yardstick yardstick = Yardstick.NONE;
 
@@ -67,25 +70,33 @@ public final class TermIndex implements Closeable {
 
   /** Hears of a drain or a merge as it is taken in. */
   public interface Listener {
-    /**
-     * @param sources each with the docs that the new segment has, in their order
-     */
-    void rewritten(List<SegmentView> sources, int id);
+    void rewritten(DocOrder order, int id);
   }
 
   /** An index of keywords. */
   public TermIndex(Workspace space, String name) {
-    this(space, name, /* isText= */ false, (_, _) -> {});
+    this(space, name, /* isText= */ false, (_, _) -> {}, () -> _ -> 0);
   }
 
-  /** An index of text. */
-  public TermIndex(Workspace space, String name, Listener listener) {
-    this(space, name, /* isText= */ true, listener);
+  /**
+   * An index of text.
+   *
+   * @param sections is asked at each rewrite how to find an item's section in a {@link DocOrder}
+   */
+  public TermIndex(
+      Workspace space, String name, Listener listener, Supplier<IntUnaryOperator> sections) {
+    this(space, name, /* isText= */ true, listener, sections);
   }
 
-  private TermIndex(Workspace space, String name, boolean isText, Listener listener) {
+  private TermIndex(
+      Workspace space,
+      String name,
+      boolean isText,
+      Listener listener,
+      Supplier<IntUnaryOperator> sections) {
     this.isText = isText;
     this.listener = listener;
+    this.sections = sections;
     this.space = space;
     this.folder = space.folder().resolve(name);
     this.locations = space.columns().column(name + " location");
@@ -365,12 +376,13 @@ public final class TermIndex implements Closeable {
 
   private Rewrite rewrite(Executor lane, List<Segment> sources) {
     int id = nextId++;
-    return Rewrite.start(lane, sources, id, path(id), isText, yardstick);
+    return Rewrite.start(lane, sources, id, path(id), isText, yardstick, sections.get());
   }
 
   /** Moves to the written segment each item whose document is still in one of its sources. */
   private void install(Rewrite rewrite) throws IOException {
-    Segment written = rewrite.result().await();
+    Rewrite.Written result = rewrite.result().await();
+    Segment written = result.segment();
     for (int doc = 0; doc < written.maxDoc(); doc++) {
       if (doc % INSTALL_BATCH == 0) {
         prefetch(written, doc, Math.min(written.maxDoc(), doc + INSTALL_BATCH));
@@ -382,7 +394,7 @@ public final class TermIndex implements Closeable {
         place(written, doc, ordinal, source.isShown(docOf(location)));
       }
     }
-    listener.rewritten(rewrite.kept(), written.id);
+    listener.rewritten(result.order(), written.id);
     rewrite.sources().forEach(this::retire);
     segments.add(written);
     rewrites++;
@@ -429,7 +441,7 @@ public final class TermIndex implements Closeable {
   public void close() throws IOException {
     Stream.concat(drains.stream(), merges.stream())
         .flatMap(rewrite -> Stream.ofNullable(rewrite.result().abandon()))
-        .forEach(segments::add);
+        .forEach(written -> segments.add(written.segment()));
     IOUtils.close(stored());
   }
 }

@@ -79,7 +79,8 @@ public record Tier(ListPostings docs, int ceilingAfter) {
       long first = entries + (long) Integer.BYTES * start;
       tiers.add(
           new Tier(
-              new ListPostings(file, first, end - start, highest, NumberLists.NONE), head & CODE_MASK));
+              new ListPostings(file, first, end - start, highest, NumberLists.NONE),
+              head & CODE_MASK));
       start = end;
       highest = head & CODE_MASK;
     }

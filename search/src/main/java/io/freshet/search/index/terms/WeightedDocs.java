@@ -1,7 +1,7 @@
 package io.freshet.search.index.terms;
-import java.util.List;
 
 import io.freshet.search.index.docs.DocSet;
+import java.util.List;
 
 /** Docs, each with a {@link Yardstick}'s code, for any thread. */
 public abstract class WeightedDocs extends DocSet {

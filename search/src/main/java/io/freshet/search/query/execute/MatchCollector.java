@@ -12,7 +12,7 @@ interface MatchCollector {
   /** The most docs in a batch. */
   int BATCH = 512;
 
-  /** Takes the first {@code count} docs, which rise throughout. It may overwrite them. */
+  /** Takes the first {@code count} docs, which rise. It may overwrite them. */
   void collect(int[] docs, int count) throws IOException;
 
   /** Closes up the docs that it could still want, and says how many they are. */

@@ -27,14 +27,11 @@ final class Matcher {
   /** Walking this many postings costs as much as seeking one doc. */
   private static final int POSTINGS_PER_SEEK = 12;
 
-  /** Passing over so many bits costs as much as passing over one entry of a list. */
-  private static final int BITS_PER_ENTRY = Integer.getInteger("bpe", 200);
-
   /** With fewer candidates than one in so many docs, bits are tested rather than intersected. */
-  private static final int DOCS_PER_TESTED_BIT = Integer.getInteger("dpt", 1500);
+  private static final int DOCS_PER_TESTED_BIT = 1500;
 
   /** With fewer, testing the candidates costs less than bounding all their blocks. */
-  private static final int DOCS_PER_THINNED_CANDIDATE = Integer.getInteger("thin", 64);
+  private static final int DOCS_PER_THINNED_CANDIDATE = 64;
 
   /** A batch this full is worth passing on. */
   private static final int LEAST_BATCH = BATCH / 4;
@@ -69,25 +66,13 @@ final class Matcher {
   double estimate(List<Segment> segments) {
     double sum = 0;
     for (Segment segment : segments) {
-      sum += estimate(segment, matches(segment));
+      double docs = segment.maxDoc();
+      for (DocSet set : matches(segment).superset().parts()) {
+        docs *= Math.min(1, (double) set.size() / segment.maxDoc());
+      }
+      sum += docs;
     }
     return sum;
-  }
-
-  static double estimate(Segment segment, DocSet matches) {
-    double docs = segment.maxDoc();
-    for (DocSet set : matches.superset().parts()) {
-      docs *= Math.min(1, (double) set.size() / segment.maxDoc());
-    }
-    return docs;
-  }
-
-  /** About what finding these docs costs, in entries of a list. */
-  static double cost(Segment segment, DocSet docs) {
-    List<DocSet> listed = docs.superset().parts();
-    return listed.getFirst() instanceof ListPostings lead
-        ? lead.size()
-        : (double) listed.size() * segment.maxDoc() / BITS_PER_ENTRY;
   }
 
   /** Whether there is no costly test, which {@link #estimate} would overlook. */
@@ -170,15 +155,18 @@ final class Matcher {
    */
   void search(Segment segment, DocSet docs, IOSupplier<MatchCollector> collector)
       throws IOException {
-    if (docs == DocSets.NONE) {
-      return;
+    if (docs != DocSets.NONE) {
+      search(new Intersection(segment, docs), collector.get());
     }
-    List<DocSet> listed = docs.superset().parts();
-    Delivery delivery = Delivery.of(docs, collector.get());
-    if (listed.getFirst() instanceof ListPostings lead) {
-      followList(lead, lead, listed, delivery);
+  }
+
+  void search(Intersection docs, MatchCollector collector) throws IOException {
+    if (docs.listed.getFirst() instanceof ListPostings lead) {
+      searchAlong(lead, lead, docs, collector);
     } else {
-      intersectWindows(segment.maxDoc(), listed, delivery);
+      Delivery delivery = new Delivery(docs.costly, collector);
+      intersectWindows(docs, delivery);
+      visitStrays(docs, Intersection.MOST_STRAYS, docs.listed, delivery);
     }
   }
 
@@ -187,30 +175,43 @@ final class Matcher {
    *
    * @param implied holds all of the list, and so need not be asked
    */
-  void searchAlong(ListPostings list, DocSet implied, DocSet docs, MatchCollector collector)
+  void searchAlong(ListPostings list, DocSet implied, Intersection docs, MatchCollector collector)
       throws IOException {
-    followList(list, implied, docs.superset().parts(), Delivery.of(docs, collector));
-  }
-
-  private record Delivery(DocSet costly, MatchCollector collector) {
-    static Delivery of(DocSet docs, MatchCollector collector) {
-      return new Delivery(
-          docs.isListed()
-              ? DocSets.EVERY
-              : DocSets.all(docs.parts().stream().filter(part -> !part.isListed()).toList()),
-          collector);
+    Delivery delivery = new Delivery(docs.costly, collector);
+    List<DocSet> sets = new ArrayList<>(docs.listed);
+    sets.remove(implied);
+    sets.sort(ORDER_OF_ASKING);
+    int[] most = docs.most;
+    int strays =
+        (int) Math.min(Intersection.MOST_STRAYS, list.size() / most.length / POSTINGS_PER_SEEK);
+    int count = 0;
+    for (int first = 0, end = 0; first < most.length; first = ++end) {
+      while (end < most.length && most[end] > strays) {
+        end++;
+      }
+      if (end > first) {
+        int from = first == 0 ? 0 : list.seek(first * WINDOW);
+        int to = end == most.length ? (int) list.size() : list.seek(end * WINDOW);
+        count = followList(list, from, to, count, sets, delivery);
+      }
+    }
+    deliver(count, List.of(), delivery);
+    if (strays > 0) {
+      sets.add(list);
+      visitStrays(docs, strays, sets, delivery);
     }
   }
 
-  private void followList(ListPostings lead, DocSet implied, List<DocSet> all, Delivery delivery)
+  private record Delivery(DocSet costly, MatchCollector collector) {}
+
+  /** Appends the matches among some entries to the batch, and returns how many wait there. */
+  private int followList(
+      ListPostings lead, int from, int to, int waiting, List<DocSet> sets, Delivery delivery)
       throws IOException {
-    List<DocSet> sets = new ArrayList<>(all);
-    sets.remove(implied);
-    sets.sort(ORDER_OF_ASKING);
-    int count = 0;
-    for (int first = 0, size = (int) lead.size(); first < size; ) {
+    int count = waiting;
+    for (int first = from; first < to; ) {
       step();
-      int end = Math.min(size, first + BATCH - count);
+      int end = Math.min(to, first + BATCH - count);
       int filled = lead.appendDocs(first, end, delivery.collector.leastCode(lead), batch, count);
       for (int i = 0; i < sets.size() && filled > count; i++) {
         filled = sets.get(i).retain(batch, count, filled);
@@ -218,38 +219,59 @@ final class Matcher {
       count = filled < LEAST_BATCH ? filled : deliver(filled, List.of(), delivery);
       first = end;
     }
-    deliver(count, List.of(), delivery);
+    return count;
   }
 
-  private void intersectWindows(int maxDoc, List<DocSet> sets, Delivery delivery)
+  /** Searches the windows that can have at most so many matches. */
+  private void visitStrays(Intersection docs, int strays, List<DocSet> sets, Delivery delivery)
       throws IOException {
+    int count = 0;
+    for (int i = 0; i < docs.most.length; i++) {
+      if (docs.most[i] > 0 && docs.most[i] <= strays) {
+        Arrays.fill(window, 0);
+        docs.fewest[i].addTo(window, i * WINDOW);
+        count = unpack(i * WINDOW, count, sets, delivery);
+      }
+    }
+    deliver(count, sets, delivery);
+  }
+
+  private void intersectWindows(Intersection docs, Delivery delivery) throws IOException {
     List<DocSet> walked = new ArrayList<>();
     List<DocSet> sought = new ArrayList<>(0);
-    double candidates = maxDoc;
-    for (DocSet set : sets) {
-      boolean isWalked = walked.isEmpty()
-              || (set.walkCost() <= POSTINGS_PER_SEEK * candidates
-                  && candidates * DOCS_PER_TESTED_BIT >= maxDoc);
+    double density = 1;
+    for (DocSet set : docs.listed) {
+      boolean isWalked =
+          walked.isEmpty()
+              || (set.walkCost() <= POSTINGS_PER_SEEK * density * docs.maxDoc
+                  && density * DOCS_PER_TESTED_BIT >= 1);
       (isWalked ? walked : sought).add(set);
-      candidates *= Math.min(1, (double) set.size() / maxDoc);
+      density *= docs.density(set);
     }
+    boolean isSure = sought.isEmpty() && delivery.costly == DocSets.EVERY;
     int count = 0;
-    for (int base = 0; base < maxDoc; base += WINDOW) {
-      step();
-      Arrays.fill(window, -1);
-      boolean isLeft = true;
-      for (int i = 0; isLeft && i < walked.size(); i++) {
-        isLeft = walked.get(i).keepIn(window, base, scratch);
-      }
-      boolean isSure = sought.isEmpty() && delivery.costly == DocSets.EVERY;
-      if (isLeft && !(isSure && delivery.collector.takeWhole(window, base))) {
-        if (candidates * DOCS_PER_THINNED_CANDIDATE > maxDoc) {
+    for (int base = 0; base < docs.maxDoc; base += WINDOW) {
+      if (docs.most[base / WINDOW] > Intersection.MOST_STRAYS
+          && fillWindow(base, walked)
+          && !(isSure && delivery.collector.takeWhole(window, base))) {
+        if (density * DOCS_PER_THINNED_CANDIDATE > 1) {
           delivery.collector.thin(window, base);
         }
         count = unpack(base, count, sought, delivery);
       }
     }
     deliver(count, sought, delivery);
+  }
+
+  /** False only if no doc is in all the sets. */
+  private boolean fillWindow(int base, List<DocSet> sets) {
+    step();
+    Arrays.fill(window, -1);
+    boolean isLeft = true;
+    for (int i = 0; isLeft && i < sets.size(); i++) {
+      isLeft = sets.get(i).keepIn(window, base, scratch);
+    }
+    return isLeft;
   }
 
   /** Appends the window's docs to the batch, and returns how many of them wait there. */

@@ -1,15 +1,13 @@
 package io.freshet.search.query.execute;
-import io.freshet.search.query.wire.QueryReply;
-import io.freshet.search.query.wire.NearVector;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Floats;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.PageCursor;
-import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.VectorScan;
 import io.freshet.search.vector.VectorScan.Candidate;

@@ -3,7 +3,6 @@ package io.freshet.search.query.execute;
 import com.google.common.collect.Maps;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
-import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;

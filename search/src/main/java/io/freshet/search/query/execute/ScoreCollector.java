@@ -1,9 +1,9 @@
 package io.freshet.search.query.execute;
-import io.freshet.search.index.docs.DocSets;
-import java.util.List;
 
 import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
+import java.util.List;
 
 /**
  * Ranks one segment's matches by their words and boosts. A doc must pass three ever tighter bounds

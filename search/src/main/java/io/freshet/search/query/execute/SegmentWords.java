@@ -4,7 +4,6 @@ import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Layout;
-import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WholeFields;

@@ -136,8 +136,9 @@ final class WordBounds {
   }
 
   /**
-   * Closes up the docs that are left and may reach what is needed, each with its bound in the batch,
-   * and says how many they are. A doc that has fallen short is not looked up in further lists.
+   * Closes up the docs that are left and may reach what is needed, each with its bound in the
+   * batch, and says how many they are. A doc that has fallen short is not looked up in further
+   * lists.
    */
   int keepReaching(float needed, int[] docs, int count, Batch batch) {
     float[] bounds = batch.bounds();
@@ -153,7 +154,7 @@ final class WordBounds {
         float bound = bounds[i] + word.scale * codes[i];
         docs[kept] = docs[i];
         bounds[kept] = bound;
-        int fails = Float.floatToRawIntBits(bound - least) | word.ceiling - codes[i];
+        int fails = Float.floatToRawIntBits(bound - least) | (word.ceiling - codes[i]);
         kept += ~fails >>> (Integer.SIZE - 1);
       }
       left = kept;

@@ -4,7 +4,6 @@ import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
-import io.freshet.search.index.terms.Tier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +19,16 @@ final class WordRanking {
   private static final double SHARE_OF_A_WEAK_SET = 0.6;
 
   /** Tiers may take this share of a whole pass's cost just to raise the bar. */
-  private static final double SHARE_FOR_A_START = Double.parseDouble(System.getProperty("start", "0.1"));
+  private static final double SHARE_FOR_A_START = 0.1;
 
   /** By how much the bar is expected to rise in the tiers that are left. */
-  private static final float LIKELY_RISE = Float.parseFloat(System.getProperty("rise", "1.03"));
+  private static final float LIKELY_RISE = 1.03f;
 
   /** Reading a match's codes costs as much as passing over so many entries of a list. */
-  private static final int ENTRIES_PER_MATCH = 8;
+  private static final int ENTRIES_PER_MATCH = 4;
+
+  /** A pass that costs fewer entries is as quick as a few tiers. */
+  private static final int LEAST_COST_WITH_TIERS = 4000;
 
   private final List<Segment> segments;
   private final WordQuery words;
@@ -34,7 +36,8 @@ final class WordRanking {
   private final Boosts boosts;
   private final Contenders contenders;
 
-  WordRanking(ShardSet shards, WordQuery words, Matcher matcher, Boosts boosts, Contenders contenders) {
+  WordRanking(
+      ShardSet shards, WordQuery words, Matcher matcher, Boosts boosts, Contenders contenders) {
     this.segments = shards.segments();
     this.words = words;
     this.matcher = matcher;
@@ -58,7 +61,8 @@ final class WordRanking {
       matcher.search(
           segment,
           DocSets.all(List.of(found.marked(), matcher.matches(segment))),
-          () -> new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ true));
+          () ->
+              new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ true));
     }
   }
 
@@ -80,19 +84,21 @@ final class WordRanking {
         strong.add(part);
       }
     }
-    DocSet docs = DocSets.all(strong);
-    rankTiers(segment, docs, collector);
+    Intersection docs = new Intersection(segment, DocSets.all(strong));
+    rankTiers(docs, collector);
     if (collector.isHopeful()) {
-      matcher.search(segment, docs, () -> collector);
+      matcher.search(docs, collector);
     }
   }
 
-  private void rankTiers(Segment segment, DocSet docs, ScoreCollector collector) throws IOException {
-    if (docs.size() < Tier.LEAST_POSTINGS / 8 || segment.maxDoc() < Tier.LEAST_POSTINGS) {
+  private void rankTiers(Intersection docs, ScoreCollector collector) throws IOException {
+    double cost = docs.cost() + ENTRIES_PER_MATCH * docs.estimate();
+    if (cost < LEAST_COST_WITH_TIERS) {
       return;
     }
+    // Of a tier too, only the open windows are read.
+    double wholePass = cost / docs.openShare();
     WordBounds bounds = collector.bounds();
-    double wholePass = Matcher.cost(segment, docs) + ENTRIES_PER_MATCH * Matcher.estimate(segment, docs);
     bounds.readTiers();
     long spent = 0;
     while (collector.isHopeful()) {

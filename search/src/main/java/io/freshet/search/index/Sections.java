@@ -1,0 +1,81 @@
+package io.freshet.search.index;
+
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Columns;
+import io.freshet.search.index.terms.DocOrder;
+import java.util.Collection;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the keyword field by which a shard's text segments are ordered: of those that searches
+ * filter on, or of all until they do, the one whose common values divide the items most finely.
+ * Only the writer calls it.
+ */
+final class Sections {
+  private static final int SAMPLES = 1024;
+
+  /** With this chance that two items share a section, a filter skips too little. */
+  private static final double MOST_SHARING = 0.6;
+
+  /** Another field must divide so much more finely, or rewrites would swing between the two. */
+  private static final double ADVANTAGE_OF_THE_CHOSEN = 1.5;
+
+  /** For the items that have no value, several or a rare one. */
+  private static final int OTHERS = DocOrder.SECTIONS - 1;
+
+  private final Columns columns;
+  private final Collection<KeywordIndex> fields;
+  private final FilterCache filters;
+  private @Nullable Column chosen;
+
+  Sections(Columns columns, Collection<KeywordIndex> fields, FilterCache filters) {
+    this.columns = columns;
+    this.fields = fields;
+    this.filters = filters;
+  }
+
+  /**
+   * Gives items' sections to any thread. It may see a value that is newer or older, which is
+   * harmless.
+   */
+  IntUnaryOperator choose() {
+    Column filtered = finest(/* onlyFiltered= */ true);
+    Column masks = filtered != null ? filtered : finest(/* onlyFiltered= */ false);
+    chosen = masks;
+    return masks == null ? _ -> 0 : ordinal -> sectionOf(masks.get(ordinal));
+  }
+
+  private @Nullable Column finest(boolean onlyFiltered) {
+    Column finest = null;
+    double least = MOST_SHARING;
+    for (KeywordIndex field : fields) {
+      if (!field.masks.isEmpty() && (!onlyFiltered || filters.tests(field.masks))) {
+        double sharing =
+            sharing(field.masks) / (field.masks.equals(chosen) ? ADVANTAGE_OF_THE_CHOSEN : 1);
+        if (sharing < least) {
+          finest = field.masks;
+          least = sharing;
+        }
+      }
+    }
+    return finest;
+  }
+
+  /** The share of the items that a filter on a random item's value could not skip. */
+  private double sharing(Column masks) {
+    int[] counts = new int[DocOrder.SECTIONS];
+    for (int i = 0; i < SAMPLES; i++) {
+      counts[sectionOf(masks.get((int) ((long) columns.items() * i / SAMPLES)))]++;
+    }
+    double pairs = 0;
+    for (int section = 0; section < OTHERS; section++) {
+      pairs += counts[section] * counts[section];
+    }
+    return pairs / SAMPLES / SAMPLES + (double) counts[OTHERS] / SAMPLES;
+  }
+
+  private static int sectionOf(long mask) {
+    return Long.bitCount(mask) == 1 ? Long.numberOfTrailingZeros(mask) : OTHERS;
+  }
+}

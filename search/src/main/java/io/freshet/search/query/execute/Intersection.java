@@ -1,0 +1,111 @@
+package io.freshet.search.query.execute;
+
+import static io.freshet.search.index.docs.DocSet.WINDOW;
+
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.ListPostings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sets that a segment's matches must be in, and how many matches each window can have at most.
+ * A segment's docs are ordered by a keyword, so a filter on that leaves most windows empty. Items
+ * whose keyword has changed since leave a few strays in some.
+ */
+final class Intersection {
+  /** In a window with fewer, asking about each doc costs less than reading all its bits. */
+  static final int MOST_STRAYS = 16;
+
+  /** Passing over so many bits costs as much as passing over one entry of a list. */
+  private static final int BITS_PER_ENTRY = 200;
+
+  /** The smallest first. */
+  final List<DocSet> listed;
+
+  /** The tests that cost much for each doc. */
+  final DocSet costly;
+
+  final int maxDoc;
+
+  /** By window. */
+  final int[] most;
+
+  /** The set that has so few docs there. */
+  final DocSet[] fewest;
+
+  /** The set that leaves the fewest windows with more than strays, and their share of all. */
+  private @Nullable DocSet narrowest;
+
+  private double openShare = 1;
+
+  Intersection(Segment segment, DocSet docs) {
+    maxDoc = segment.maxDoc();
+    listed = docs.superset().parts();
+    costly = docs.isListed() ? DocSets.EVERY : unlisted(docs);
+    most = new int[Math.ceilDiv(maxDoc, WINDOW)];
+    fewest = new DocSet[most.length];
+    Arrays.fill(most, WINDOW);
+    for (int i = 0; i < listed.size() && most.length > 1; i++) {
+      int[] sizes = listed.get(i).sizesByWindow();
+      if (sizes != null) {
+        narrowBy(listed.get(i), sizes);
+      }
+    }
+  }
+
+  private static DocSet unlisted(DocSet docs) {
+    List<DocSet> parts = new ArrayList<>(docs.parts());
+    parts.removeIf(DocSet::isListed);
+    return DocSets.all(parts);
+  }
+
+  private void narrowBy(DocSet set, int[] sizes) {
+    int open = 0;
+    for (int window = 0; window < most.length; window++) {
+      int size = window < sizes.length ? sizes[window] : 0;
+      open += size > MOST_STRAYS ? 1 : 0;
+      if (size < most[window]) {
+        most[window] = size;
+        // Storing a reference is dear, and only strays need it.
+        if (size > 0 && size <= MOST_STRAYS) {
+          fewest[window] = set;
+        }
+      }
+    }
+    if (Math.max(1, open) < openShare * most.length) {
+      narrowest = set;
+      openShare = (double) Math.max(1, open) / most.length;
+    }
+  }
+
+  /** The share of the windows that must be read. */
+  double openShare() {
+    return openShare;
+  }
+
+  /** The share of those windows' docs that are in one of the sets. */
+  @SuppressWarnings("ReferenceEquality")
+  double density(DocSet set) {
+    return Math.min(1, set.size() / (set == narrowest ? openShare * maxDoc : maxDoc));
+  }
+
+  /** About how many docs match, if the sets are independent and no costly test rules any out. */
+  double estimate() {
+    double docs = openShare * maxDoc;
+    for (DocSet set : listed) {
+      docs *= density(set);
+    }
+    return docs;
+  }
+
+  /** About what finding them costs, in entries of a list. */
+  double cost() {
+    return openShare
+        * (listed.getFirst() instanceof ListPostings lead
+            ? lead.size()
+            : (double) listed.size() * maxDoc / BITS_PER_ENTRY);
+  }
+}
