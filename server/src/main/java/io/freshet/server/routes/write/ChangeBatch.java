@@ -21,6 +21,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.security.Grant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -30,14 +31,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The lines of one request to {@code /v1/changes}, from their bytes to their answers. */
-final class ChangeBatch {
+final class ChangeBatch implements BulkTurns.Rows {
   static final int MAX_BODY_BYTES = 32 << 20;
   static final int MAX_LINES = 200_000;
+
+  /** A large request goes to staging in slices, so that it does not overflow a shard's queue. */
+  static final int SLICE_LINES = 8192;
+
+  static final int SLICE_BYTES = 2 << 20;
 
   /**
    * What a parsed line and its answer take on the heap: so much, and more for each of its bytes.
@@ -55,24 +62,27 @@ final class ChangeBatch {
   private static final WriteResult BUSY =
       WriteResult.refused(Outcome.THROTTLED, "the cluster is busy; send this line again");
 
-  /** One line that is not blank. It has a change, or else it has its result from the start. */
-  static final class Line {
+  /** One line that is not blank. It is throttled until staging answers it, or it proves invalid. */
+  private static final class Line {
     final int number;
     final int bytes;
-    final @Nullable Change change;
-    WriteResult result;
 
-    Line(int number, int bytes, @Nullable Change change, WriteResult result) {
+    /** A bulk row keeps its text until it is to be sent. */
+    byte @Nullable [] unparsed;
+
+    @Nullable Change change;
+    WriteResult result = BUSY;
+
+    Line(int number, int bytes) {
       this.number = number;
       this.bytes = bytes;
-      this.change = change;
-      this.result = result;
     }
   }
 
   private final Call call;
   private final Configuration configuration;
   private final ChangeReader reader;
+  private final UnaryOperator<Change> meant;
   private final boolean bulk;
   private final String tokenPrefix;
 
@@ -85,12 +95,25 @@ final class ChangeBatch {
   /** The numbers of the lines that came after memory ran out. */
   private final BitSet unread = new BitSet();
 
+  /** The lines whose changes are in staging now. */
+  private final List<Line> slice = new ArrayList<>();
+
+  private int nextToSend;
   private int lineNumber;
   private int bytesRead;
   private boolean outOfRoom;
   private boolean forbidden;
 
-  ChangeBatch(Call call, Configuration configuration, ChangeReader reader, boolean bulk) {
+  /**
+   * @param meant gives the change to send for one that was read
+   */
+  ChangeBatch(
+      Call call,
+      Configuration configuration,
+      ChangeReader reader,
+      UnaryOperator<Change> meant,
+      boolean bulk) {
+    this.meant = meant;
     this.call = call;
     this.configuration = configuration;
     this.reader = reader;
@@ -103,13 +126,44 @@ final class ChangeBatch {
     tokenPrefix = Fence.prefix(configuration.epoch());
   }
 
-  /** Parses the body as it arrives, and gives the lines that hold a change. */
-  CompletableFuture<List<Line>> read() {
-    return call.stream(MAX_BODY_BYTES, this::accept)
-        .thenApply(_ -> {
-          splitter.finish();
-          return lines.stream().filter(line -> line.change != null).toList();
-        });
+  /** Reads the body. Live changes are parsed as they arrive. */
+  CompletableFuture<Void> read() {
+    return call.stream(MAX_BODY_BYTES, this::accept).thenRun(splitter::finish);
+  }
+
+  @Override
+  public int left() {
+    return lines.size() - nextToSend;
+  }
+
+  @Override
+  public List<Change> nextSlice(int rows, int bytes) {
+    slice.clear();
+    List<Change> changes = new ArrayList<>(Math.min(rows, left()));
+    for (int taken = 0; left() > 0 && changes.size() < rows && taken <= bytes; ) {
+      Line line = lines.get(nextToSend++);
+      if (line.unparsed != null) {
+        parse(line, line.unparsed, 0);
+        line.unparsed = null;
+      }
+      if (line.change != null) {
+        changes.add(meant.apply(line.change));
+        slice.add(line);
+        taken += line.bytes;
+      }
+    }
+    return changes;
+  }
+
+  /** After a slice that must be resent, the rest stay throttled. */
+  @Override
+  public void settle(List<WriteResult> results) {
+    for (int i = 0; i < results.size(); i++) {
+      slice.get(i).result = results.get(i);
+      if (results.get(i).outcome().asksForResend()) {
+        nextToSend = lines.size();
+      }
+    }
   }
 
   /** Once memory runs out, all later lines are throttled, so one item's changes stay in order. */
@@ -148,16 +202,20 @@ final class ChangeBatch {
       unread.set(lineNumber);
       return;
     }
+    Line line = new Line(lineNumber, length);
+    lines.add(line);
+    if (bulk) {
+      line.unparsed = Arrays.copyOfRange(bytes, offset, offset + length);
+    } else {
+      parse(line, bytes, offset);
+    }
+  }
+
+  private void parse(Line line, byte[] bytes, int offset) {
     try {
-      Change change = permitted(reader.read(bytes, offset, length));
-      lines.add(new Line(lineNumber, length, change, BUSY));
+      line.change = permitted(reader.read(bytes, offset, line.bytes));
     } catch (InvalidInputException e) {
-      lines.add(
-          new Line(
-              lineNumber,
-              length,
-              null,
-              WriteResult.refused(Outcome.INVALID, String.valueOf(e.getMessage()))));
+      line.result = WriteResult.refused(Outcome.INVALID, String.valueOf(e.getMessage()));
     }
   }
 
@@ -218,7 +276,7 @@ final class ChangeBatch {
       headers.put("Freshet-Token", new Fence(token).toString(configuration.epoch()));
     }
     Iterable<Line> throttled =
-        () -> unread.stream().mapToObj(number -> new Line(number, 0, null, BUSY)).iterator();
+        () -> unread.stream().mapToObj(number -> new Line(number, 0)).iterator();
     Iterable<Consumer<JsonGenerator>> answers =
         Iterables.transform(Iterables.concat(lines, throttled), line -> out -> write(out, line));
     return Reply.inSteps("application/x-ndjson", answers)

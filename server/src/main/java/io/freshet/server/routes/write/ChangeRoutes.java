@@ -1,6 +1,5 @@
 package io.freshet.server.routes.write;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
@@ -19,7 +18,6 @@ import io.freshet.server.routes.Fences;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -28,13 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes. */
 public final class ChangeRoutes {
-  /** A large request goes to staging in slices, so that it does not overflow a shard's queue. */
-  private static final int SLICE_LINES = 8192;
-
-  private static final int SLICE_BYTES = 2 << 20;
-
   private final Backend backend;
   private final OutcomeCounters counters;
+  private final BulkTurns bulkTurns;
 
   /** Shards' sequences that staging has been seen to reach. */
   private volatile Fence reached = Fence.NONE;
@@ -42,6 +36,10 @@ public final class ChangeRoutes {
   public ChangeRoutes(Backend backend, OutcomeCounters counters) {
     this.counters = counters;
     this.backend = backend;
+    this.bulkTurns =
+        new BulkTurns(
+            (configuration, origin, rows) -> backend.sources().write(configuration, origin, rows),
+            System::nanoTime);
   }
 
   public List<Route> routes() {
@@ -63,12 +61,16 @@ public final class ChangeRoutes {
                 && asOf.sequences().isEmpty()
             ? ChangeReader.forBackup(configuration)
             : reader(configuration, origin, asOf);
-    ChangeBatch batch = new ChangeBatch(call, configuration, reader, origin.bulk());
+    ChangeBatch batch = new ChangeBatch(call, configuration, reader, meant, origin.bulk());
     return batch
         .read()
-        .thenCompose(lines ->
-            requireReached(asOf.merge(correct))
-                .thenCompose(_ -> submit(call, configuration, origin, lines, meant)))
+        .thenCompose(_ -> requireReached(asOf.merge(correct)))
+        .thenComposeAsync(
+            _ ->
+                origin.bulk()
+                    ? bulkTurns.send(configuration, origin, batch, call.eventLoop())
+                    : submit(call, configuration, origin, batch),
+            call.eventLoop())
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
   }
 
@@ -142,41 +144,19 @@ public final class ChangeRoutes {
         });
   }
 
-  /**
-   * Writes the lines a slice at a time. After a slice that must be resent, the rest stay throttled.
-   */
   private CompletableFuture<Boolean> submit(
-      Call call,
-      Configuration configuration,
-      Origin origin,
-      List<ChangeBatch.Line> lines,
-      UnaryOperator<Change> meant) {
-    if (lines.isEmpty()) {
+      Call call, Configuration configuration, Origin origin, ChangeBatch batch) {
+    List<Change> slice = batch.nextSlice(ChangeBatch.SLICE_LINES, ChangeBatch.SLICE_BYTES);
+    if (slice.isEmpty()) {
       return completedFuture(true);
-    }
-    List<Change> slice = new ArrayList<>(Math.min(lines.size(), SLICE_LINES));
-    for (int bytes = 0;
-        slice.size() < Math.min(lines.size(), SLICE_LINES) && bytes < SLICE_BYTES; ) {
-      ChangeBatch.Line line = lines.get(slice.size());
-      bytes += line.bytes;
-      slice.add(meant.apply(requireNonNull(line.change)));
     }
     return backend
         .sources()
         .write(configuration, origin, slice)
         .thenComposeAsync(
             results -> {
-              boolean resend = false;
-              for (int i = 0; i < results.size(); i++) {
-                lines.get(i).result = results.get(i);
-                resend |= results.get(i).outcome().asksForResend();
-              }
-              return submit(
-                  call,
-                  configuration,
-                  origin,
-                  resend ? List.of() : lines.subList(slice.size(), lines.size()),
-                  meant);
+              batch.settle(results);
+              return submit(call, configuration, origin, batch);
             },
             call.eventLoop());
   }
