@@ -23,7 +23,7 @@ public final class StagingMethods {
   public static final Duration SLOW_COMMIT_WAIT = Duration.ofMillis(1200);
 
   /** The same for bulk rows. */
-  public static final Duration BULK_WAIT = Duration.ofSeconds(3);
+  public static final Duration BULK_WAIT = Duration.ofSeconds(5);
 
   public static final Rpc.Signal<Noticed> NOTICED =
       new Rpc.Signal<>("staging.noticed", Noticed.parser());

@@ -119,24 +119,29 @@ class CommitTickTest {
   }
 
   @Test
-  void bulkRowsKeepARequestInEachTickWhileSearchesWaitAndGoFasterOtherwise() {
+  void bulkRowsSlowDownWhileSearchesWaitAndComeBackByDegrees() {
     boolean[] searchesWait = {true};
     cluster.service(1).crowding().watch(() -> searchesWait[0]);
     startPeak();
-    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.world.runFor(Duration.ofSeconds(2));
     int[] rows = {0};
     for (int i = 0; i < 16; i++) {
       importInTurn(rows);
     }
     rounds.clear();
-    cluster.world.runFor(Duration.ofSeconds(2));
-    assertThat(rows[0] / 2).isBetween(5000, 7000);
+    assertThat(rowsASecond(rows, 2)).isBetween(1200, 1600);
     assertThat(rounds.size() / 2).isLessThanOrEqualTo(35);
 
     searchesWait[0] = false;
+    assertThat(rowsASecond(rows, 2)).isBetween(1400, 2000);
+    cluster.world.runFor(Duration.ofSeconds(14));
+    assertThat(rowsASecond(rows, 2)).isGreaterThan(7000);
+  }
+
+  private int rowsASecond(int[] rows, int seconds) {
     int before = rows[0];
-    cluster.world.runFor(Duration.ofSeconds(6));
-    assertThat(rows[0] - before).isGreaterThan(6 * 7000);
+    cluster.world.runFor(Duration.ofSeconds(seconds));
+    return (rows[0] - before) / seconds;
   }
 
   private void importInTurn(int[] rows) {

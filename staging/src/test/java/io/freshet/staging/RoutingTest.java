@@ -55,7 +55,7 @@ class RoutingTest {
       assertThat(writeToAllShards(Origin.bulk("job"), version))
           .noneMatch(result -> result.outcome().isFailure());
     }
-    assertThat(cluster.world.now().minus(cutAt)).isLessThan(StagingMethods.BULK_WAIT);
+    assertThat(cluster.world.now().minus(cutAt)).isLessThan(Duration.ofSeconds(3));
   }
 
   @Test
@@ -65,7 +65,6 @@ class RoutingTest {
 
     assertThat(writeToAllShards(Origin.bulk("job"), 1))
         .noneMatch(result -> result.outcome().isFailure());
-    assertThat(cluster.world.now().minus(frozenAt))
-        .isLessThan(StagingMethods.BULK_WAIT.dividedBy(2));
+    assertThat(cluster.world.now().minus(frozenAt)).isLessThan(Duration.ofMillis(1500));
   }
 }

@@ -6,7 +6,9 @@ import io.freshet.runtime.NodeId;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.ReadRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -27,6 +29,7 @@ final class Detours {
   private final Consumer<NodeId> onSilence;
   private final Set<NodeId> silent = new TreeSet<>();
   private final Set<NodeId> probing = new HashSet<>();
+  private final Map<NodeId, Long> answeredAtNanos = new HashMap<>();
 
   /**
    * @param onSilence hears of each probe that got no answer
@@ -45,6 +48,11 @@ final class Detours {
     return probing.contains(node);
   }
 
+  boolean hasAnsweredWithin(NodeId node, Duration time) {
+    Long at = answeredAtNanos.get(node);
+    return at != null && env.loop().nanoTime() - at < time.toNanos();
+  }
+
   /** Tells a node that is slow to answer a call from one that cannot be heard. */
   void probe(NodeId node) {
     if (node.equals(env.self()) || !probing.add(node)) {
@@ -57,6 +65,7 @@ final class Detours {
             .handle((_, failure) -> {
               probing.remove(node);
               if (failure == null) {
+                answeredAtNanos.put(node, env.loop().nanoTime());
                 return silent.remove(node);
               }
               silent.add(node);

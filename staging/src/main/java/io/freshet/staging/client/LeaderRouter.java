@@ -34,6 +34,11 @@ final class LeaderRouter {
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
   private static final int PAUSE_MILLIS = 20;
 
+  /** Bulk rows queue for seconds. Asking as often about them would swamp a slow leader. */
+  private static final Duration LARGE_CALL_IS_SLOW = Duration.ofMillis(500);
+
+  private static final Duration LARGE_CALL_PROBE_PERIOD = Duration.ofSeconds(2);
+
   /**
    * One call.
    *
@@ -181,11 +186,16 @@ final class LeaderRouter {
     }
 
     void watch() {
-      if (env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos()) {
+      long waited = env.loop().nanoTime() - sentAtNanos;
+      if (waited > 2 * WATCH_PERIOD.toNanos()) {
         if (inDoubt && detours.isInDoubt(target) && call.repeatable()) {
           askWhoLeads(call.shard(), target);
         }
-        detours.probe(target);
+        if (!call.method().large()
+            || (waited > LARGE_CALL_IS_SLOW.toNanos()
+                && !detours.hasAnsweredWithin(target, LARGE_CALL_PROBE_PERIOD))) {
+          detours.probe(target);
+        }
         inDoubt = detours.isInDoubt(target);
         giveUpOnLostLeader();
       }

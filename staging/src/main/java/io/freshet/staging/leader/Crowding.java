@@ -18,10 +18,10 @@ import java.util.function.BooleanSupplier;
  * It sends nothing while none do. On the loop only.
  */
 public final class Crowding {
-  private static final Duration PERIOD = Duration.ofMillis(500);
+  static final Duration PERIOD = Duration.ofMillis(500);
 
-  /** Yielding ends the wait, so without a long memory it would come back every other period. */
-  private static final Duration MEMORY = Duration.ofSeconds(5);
+  /** Until the next report is due, if there is one. */
+  private static final Duration MEMORY = PERIOD.plusMillis(50);
 
   private final Environment env;
   private final ClusterView cluster;

@@ -50,12 +50,10 @@ final class Pacer {
   private long unreleasedBulkRows;
   private double bulkWindow = MIN_BULK_WINDOW;
   private long lastLiveNanos;
-  private long lastBulkNanos;
   private long shortestNanos = MAX_LAG.toNanos();
 
   Pacer(long nowNanos) {
     this.lastLiveNanos = nowNanos;
-    this.lastBulkNanos = nowNanos;
   }
 
   /**
@@ -77,19 +75,12 @@ final class Pacer {
     return Math.max(bulkRoom(), fits ? 1 : 0);
   }
 
-  /** The same while searches wait: a request in a tick, and a window that must grow anew. */
-  long bulkRoomBesideSearches(long nowNanos) {
-    bulkWindow = Math.min(bulkWindow, MODEST_BULK_WINDOW);
-    return nowNanos - lastBulkNanos < CommitTick.TICK.toNanos() * 3 / 4 ? 0 : bulkRoom();
-  }
-
   void tookLive(long nowNanos) {
     lastLiveNanos = nowNanos;
   }
 
   /** An entry with so many bulk rows has changed the shard, up to this sequence. */
   void took(long sequence, long rows, long admittedAtNanos) {
-    lastBulkNanos = rows > 0 ? admittedAtNanos : lastBulkNanos;
     if (rows > 0 || unreleased.isEmpty()) {
       unreleasedBulkRows += rows;
       unreleased.add(new Admitted(sequence, rows, admittedAtNanos));
@@ -99,7 +90,7 @@ final class Pacer {
   /**
    * The cut has moved.
    *
-   * @param wanted whether more bulk rows are waiting
+   * @param wanted whether more bulk rows wait for the window
    */
   void released(long cut, boolean wanted, long nowNanos) {
     Admitted oldest = unreleased.peek();

@@ -55,6 +55,7 @@ public final class ShardLeader {
   private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
+  private final BulkRate bulkRate;
   private final LargeBacklog largeBacklog = new LargeBacklog();
   private final CommitTick commitTick;
   private final LinkWork links;
@@ -89,6 +90,7 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
+    this.bulkRate = new BulkRate(electedAtNanos);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
   }
@@ -139,7 +141,11 @@ public final class ShardLeader {
   public void released(long cut) {
     if (cut > released) {
       released = cut;
-      pacer.released(cut, admission.hasBulkWaiting(), env.loop().nanoTime());
+      boolean windowBinds =
+          admission.hasFanOutWaiting()
+              || (admission.hasBulkWaiting()
+                  && bulkRate.room(env.loop().nanoTime()) >= pacer.bulkRoom());
+      pacer.released(cut, windowBinds, env.loop().nanoTime());
       proposeNext();
     }
   }
@@ -147,6 +153,7 @@ public final class ShardLeader {
   public void tick() {
     long now = env.loop().nanoTime();
     admission.expire(now);
+    bulkRate.adjust(crowding.isCrowded(number), now);
     links.step();
     proposeNext();
     // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
@@ -271,9 +278,7 @@ public final class ShardLeader {
     if (admission.hasFanOutWaiting()) {
       return pacer.fanOutRoom();
     }
-    return admission.hasBulkWaiting() && crowding.isCrowded(number)
-        ? pacer.bulkRoomBesideSearches(env.loop().nanoTime())
-        : pacer.bulkRoom();
+    return Math.min(pacer.bulkRoom(), bulkRate.room(env.loop().nanoTime()));
   }
 
   private boolean waitsForTick(long bulkRoom) {
@@ -328,6 +333,7 @@ public final class ShardLeader {
                   .build());
       if (write.batch().getBulk()) {
         bulkRows += write.batch().getCount();
+        bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
       } else {
         urgent |= write.request().getUrgent() > 0;
         pacer.tookLive(env.loop().nanoTime());
