@@ -131,6 +131,11 @@ final class ChangeBatch implements BulkTurns.Rows {
     return call.stream(MAX_BODY_BYTES, this::accept).thenRun(splitter::finish);
   }
 
+  /** Whether the node's memory had room for none of its lines. */
+  boolean isShutOut() {
+    return lines.isEmpty() && outOfRoom;
+  }
+
   @Override
   public int left() {
     return lines.size() - nextToSend;

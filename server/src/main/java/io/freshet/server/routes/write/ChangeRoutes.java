@@ -18,14 +18,21 @@ import io.freshet.server.routes.Fences;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes. */
 public final class ChangeRoutes {
+  /**
+   * A flood that is refused at once comes back at once. Waiting for the refusal takes no memory.
+   */
+  private static final Duration PAUSE_WHEN_FULL = Duration.ofSeconds(2);
+
   private final Backend backend;
   private final OutcomeCounters counters;
   private final BulkTurns bulkTurns;
@@ -68,7 +75,7 @@ public final class ChangeRoutes {
         .thenComposeAsync(
             _ ->
                 origin.bulk()
-                    ? bulkTurns.send(configuration, origin, batch, call.eventLoop())
+                    ? submitBulk(call, configuration, origin, batch)
                     : submit(call, configuration, origin, batch),
             call.eventLoop())
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
@@ -142,6 +149,14 @@ public final class ChangeRoutes {
           }
           return asOf;
         });
+  }
+
+  private CompletableFuture<Boolean> submitBulk(
+      Call call, Configuration configuration, Origin origin, ChangeBatch batch) {
+    return batch.isShutOut()
+        ? new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, PAUSE_WHEN_FULL.toMillis(), TimeUnit.MILLISECONDS)
+        : bulkTurns.send(configuration, origin, batch, call.eventLoop());
   }
 
   private CompletableFuture<Boolean> submit(
