@@ -100,14 +100,14 @@ final class Round {
   }
 
   /**
-   * Starts, or starts again in a later epoch. A plain read asks only a majority at first.
+   * Starts, or starts again in a later epoch. It asks only a majority at first.
    *
    * @param quickest whom to ask: the keepers that answered the last round of this epoch. If there
    *     are none, all.
    */
   void start(Epoch in, Collection<Integer> quickest) {
     begin(in);
-    if (raise.isEmpty() && !quickest.isEmpty()) {
+    if (!quickest.isEmpty()) {
       quickest.stream().limit(answers.majority()).forEach(this::ask);
     } else {
       askTheRest();
