@@ -10,8 +10,10 @@ import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Released;
 import io.freshet.staging.wire.Shortage;
+import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
+import io.freshet.staging.wire.WriteRequests;
 import java.time.Duration;
 
 /** The calls that staging replicas answer, and the signals that they exchange with assemblers. */
@@ -51,6 +53,11 @@ public final class StagingMethods {
       new Rpc.Method<>("staging.write", WriteRequest.parser(), WriteReply.parser());
   public static final Rpc.Method<WriteRequest, WriteReply> WRITE_BULK =
       new Rpc.Method<>("staging.write-bulk", WriteRequest.parser(), WriteReply.parser(), true);
+
+  /** Any node gathers these with other gateways' writes, and takes them to their leaders. */
+  public static final Rpc.Method<WriteRequests, WriteReplies> GATHER =
+      new Rpc.Method<>("staging.gather", WriteRequests.parser(), WriteReplies.parser());
+
   public static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
   public static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   public static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);

@@ -7,7 +7,6 @@ import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.ReadRequest;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,7 +27,7 @@ final class Detours {
   private final Environment env;
   private final Consumer<NodeId> onSilence;
   private final Set<NodeId> silent = new TreeSet<>();
-  private final Set<NodeId> probing = new HashSet<>();
+  private final Map<NodeId, Long> probedAtNanos = new HashMap<>();
   private final Map<NodeId, Long> answeredAtNanos = new HashMap<>();
 
   /**
@@ -45,7 +44,12 @@ final class Detours {
 
   /** Whether a probe of the node is still unanswered. */
   boolean isInDoubt(NodeId node) {
-    return probing.contains(node);
+    return probedAtNanos.containsKey(node);
+  }
+
+  boolean isInDoubtFor(NodeId node, Duration time) {
+    Long at = probedAtNanos.get(node);
+    return at != null && env.loop().nanoTime() - at >= time.toNanos();
   }
 
   boolean hasAnsweredWithin(NodeId node, Duration time) {
@@ -55,7 +59,7 @@ final class Detours {
 
   /** Tells a node that is slow to answer a call from one that cannot be heard. */
   void probe(NodeId node) {
-    if (node.equals(env.self()) || !probing.add(node)) {
+    if (node.equals(env.self()) || probedAtNanos.putIfAbsent(node, env.loop().nanoTime()) != null) {
       return;
     }
     Futures.guard(
@@ -63,7 +67,7 @@ final class Detours {
         env.rpc()
             .call(node, StagingMethods.HEAD, PROBE, PROBE_TIMEOUT)
             .handle((_, failure) -> {
-              probing.remove(node);
+              probedAtNanos.remove(node);
               if (failure == null) {
                 answeredAtNanos.put(node, env.loop().nanoTime());
                 return silent.remove(node);

@@ -73,6 +73,10 @@ final class LeaderRouter {
     env.loop().repeat(WATCH_PERIOD, () -> List.copyOf(underWay).forEach(Delivery::watch));
   }
 
+  Detours detours() {
+    return detours;
+  }
+
   /** Any thread may call. Fails with {@link UnavailableException}. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(Call<Q, R> call) {
     Delivery<Q, R> delivery = new Delivery<>(call);

@@ -36,7 +36,7 @@ final class ShardWrite {
 
   /** What the shards of one write share. Each fills its own places in {@code results}. */
   record Whole(
-      WriteMerger sender,
+      HubRoutes sender,
       Switches switches,
       Configuration configuration,
       Origin origin,

@@ -63,7 +63,7 @@ public final class StagingClient implements Staging {
   private final ClusterView cluster;
   private final LeaderRouter router;
   private final WriteSender sender;
-  private final WriteMerger merger;
+  private final HubRoutes routes;
   private final WaitingSenders waitingSenders;
   private final Switches switches;
   private final TokenSettler settler;
@@ -78,7 +78,8 @@ public final class StagingClient implements Staging {
     this.switches = new Switches(loop, cluster);
     this.router = new LeaderRouter(env, cluster, knownLeaders);
     this.sender = new WriteSender(router);
-    this.merger = new WriteMerger(loop, sender);
+    this.routes = new HubRoutes(env, cluster, new WriteMerger(loop, sender), router.detours());
+    new WriteHub(env, sender);
     this.waitingSenders = new WaitingSenders(loop);
     this.settler = new TokenSettler(loop, cluster, this);
   }
@@ -95,7 +96,7 @@ public final class StagingClient implements Staging {
     List<? extends Change> addressed = addressed(configuration, changes);
     ShardWrite.Whole whole =
         new ShardWrite.Whole(
-            merger, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
+            routes, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
     List<ShardWrite> writes = ShardWrite.route(whole, map, IntStream.range(0, changes.size()));
     return Futures.onLoop(
         loop,

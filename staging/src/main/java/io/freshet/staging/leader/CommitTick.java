@@ -10,8 +10,10 @@ import java.time.Duration;
  *
  * <p>Waiting must gather something. A shard that has been idle does not wait. Nor does one whose
  * waits end in silence, since its writes are then few, or their senders wait for the answers.
+ *
+ * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it.
  */
-final class CommitTick {
+public final class CommitTick {
   static final Duration TICK = Duration.ofMillis(40);
 
   /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
@@ -38,6 +40,7 @@ final class CommitTick {
   private int freeAfterSilence = 1;
   private long proposedAtNanos;
   private long urgentAtNanos;
+  private long gatheredAtNanos;
 
   // Of what has come for the next entry.
   private boolean isDueSet;
@@ -45,24 +48,30 @@ final class CommitTick {
   private long stepNanos;
   private long bytes;
   private long changes;
+  private int gathered;
   private long arrivedAtNanos;
   private boolean waits;
   private long waitsSinceNanos;
 
-  CommitTick(long nowNanos) {
+  public CommitTick(long nowNanos) {
     this.proposedAtNanos = nowNanos;
     this.urgentAtNanos = nowNanos;
+    this.gatheredAtNanos = nowNanos - 2 * TICK.toNanos();
     this.arrivedAtNanos = nowNanos;
   }
 
   /** A live write has joined the queue. */
-  void arrived(WriteRequest request, long nowNanos) {
+  public void arrived(WriteRequest request, long nowNanos) {
     arrivedAtNanos = nowNanos;
     bytes += request.getBatch().getSerializedSize();
     changes += request.getBatch().getCount();
     boolean isLoneUrgent = request.getUrgent() > 0 && nowNanos - urgentAtNanos >= TICK.toNanos();
     urgentAtNanos = request.getUrgent() > 0 ? nowNanos : urgentAtNanos;
-    if (isLoneUrgent
+    if (request.getGathered() > 0) {
+      gatheredAtNanos = nowNanos;
+      // The others of its tick are right behind it, unless their rows are still being read.
+      dueAtNext(++gathered >= request.getGathered() ? Duration.ofNanos(1) : AWAITED_TICK, nowNanos);
+    } else if (isLoneUrgent
         || request.getCompares()
         || bytes >= BYTES_WORTH_A_ROUND
         || changes >= CHANGES_WORTH_A_ROUND) {
@@ -84,7 +93,7 @@ final class CommitTick {
   }
 
   /** How long the next entry should still wait; 0 if it should go now. */
-  long remainingNanos(long nowNanos) {
+  public long remainingNanos(long nowNanos) {
     if (!isDueSet || freeEntries > 0 || dueNanos - nowNanos <= 0) {
       return 0;
     }
@@ -96,7 +105,7 @@ final class CommitTick {
   }
 
   /** An entry has gone. Whatever it left behind is due already. */
-  void proposed(long nowNanos) {
+  public void proposed(long nowNanos) {
     freeEntries = Math.max(0, freeEntries - 1);
     long waited = waits ? nowNanos - waitsSinceNanos : 0;
     if (waits && waited >= stepNanos / 2) {
@@ -109,6 +118,7 @@ final class CommitTick {
     waits = false;
     bytes = 0;
     changes = 0;
+    gathered = 0;
   }
 
   /** A write that spans many shards would hurry as many rounds. Connectors send such writes. */
@@ -121,14 +131,20 @@ final class CommitTick {
   }
 
   private void dueAtNext(Duration step, long nowNanos) {
-    if (!isDueSet && freeEntries < FREE_ENTRIES_OF_AN_IDLE_SHARD) {
+    boolean followsHub = nowNanos - gatheredAtNanos < 2 * TICK.toNanos();
+    if (followsHub) {
+      freeEntries = 0;
+    } else if (!isDueSet && freeEntries < FREE_ENTRIES_OF_AN_IDLE_SHARD) {
       // A busy shard's next write comes within the tick.
       long idleTicks = (nowNanos - proposedAtNanos) / TICK.toNanos();
       freeEntries =
           Math.min(
               FREE_ENTRIES_OF_AN_IDLE_SHARD, freeEntries + FREE_ENTRIES_PER_IDLE_TICK * idleTicks);
     }
-    long due = nowNanos + Math.floorMod(-nowNanos, step.toNanos());
+    long due =
+        followsHub && step.equals(TICK)
+            ? nowNanos + TICK.toNanos()
+            : nowNanos + Math.floorMod(-nowNanos, step.toNanos());
     if (!isDueSet || due - dueNanos < 0) {
       isDueSet = true;
       dueNanos = due;
