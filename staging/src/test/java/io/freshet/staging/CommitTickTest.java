@@ -128,6 +128,7 @@ class CommitTickTest {
     for (int i = 0; i < 16; i++) {
       importInTurn(rows);
     }
+    assertThat(rowsASecond(rows, 1)).isBetween(1200, 3000);
     rounds.clear();
     assertThat(rowsASecond(rows, 2)).isBetween(1200, 1600);
     assertThat(rounds.size() / 2).isLessThanOrEqualTo(35);
@@ -136,6 +137,20 @@ class CommitTickTest {
     assertThat(rowsASecond(rows, 2)).isBetween(1400, 2000);
     cluster.world.runFor(Duration.ofSeconds(14));
     assertThat(rowsASecond(rows, 2)).isGreaterThan(7000);
+  }
+
+  @Test
+  void aJobBesideLiveWritesStartsSlowlyAndSoonRunsFree() {
+    startPeak();
+    cluster.world.runFor(Duration.ofSeconds(2));
+    int[] rows = {0};
+    for (int i = 0; i < 16; i++) {
+      importInTurn(rows);
+    }
+
+    assertThat(rowsASecond(rows, 1)).isBetween(2500, 6500);
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(rowsASecond(rows, 1)).isGreaterThan(25_000);
   }
 
   private int rowsASecond(int[] rows, int seconds) {

@@ -35,9 +35,9 @@ final class LeaderRouter {
   private static final int PAUSE_MILLIS = 20;
 
   /** Bulk rows queue for seconds. Asking as often about them would swamp a slow leader. */
-  private static final Duration LARGE_CALL_IS_SLOW = Duration.ofMillis(500);
+  private static final Duration LONG_CALL_IS_SLOW = Duration.ofMillis(500);
 
-  private static final Duration LARGE_CALL_PROBE_PERIOD = Duration.ofSeconds(2);
+  private static final Duration LONG_CALL_PROBE_PERIOD = Duration.ofSeconds(2);
 
   /**
    * One call.
@@ -195,9 +195,9 @@ final class LeaderRouter {
         if (inDoubt && detours.isInDoubt(target) && call.repeatable()) {
           askWhoLeads(call.shard(), target);
         }
-        if (!call.method().large()
-            || (waited > LARGE_CALL_IS_SLOW.toNanos()
-                && !detours.hasAnsweredWithin(target, LARGE_CALL_PROBE_PERIOD))) {
+        if (call.timeout().compareTo(StagingMethods.BULK_WAIT) < 0
+            || (waited > LONG_CALL_IS_SLOW.toNanos()
+                && !detours.hasAnsweredWithin(target, LONG_CALL_PROBE_PERIOD))) {
           detours.probe(target);
         }
         inDoubt = detours.isInDoubt(target);

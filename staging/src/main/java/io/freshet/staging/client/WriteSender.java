@@ -13,6 +13,12 @@ final class WriteSender {
   /** On top of the wait for admission. Past it the leader is taken for frozen. */
   private static final Duration COMMIT_TIME = Duration.ofMillis(600);
 
+  /**
+   * So few bulk rows hold up no live write. A fleet's are mostly this small, and a second
+   * connection from every gateway to every leader would open a flood with thousands of handshakes.
+   */
+  private static final int SMALL_BYTES = 4 << 10;
+
   private final LeaderRouter router;
 
   WriteSender(LeaderRouter router) {
@@ -30,7 +36,9 @@ final class WriteSender {
     return router.call(
         new LeaderRouter.Call<>(
             request.getShard(),
-            bulk ? StagingMethods.WRITE_BULK : StagingMethods.WRITE,
+            bulk && request.getBatch().getSerializedSize() > SMALL_BYTES
+                ? StagingMethods.WRITE_BULK
+                : StagingMethods.WRITE,
             request,
             () -> request.toBuilder().setRelay(true).build(),
             timeout,

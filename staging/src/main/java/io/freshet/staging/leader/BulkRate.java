@@ -4,13 +4,19 @@ import java.time.Duration;
 
 /**
  * Makes a shard's bulk rows yield to searches, of which the delay to the cut says nothing. The rate
- * halves while searches wait for a core, and comes back slowly when they do not.
+ * halves while searches wait for a core, and comes back slowly when they do not. Beside live writes
+ * a job also starts slowly, since its first rows meet cold code and cold caches.
  */
 final class BulkRate {
   /** Stopping would starve a job on a cluster that is always busy. */
   static final double LEAST_ROWS_A_SECOND = 1400;
 
+  // By how much the rate grows in each period.
+  private static final double START = 1.6;
   private static final double RECOVERY = 1.06;
+
+  /** After so long without rows, the next are a new job's. */
+  private static final Duration IDLE = Duration.ofSeconds(5);
 
   /** A limit this far above the rows that came has no more use. */
   private static final double UNUSED = 3;
@@ -19,6 +25,8 @@ final class BulkRate {
   private static final Duration BURST = Duration.ofMillis(60);
 
   private double rowsASecond = Double.POSITIVE_INFINITY;
+  private double growth = RECOVERY;
+  private long tookAtNanos;
   private double credit;
   private long creditedAtNanos;
   private long periodStartNanos;
@@ -27,21 +35,27 @@ final class BulkRate {
   BulkRate(long nowNanos) {
     periodStartNanos = nowNanos;
     creditedAtNanos = nowNanos;
+    tookAtNanos = nowNanos;
   }
 
   /** Call it often. */
-  void adjust(boolean searchesWait, long nowNanos) {
+  void adjust(boolean searchesWait, boolean besideLive, long nowNanos) {
     long elapsed = nowNanos - periodStartNanos;
     if (elapsed < Crowding.PERIOD.toNanos()) {
       return;
     }
     double taken = rowsInPeriod * 1e9 / elapsed;
-    if (searchesWait) {
+    tookAtNanos = rowsInPeriod > 0 ? nowNanos : tookAtNanos;
+    if (besideLive && nowNanos - tookAtNanos > IDLE.toNanos()) {
+      rowsASecond = 2 * LEAST_ROWS_A_SECOND;
+      growth = START;
+    } else if (searchesWait) {
+      growth = RECOVERY;
       rowsASecond = Math.max(LEAST_ROWS_A_SECOND, Math.min(rowsASecond, taken) / 2);
     } else if (rowsASecond > UNUSED * Math.max(taken, LEAST_ROWS_A_SECOND)) {
       rowsASecond = Double.POSITIVE_INFINITY;
     } else {
-      rowsASecond *= RECOVERY;
+      rowsASecond *= growth;
     }
     periodStartNanos = nowNanos;
     rowsInPeriod = 0;

@@ -75,6 +75,10 @@ final class Pacer {
     return Math.max(bulkRoom(), fits ? 1 : 0);
   }
 
+  boolean isBesideLive(long nowNanos) {
+    return nowNanos - lastLiveNanos < LIVE_MEMORY.toNanos();
+  }
+
   void tookLive(long nowNanos) {
     lastLiveNanos = nowNanos;
   }
