@@ -23,11 +23,23 @@ import org.rocksdb.Status;
  * calls.
  */
 final class ColdTables {
-  static final Duration COLD_AFTER = Duration.ofMinutes(5);
+  /** Longer than a busy shard takes between two write-backs. */
+  static final Duration COLD_AFTER = Duration.ofMinutes(15);
+
+  /** In a store that keeps changing, a younger table is likely to be rewritten before long. */
+  static final Duration COLD_IN_A_BUSY_STORE = Duration.ofHours(2);
+
+  static final Duration COLD_ON_A_FILLING_DISK = Duration.ofMinutes(5);
   static final long TABLE_BYTES = 32 << 20;
 
   /** A compaction that fills the disk stops the store's writes. */
   static final long FREE_BYTES_NEEDED = 1L << 30;
+
+  /** A store is busy while this share of its bytes is too young to be cold. */
+  private static final double BUSY_SHARE = 0.02;
+
+  /** A disk is filling once it has less room than so many times the store. */
+  private static final int ROOMY_TIMES = 3;
 
   /** It would be mostly its dictionary. */
   private static final long LEAST_BYTES_WORTH_IT = 1 << 20;
@@ -47,7 +59,7 @@ final class ColdTables {
   }
 
   /** Compresses one table if one is cold, and says whether it did. */
-  boolean compressOne(long nowNanos) throws RocksDBException {
+  boolean compressOne(long nowNanos, long freeBytes) throws RocksDBException {
     List<LiveFileMetaData> tables = database.getLiveFilesMetaData();
     boolean isFirst = seenAt.isEmpty();
     seenAt.keySet().retainAll(namesOf(tables));
@@ -62,11 +74,11 @@ final class ColdTables {
             }
           });
     }
+    Duration coldAfter = coldAfter(tables, nowNanos, freeBytes);
     List<LiveFileMetaData> cold =
         tables.stream()
             .filter(table -> !table.beingCompacted() && !compressed.contains(nameOf(table)))
-            .filter(
-                t -> nowNanos - seenAt.getOrDefault(nameOf(t), nowNanos) >= COLD_AFTER.toNanos())
+            .filter(table -> isOlder(table, coldAfter, nowNanos))
             .toList();
     // The tables of level 0 overlap, so they go together, into the level below.
     List<LiveFileMetaData> flushed = tables.stream().filter(table -> table.level() == 0).toList();
@@ -87,8 +99,28 @@ final class ColdTables {
     return deepest != null && compress(List.of(deepest), deepest.level());
   }
 
+  private Duration coldAfter(List<LiveFileMetaData> tables, long nowNanos, long freeBytes) {
+    if (freeBytes < ROOMY_TIMES * bytesOf(tables)) {
+      return COLD_ON_A_FILLING_DISK;
+    }
+    List<LiveFileMetaData> young =
+        tables.stream()
+            .filter(table -> !compressed.contains(nameOf(table)))
+            .filter(table -> !isOlder(table, COLD_AFTER, nowNanos))
+            .toList();
+    return bytesOf(young) > BUSY_SHARE * bytesOf(tables) ? COLD_IN_A_BUSY_STORE : COLD_AFTER;
+  }
+
+  private boolean isOlder(LiveFileMetaData table, Duration age, long nowNanos) {
+    return nowNanos - seenAt.getOrDefault(nameOf(table), nowNanos) >= age.toNanos();
+  }
+
+  private static long bytesOf(List<LiveFileMetaData> tables) {
+    return tables.stream().mapToLong(LiveFileMetaData::size).sum();
+  }
+
   private static boolean isWorthIt(List<LiveFileMetaData> tables) {
-    return tables.stream().mapToLong(LiveFileMetaData::size).sum() >= LEAST_BYTES_WORTH_IT;
+    return bytesOf(tables) >= LEAST_BYTES_WORTH_IT;
   }
 
   private boolean compress(List<LiveFileMetaData> tables, int level) throws RocksDBException {

@@ -118,9 +118,10 @@ final class RocksStore implements KeyValueStore {
   boolean compressColdTable(long nowNanos) {
     compressing = true;
     try {
+      long freeBytes = folder.toFile().getUsableSpace();
       return failure.get() == null
-          && folder.toFile().getUsableSpace() > ColdTables.FREE_BYTES_NEEDED
-          && use("compress", () -> coldTables.compressOne(nowNanos));
+          && freeBytes > ColdTables.FREE_BYTES_NEEDED
+          && use("compress", () -> coldTables.compressOne(nowNanos, freeBytes));
     } finally {
       compressing = false;
     }

@@ -13,6 +13,10 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class ColdTablesTest {
   private static final int KEYS = 20_000;
@@ -47,6 +51,39 @@ class ColdTablesTest {
       }
       assertThat(store.scrub()).isPositive();
     }
+  }
+
+  @Test
+  void aBusyStoreIsCompressedOnlyOnAFillingDiskOrWhereItsTablesLast()
+      throws IOException, RocksDBException {
+    long ample = Long.MAX_VALUE;
+    long lasting = ColdTables.COLD_IN_A_BUSY_STORE.toNanos();
+    new RocksStores(1 << 20).close(); // It loads the library.
+    try (Options options =
+            new Options()
+                .setCreateIfMissing(true)
+                .setCompressionType(CompressionType.NO_COMPRESSION);
+        RocksDB database = RocksDB.open(options, folder.toString())) {
+      ColdTables roomy = new ColdTables(database);
+      ColdTables filling = new ColdTables(database);
+      addTable(database, 0);
+      addTable(database, 1);
+      assertThat(roomy.compressOne(0, ample)).isFalse();
+      assertThat(filling.compressOne(0, 0)).isFalse();
+
+      addTable(database, 2);
+      assertThat(roomy.compressOne(lasting - 1, ample)).isFalse();
+      assertThat(roomy.compressOne(lasting, ample)).isTrue();
+      assertThat(filling.compressOne(ColdTables.COLD_ON_A_FILLING_DISK.toNanos(), 0)).isTrue();
+    }
+  }
+
+  /** Below level 0, with keys of its own. */
+  private static void addTable(RocksDB database, int number) throws RocksDBException {
+    for (int key = number * KEYS; key < (number + 1) * KEYS; key++) {
+      database.put(Ints.toByteArray(key), value(key));
+    }
+    database.compactRange(Ints.toByteArray(number * KEYS), Ints.toByteArray((number + 1) * KEYS));
   }
 
   private static byte[] value(int key) {
