@@ -46,6 +46,22 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aReaderIsChargedItsOwnDelaysAndNotTheNodes() {
+    Reservation quick = half("quick", LIVE_WRITES);
+    Reservation slow = half("slow", LIVE_WRITES);
+    for (int piece = 0; piece < 3; piece++) {
+      quick.clientRead(256 << 10);
+      clock.addAndGet(800_000_000);
+      slow.clientRead(256 << 10);
+      clock.addAndGet(2_000_000_000);
+      quick.awaitClient(() -> dropped.add("quick"));
+      slow.awaitClient(() -> dropped.add("slow"));
+    }
+    assertThat(budget.open().tryTake(LIVE_WRITES, 1)).isTrue();
+    assertThat(dropped).containsExactly("slow");
+  }
+
+  @Test
   void largePagesLeaveRoomForSmallOnes() {
     assertThat(budget.open().tryHoldForReply(LARGE_REPLIES.of(HEAP))).isTrue();
     assertThat(budget.open().tryHoldForReply(1 << 20)).isFalse();

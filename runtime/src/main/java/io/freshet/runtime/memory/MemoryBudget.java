@@ -100,6 +100,7 @@ public final class MemoryBudget {
     private @Nullable Runnable dropClient;
     private @Nullable Object shape;
     private long stallsAtNanos;
+    private long patienceNanos = PATIENCE_NANOS;
     private boolean closed;
 
     private Reservation() {}
@@ -197,7 +198,7 @@ public final class MemoryBudget {
       synchronized (MemoryBudget.this) {
         if (!closed && awaitingClients.add(this)) {
           dropClient = drop;
-          stallsAtNanos = nanoClock.getAsLong() + PATIENCE_NANOS;
+          stallsAtNanos = nanoClock.getAsLong() + patienceNanos;
         }
       }
     }
@@ -208,6 +209,21 @@ public final class MemoryBudget {
         long earned = bytes * Duration.ofSeconds(1).toNanos() / LEAST_BYTES_A_SECOND;
         long now = nanoClock.getAsLong();
         stallsAtNanos = now + Math.min(PATIENCE_NANOS, stallsAtNanos - now + earned);
+      }
+    }
+
+    /**
+     * The client has read a piece, and the next is the node's to make. That time is not held
+     * against the client, which is as far behind at the next {@link #awaitClient} as it is now.
+     */
+    public void clientRead(long bytes) {
+      synchronized (MemoryBudget.this) {
+        if (dropClient == null) {
+          stallsAtNanos = nanoClock.getAsLong() + patienceNanos;
+        }
+        clientMoved(bytes);
+        patienceNanos = stallsAtNanos - nanoClock.getAsLong();
+        clientIsDone();
       }
     }
 

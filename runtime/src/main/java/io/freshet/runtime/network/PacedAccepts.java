@@ -12,14 +12,17 @@ import java.util.concurrent.TimeUnit;
  * of the connections that are in use.
  */
 public final class PacedAccepts extends ChannelInboundHandlerAdapter {
-  private static final int CONNECTIONS_A_TURN = 8;
-
+  private final int connectionsPerTurn;
   private int accepted;
+
+  public PacedAccepts(int connectionsPerTurn) {
+    this.connectionsPerTurn = connectionsPerTurn;
+  }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object connection) {
     context.fireChannelRead(connection);
-    if (++accepted % CONNECTIONS_A_TURN == 0
+    if (++accepted % connectionsPerTurn == 0
         && connection instanceof Channel channel
         && channel.isOpen()) {
       ChannelConfig listener = context.channel().config().setAutoRead(false);

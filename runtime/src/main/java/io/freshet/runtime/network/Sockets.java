@@ -34,6 +34,7 @@ final class Sockets {
   private static final int CONNECT_MILLIS = 1500;
 
   private static final int MAX_CONNECTIONS = 8192;
+  private static final int HANDSHAKES_A_TURN = 4;
 
   private final Loop loop;
   private final EventLoop eventLoop;
@@ -58,7 +59,7 @@ final class Sockets {
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new PacedAccepts())
+            .handler(new PacedAccepts(HANDSHAKES_A_TURN))
             .childHandler(initializer(tls == null ? null : tls.server(), doorman))
             .bind(address)
             .awaitUninterruptibly();

@@ -13,6 +13,9 @@ import java.util.SequencedSet;
  * may call.
  */
 final class Connections {
+  /** Each turn wakes two threads, which is slow on busy cores, so fewer would lengthen the line. */
+  private static final int ACCEPTS_A_TURN = 64;
+
   private final int limit;
   private final SequencedSet<HttpConnection> leastRecentFirst = new LinkedHashSet<>();
   private boolean paced;
@@ -27,7 +30,7 @@ final class Connections {
     channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
   }
 
-  private static Channel channelOf(HttpConnection connection) {
+  static Channel channelOf(HttpConnection connection) {
     return ((ConnectionBase) connection).channel();
   }
 
@@ -39,7 +42,7 @@ final class Connections {
     if (!paced) {
       paced = true;
       // Vert.x shows its listening socket only as a connection's parent.
-      channelOf(connection).parent().pipeline().addFirst(new PacedAccepts());
+      channelOf(connection).parent().pipeline().addFirst(new PacedAccepts(ACCEPTS_A_TURN));
     }
     connection.closeHandler(_ -> closed(connection));
     leastRecentFirst.add(connection);

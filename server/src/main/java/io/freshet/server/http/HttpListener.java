@@ -15,7 +15,6 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.ext.web.Router;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +84,7 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private Future<HttpServer> listenOnThisEventLoop(HttpServerOptions options) {
-    Router router = dispatcher.newRouter(vertx);
+    UploadTurns turns = new UploadTurns(vertx, dispatcher.newRouter(vertx));
     return vertx
         .createHttpServer(options)
         .connectionHandler(this::opened)
@@ -93,7 +92,7 @@ public final class HttpListener implements AutoCloseable {
         .invalidRequestHandler(this::refuseMalformed)
         .requestHandler(request -> {
           connections.used(request.connection());
-          router.handle(request);
+          turns.handle(request);
         })
         .listen()
         .onSuccess(servers::add);

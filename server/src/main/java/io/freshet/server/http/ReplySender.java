@@ -37,7 +37,6 @@ final class ReplySender {
    */
   private static final int REST_PER_WAIT = 8;
 
-  /** Short enough that the reply's client never seems to have stalled. */
   private static final long LONGEST_REST_MILLIS = 100;
 
   private final Context context = requireNonNull(Vertx.currentContext());
@@ -88,7 +87,7 @@ final class ReplySender {
     written.onComplete(outcome -> {
       if (outcome.succeeded() && rest.hasNext()) {
         memory.giveBack(HeapShare.UNSENT);
-        memory.clientMoved(bytes);
+        memory.clientRead(bytes);
         // Other requests get a turn between two pieces.
         context.runOnContext(_ -> writeAfterRest(rest));
       } else {

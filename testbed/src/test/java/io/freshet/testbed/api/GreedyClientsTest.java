@@ -129,6 +129,23 @@ class GreedyClientsTest {
     assertThat(node.get("/v1/staging/never0").status()).isEqualTo(404);
   }
 
+  @Test
+  void uploadsThatWaitForTheirTurnLoseNoLine() throws Exception {
+    String fields = "{'title':'" + "x".repeat(200) + "'}";
+    List<Future<Caller.Answer>> answers = new ArrayList<>();
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 30; i++) {
+        String body = String.join("\n", lines("turn" + i + "-", "catalog", 100, fields));
+        answers.add(clients.submit(() -> node.send("POST", "/v1/changes", body)));
+      }
+    }
+    for (Future<Caller.Answer> answer : answers) {
+      assertThat(answer.get().body().lines())
+          .hasSize(100)
+          .noneMatch(line -> line.contains("invalid"));
+    }
+  }
+
   private static int askForTheLargePage() {
     Caller.Answer answer = node.send("POST", "/v1/search", PAGE);
     if (answer.status() == 200) {
