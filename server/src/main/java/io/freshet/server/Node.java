@@ -14,8 +14,10 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
+import io.freshet.search.query.IndexRanker;
 import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.QueryServer;
+import io.freshet.search.query.Ranker;
 import io.freshet.search.replica.SearchReplicas;
 import io.freshet.server.routes.Backend;
 import io.freshet.sources.Sources;
@@ -51,6 +53,17 @@ public final class Node {
       ClusterSettings cluster,
       Consumer<Configuration> validator,
       ShardIndex.Factory indexes) {
+    this(env, node, cluster, validator, indexes, new IndexRanker(env.heapBytes()));
+  }
+
+  /** As above, with another kind of index, and the ranker that reads its views. */
+  public Node(
+      Environment env,
+      NodeSettings node,
+      ClusterSettings cluster,
+      Consumer<Configuration> validator,
+      ShardIndex.Factory indexes,
+      Ranker ranker) {
     loop = env.loop();
     consensus = new Consensus(env);
     control = new Control(env, consensus, node, cluster, validator);
@@ -62,7 +75,7 @@ public final class Node {
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
-    shards.crowding().watch(new QueryServer(env, search).waits()::takeWereLong);
+    shards.crowding().watch(new QueryServer(env, search, ranker).waits()::takeWereLong);
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
   }
 

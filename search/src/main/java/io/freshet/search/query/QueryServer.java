@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.freshet.runtime.Environment;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
-import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
@@ -34,7 +33,7 @@ public final class QueryServer {
   private final Counter refused;
 
   /** Starts to serve. */
-  public QueryServer(Environment environment, Views views) {
+  public QueryServer(Environment environment, Views views, Ranker ranker) {
     this.views = new HeldViews(environment.loop(), views);
     LongSupplier clock = environment.loop()::nanoTime;
     CallQueue queue =
@@ -42,8 +41,7 @@ public final class QueryServer {
             clock,
             task -> environment.workers().queries().execute(task),
             environment.workers().cores());
-    this.workshop =
-        new ServedCall.Workshop(clock, queue, new SegmentCache(environment.heapBytes()), waits);
+    this.workshop = new ServedCall.Workshop(clock, queue, ranker, waits);
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
     environment

@@ -3,25 +3,20 @@ package io.freshet.search.query;
 import com.google.protobuf.ByteString;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
-import io.freshet.search.index.SearchView;
 import io.freshet.search.query.execute.Deadline;
-import io.freshet.search.query.execute.NodeSearch;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.execute.RefusedException;
-import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
-import io.freshet.search.query.wire.ShardCut;
 import io.freshet.search.query.wire.ShardItem;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -36,7 +31,7 @@ final class ServedCall {
   private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
 
   /** What a node's calls share. */
-  record Workshop(LongSupplier clock, CallQueue queue, SegmentCache cache, RecentWaits waits) {}
+  record Workshop(LongSupplier clock, CallQueue queue, Ranker ranker, RecentWaits waits) {}
 
   private interface Work {
     void answer(QueryReply.Builder reply) throws IOException;
@@ -174,14 +169,7 @@ final class ServedCall {
   }
 
   private void rank(Search search, Deadline deadline, QueryReply.Builder reply) throws IOException {
-    SortedMap<Integer, IndexView> own = new TreeMap<>(views);
-    for (ShardCut cut : request.getShardsList()) {
-      if (cut.hasLastHash()) {
-        own.computeIfPresent(
-            cut.getShard(), (_, view) -> ((SearchView) view).upTo(cut.getLastHash()));
-      }
-    }
-    new NodeSearch(search, own, node.cache(), deadline).answer(reply);
+    node.ranker().rank(search, request.getShardsList(), views, deadline, reply);
   }
 
   private List<ShardItem> hits(QueryReply.Builder reply) {

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +82,16 @@ class FanOutTest {
     assertThat(calledBy(gateway(), Scatter.QUERY))
         .as("only to fetch the hits")
         .hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void aBatchGoesThroughTheRelaysAsOneCall() {
+    List<CompletableFuture<SearchResult>> batch =
+        Stream.generate(() -> cluster.gateway().queries.search(json(MOST_VIEWED)))
+            .limit(10)
+            .toList();
+    batch.forEach(search -> assertWhole(TestCluster.render(cluster.world.await(search))));
+    assertThat(calledBy(gateway(), Scatter.RELAY)).hasSizeBetween(6, 20);
   }
 
   @Test

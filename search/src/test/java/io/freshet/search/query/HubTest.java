@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve gateways that each take 50 searches a second. Times here are simulated. */
 class HubTest {
@@ -79,6 +81,34 @@ class HubTest {
     times.clear();
     searchForASecond(others);
     assertThat(times).allMatch(time -> time.toMillis() < 250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "freeze", "cannot read the cut", "cannot reach the shards"})
+  void theSearchesOfAFailedHubGoToAnotherAndNotFromEveryGatewayToEveryNode(String fault) {
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    NodeId id = requests(Hub.SEARCH.name()).findFirst().orElseThrow().to();
+    TestCluster.Node hub =
+        cluster.nodes.stream().filter(node -> node.process.id().equals(id)).findAny().orElseThrow();
+    switch (fault) {
+      case "kill" -> hub.process.kill();
+      case "freeze" -> hub.process.pause();
+      case "cannot read the cut" -> hub.cutUnreadable = true;
+      default ->
+          cluster
+              .world
+              .network()
+              .drop(message ->
+                  message.from().equals(id)
+                      && message.header().name().equals(Scatter.QUERY.name()));
+    }
+    sent.clear();
+    times.clear();
+    searchForASecond(
+        cluster.nodes.stream().limit(NODES).filter(node -> !node.equals(hub)).toList());
+    assertThat(times).allMatch(time -> time.toMillis() < 400);
+    assertThat(requests(Scatter.QUERY.name()).map(Network.Message::from).distinct())
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @Test

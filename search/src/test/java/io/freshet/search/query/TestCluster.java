@@ -103,6 +103,8 @@ final class TestCluster implements AutoCloseable, ClusterView {
     final QueryServer server;
     final Map<Integer, NavigableMap<Long, IndexView>> views = new TreeMap<>();
     Duration queryTime = Duration.ZERO;
+    int rankingsToFail;
+    boolean cutUnreadable;
     private final ShardIndexes factory;
     private final Map<Integer, ShardIndex> indexes = new TreeMap<>();
 
@@ -117,6 +119,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
               tables.seenFrom(process.environment().loop()),
               (token, _) -> CompletableFuture.completedFuture(token));
       Environment real = process.environment();
+      Ranker ranker = new IndexRanker(real.heapBytes());
       server =
           new QueryServer(
               new Environment(
@@ -127,7 +130,14 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   real.memory(),
                   real.meters(),
                   real.defences()),
-              this);
+              this,
+              (search, asked, held, deadline, reply) -> {
+                if (rankingsToFail > 0) {
+                  rankingsToFail--;
+                  throw new IllegalStateException("a planted failure");
+                }
+                ranker.rank(search, asked, held, deadline, reply);
+              });
     }
 
     @Override
@@ -164,7 +174,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
           .schedule(
               Duration.ofMillis(1),
               () -> {
-                if (cutUnreadable) {
+                if (cutUnreadable || TestCluster.this.cutUnreadable) {
                   read.completeExceptionally(new UnavailableException("no quorum"));
                 } else {
                   read.complete(now);
@@ -356,7 +366,10 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
   /** The reply as a client gets it. */
   JsonNode search(Node through, JsonNode request) {
-    SearchResult result = world.await(through.queries.search(request));
+    return render(world.await(through.queries.search(request)));
+  }
+
+  static JsonNode render(SearchResult result) {
     return Json.readTree(
         Json.render(out -> {
           out.writeStartObject().writeArrayPropertyStart("hits");

@@ -24,6 +24,8 @@ public enum Check {
   TAKEDOWNS_BIND,
   /** In a healthy cluster, a live write is served within five seconds of being sent. */
   FRESH_WHEN_HEALTHY,
+  /** While one machine is down, searches through the others are answered within a second. */
+  SEARCHES_GO_ON,
   /** After healing, every write is decided, every copy is back, and records equal their rows. */
   CONVERGES,
   /** No node stops itself, and nothing fails in a way that it does not declare. */

@@ -35,6 +35,11 @@ final class Cluster {
   static final int ZONES = 3;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
 
+  /** Is shown each view as a replica opens it. */
+  interface ViewWatcher {
+    void opened(int shard, long index, IndexView view);
+  }
+
   private final World world;
   private final Referee referee;
   private final Checker checker;
@@ -44,6 +49,7 @@ final class Cluster {
   private final Map<SimulatedNode, Duration> generationCosts = new HashMap<>();
   private final Set<SimulatedNode> destroyed = new HashSet<>();
   private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
+  private final List<ViewWatcher> viewWatchers = new ArrayList<>();
   private int founders;
 
   /** The newest map that any node ever held. After a power cut, they may all hold older ones. */
@@ -160,7 +166,7 @@ final class Cluster {
     ShardIndex.Factory indexes = StoreIndex.factory(env.disk(), new IndexWatch(machine));
     env.loop()
         .execute(() -> {
-          Node node = new Node(env, settings, cluster, _ -> {}, indexes);
+          Node node = new Node(env, settings, cluster, _ -> {}, indexes, new HotItemRanker());
           nodes.put(machine, node);
           node.control().view().watch(map -> saw(machine.id(), map));
         });
@@ -169,6 +175,10 @@ final class Cluster {
   /** Shows the watcher each map as a node learns it. */
   void watchMaps(BiConsumer<NodeId, ClusterMap> watcher) {
     mapWatchers.add(watcher);
+  }
+
+  void watchViews(ViewWatcher watcher) {
+    viewWatchers.add(watcher);
   }
 
   private void saw(NodeId node, ClusterMap map) {
@@ -263,6 +273,7 @@ final class Cluster {
 
     @Override
     public void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests) {
+      viewWatchers.forEach(watcher -> watcher.opened(shard, index.index(), view));
       if (latestSeen == null) {
         return;
       }

@@ -27,12 +27,14 @@ final class FleetScript {
   void play() {
     simulation.boot();
     simulation.traffic.stop();
+    simulation.viewers.stop();
     report("the mass start");
     world.runFor(MEASURED);
     meter.reset();
     world.runFor(MEASURED);
     report("idle");
     simulation.traffic.start();
+    simulation.viewers.searchAt(Simulation.USUAL_SEARCHES);
     simulation.checkFreshness(MEASURED);
     report("light load");
     simulation.traffic.stop();

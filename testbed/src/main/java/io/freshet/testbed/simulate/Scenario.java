@@ -33,7 +33,9 @@ public enum Scenario {
   /**
    * A finely split cluster grows, and gathers its shards into columns, in peace or under faults.
    */
-  REGROUP(9);
+  REGROUP(9),
+  /** Many searches go through hubs, and must be answered while one node at a time fails. */
+  SEARCHES(12);
 
   private final int minimumNodes;
 
@@ -52,6 +54,7 @@ public enum Scenario {
       case RANDOM, AMBUSH, REBUILD, SPLIT -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
+      case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
     };
@@ -71,6 +74,7 @@ public enum Scenario {
       case SPLIT -> new SplitScript(simulation).splitUnderFaults();
       case GROW -> new SplitScript(simulation).grow();
       case REGROUP -> new SplitScript(simulation).regroup();
+      case SEARCHES -> new SearchScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

@@ -97,7 +97,7 @@ final class Scripts {
     }
   }
 
-  private String bringDown(SimulatedNode victim) {
+  String bringDown(SimulatedNode victim) {
     Map<String, Runnable> ways = new TreeMap<>();
     ways.put("loses power", victim::crash);
     ways.put("is killed", victim::kill);

@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 
 /** One run: its parts, and the phases that every scenario shares. */
 final class Simulation {
+  /** A second, in every scenario. */
+  static final double USUAL_SEARCHES = 10;
+
   private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -26,6 +29,7 @@ final class Simulation {
   final Clients clients;
   final Nemesis nemesis;
   final Traffic traffic;
+  final Viewers viewers;
 
   private final Trial trial;
   final Checker checker;
@@ -47,6 +51,7 @@ final class Simulation {
     nemesis = new Nemesis(world, referee, cluster, health, operator);
     channels = new Channels(world, referee, cluster);
     traffic = new Traffic(world, checker, cluster, clients, channels);
+    viewers = new Viewers(world, referee, cluster);
   }
 
   Report run() {
@@ -56,6 +61,7 @@ final class Simulation {
       trial.scenario().play(this);
       checkFreshness(Duration.ofSeconds(1));
       traffic.stop();
+      viewers.stop();
       checkConvergence();
     } catch (Violation broken) {
       violation = broken;
@@ -80,6 +86,7 @@ final class Simulation {
     await(health::problem);
     referee.tell("the cluster is whole");
     traffic.start();
+    viewers.searchAt(USUAL_SEARCHES);
   }
 
   /** Ends all faults, and waits until every copy is back. */

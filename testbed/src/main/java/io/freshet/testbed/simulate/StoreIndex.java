@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
@@ -81,6 +82,11 @@ final class StoreIndex implements ShardIndex {
         return disk.list("search/" + shard).stream().map(Long::valueOf).toList();
       }
     };
+  }
+
+  /** The visible records of the items that {@link Traffic} writes again and again. */
+  static List<ItemRecord> hotItems(IndexView view) {
+    return ((View) view).hotItems();
   }
 
   private static String name(int shard, long index) {
@@ -184,6 +190,7 @@ final class StoreIndex implements ShardIndex {
     private final KeyValueStore.Snapshot snapshot;
     private final long sequence;
     private int references = 1;
+    private @Nullable List<ItemRecord> hot;
 
     View(KeyValueStore.Snapshot snapshot, long sequence) {
       this.snapshot = snapshot;
@@ -197,10 +204,28 @@ final class StoreIndex implements ShardIndex {
 
     @Override
     public @Nullable ItemRecord get(ItemId id) {
+      requireReference();
+      return decode(snapshot.get(id.utf8()));
+    }
+
+    List<ItemRecord> hotItems() {
+      requireReference();
+      if (hot == null) {
+        List<ItemRecord> found = new ArrayList<>();
+        snapshot.scan(
+            Traffic.HOT_PREFIX.getBytes(UTF_8),
+            (Traffic.HOT_PREFIX + "~").getBytes(UTF_8),
+            (_, value) -> found.add(requireNonNull(decode(value))));
+        found.removeIf(record -> record.visibility() != ItemRecord.Visibility.VISIBLE);
+        hot = found;
+      }
+      return hot;
+    }
+
+    private void requireReference() {
       if (references <= 0) {
         observer.broke("a view was read without a reference");
       }
-      return decode(snapshot.get(id.utf8()));
     }
 
     @Override

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what the sources, the bulk jobs and the viewers do, on a few hot items. */
 final class Traffic {
+  static final String HOT_PREFIX = "item";
+
   private static final int FIRST_ITEMS = 16;
   private static final int MAX_UNFINISHED = 200;
   private static final int MAX_PAUSE_MICROS = 30_000;
@@ -242,6 +244,7 @@ final class Traffic {
   }
 
   private void addItem() {
-    items.add(random.nextInt(items.size() + 1), checker.track(ItemId.of("item" + items.size())));
+    items.add(
+        random.nextInt(items.size() + 1), checker.track(ItemId.of(HOT_PREFIX + items.size())));
   }
 }

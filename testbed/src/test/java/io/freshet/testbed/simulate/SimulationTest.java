@@ -31,6 +31,7 @@ class SimulationTest {
     "GROW, 6, 1",
     "GROW, 19, 1",
     "REGROUP, 10, 2",
+    "SEARCHES, 12, 2",
     "FLEET, 12, 1"
   })
   void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {

@@ -1,0 +1,129 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Fence;
+import io.freshet.model.ItemRecord;
+import io.freshet.runtime.rpc.Header;
+import io.freshet.search.query.TestCluster.Node;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.simulation.Conditions;
+import io.freshet.simulation.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Searches that reach a hub together. Times here are simulated. */
+class BatchTest {
+  private static final int NODES = 8;
+  private static final int ITEMS = 1000;
+
+  private final RandomSearches random = new RandomSearches(5, ITEMS);
+  private final List<Network.Message> calls = new ArrayList<>();
+  private TestCluster cluster;
+  private Node hub;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(5, folder, NODES, NODES, 2);
+    // Without replicas of its own, it is the first choice for a hub.
+    hub = cluster.gateway();
+    List<ItemRecord> records = new ArrayList<>();
+    while (records.size() < ITEMS) {
+      records.add(random.change(cluster));
+      cluster.records.put(records.getLast().id(), records.getLast());
+    }
+    cluster.commit(records);
+    cluster.search("{'q':'abc'}");
+    cluster
+        .world
+        .network()
+        .observe(message -> {
+          if (message.header().kind() == Header.Kind.REQUEST
+              && message.header().name().equals(Scatter.QUERY.name())) {
+            calls.add(message);
+          }
+        });
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void aBatchMakesTwoCallsToEachNodeHoweverManyItHolds() {
+    together(Stream.generate(() -> json("{'sort':['counts.rank:desc']}")).limit(20).toList());
+    assertThat(calls).hasSizeBetween(NODES, 2 * NODES);
+  }
+
+  @Test
+  void membersGetTheAnswersThatTheyGetAloneAlsoOnALossyNetwork() {
+    List<JsonNode> requests = requests(150);
+    List<JsonNode> alone = alone(requests);
+    assertThat(alone).filteredOn(reply -> reply.get("hits").size() > 5).hasSizeGreaterThan(50);
+    assertThat(together(requests)).isEqualTo(alone);
+    cluster
+        .world
+        .network()
+        .setConditions(Conditions.HEALTHY.withLoss(0.02).withDuplication(0.05).withReordering(0.2));
+    assertThat(together(requests)).isEqualTo(alone);
+  }
+
+  @Test
+  void aMemberThatFailsOnANodeIsAskedAloneAndTheOthersAreNot() {
+    List<JsonNode> requests = requests(20);
+    List<JsonNode> alone = alone(requests);
+    calls.clear();
+    cluster.nodes.forEach(node -> node.rankingsToFail = 1);
+    assertThat(together(requests)).isEqualTo(alone);
+    assertThat(cluster.nodes).filteredOn(node -> node.rankingsToFail == 0).isNotEmpty();
+    assertThat(calls).hasSizeLessThan(5 * NODES);
+  }
+
+  @Test
+  void aSlowBatchKeepsItsViewsWithOneLeaseForAll() {
+    List<JsonNode> requests = requests(20);
+    List<JsonNode> alone = alone(requests);
+    calls.clear();
+    List<Node> replicas = cluster.nodes.subList(0, NODES);
+    replicas.forEach(node -> node.queryTime = Duration.ofSeconds(1));
+    cluster.world.schedule(
+        Duration.ofMillis(400),
+        () -> {
+          Fence cut = cluster.commit(List.of());
+          for (Node node : replicas) {
+            node.views
+                .keySet()
+                .forEach(shard -> node.dropViews(shard, at -> at < cut.sequence(shard)));
+          }
+        });
+    assertThat(together(requests)).as("the cut is a part of each reply").isEqualTo(alone);
+  }
+
+  private List<JsonNode> requests(int count) {
+    return IntStream.range(0, count)
+        .<JsonNode>mapToObj(i -> random.request().put("limit", 1 + i % 30).put("count", true))
+        .toList();
+  }
+
+  private List<JsonNode> alone(List<JsonNode> requests) {
+    return requests.stream().map(request -> cluster.search(hub, request)).toList();
+  }
+
+  private List<JsonNode> together(List<JsonNode> requests) {
+    List<CompletableFuture<SearchResult>> results =
+        requests.stream().map(hub.queries::search).toList();
+    return results.stream().map(cluster.world::await).map(TestCluster::render).toList();
+  }
+}

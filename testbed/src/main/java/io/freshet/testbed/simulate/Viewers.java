@@ -1,0 +1,188 @@
+package io.freshet.testbed.simulate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import io.freshet.control.ClusterMap;
+import io.freshet.model.Fence;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.json.Json;
+import io.freshet.runtime.Loop;
+import io.freshet.search.query.SearchResult;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Searches all shards through any node, and holds each page against the views at its cut. The
+ * {@link Checker} has held those views against the writes.
+ */
+final class Viewers {
+  private static final int MOST_HITS = 12;
+
+  private record ViewName(int shard, long index, long sequence) {}
+
+  private record Scored(Fence cut, long index, ItemId id) {}
+
+  private final World world;
+  private final Referee referee;
+  private final Cluster cluster;
+  private final Map<ViewName, List<ItemRecord>> views = new HashMap<>();
+  private final Map<Integer, ClusterMap> mapsByShards = new HashMap<>();
+  private final Map<Scored, Float> scores = new HashMap<>();
+  private Fence shown = Fence.NONE;
+  private Loop.@Nullable Timer next;
+  private @Nullable Duration limit;
+  private Duration slowest = Duration.ZERO;
+  private long answered;
+
+  Viewers(World world, Referee referee, Cluster cluster) {
+    this.world = world;
+    this.referee = referee;
+    this.cluster = cluster;
+    cluster.watchMaps((_, map) -> mapsByShards.putIfAbsent(map.shards().size(), map));
+    cluster.watchViews((shard, index, view) ->
+        views.computeIfAbsent(
+            new ViewName(shard, index, view.sequence()), _ -> StoreIndex.hotItems(view)));
+  }
+
+  /** From now on, sends about so many searches a second. */
+  void searchAt(double rate) {
+    stop();
+    next =
+        world.schedule(
+            Duration.ofNanos((long) (world.random().nextExponential() * 1e9 / rate)),
+            () -> {
+              search();
+              searchAt(rate);
+            });
+  }
+
+  void stop() {
+    if (next != null) {
+      next.cancel();
+    }
+  }
+
+  /** Holds the searches sent from now on to a time, or with null lets them fail. */
+  void expectAnswersWithin(@Nullable Duration time) {
+    limit = time;
+  }
+
+  /** Of the searches that were held to a time. */
+  Duration slowest() {
+    return slowest;
+  }
+
+  long answered() {
+    return answered;
+  }
+
+  private void search() {
+    int hits = 1 + world.random().nextInt(MOST_HITS);
+    boolean byWords = world.random().nextBoolean();
+    String order = byWords ? "\"q\": \"item\"" : "\"sort\": [\"engagement.views:desc\"]";
+    JsonNode body =
+        Json.readTree(
+            "{%s, \"limit\": %d, \"count\": true}".formatted(order, hits).getBytes(UTF_8));
+    Fence floor = shown;
+    Duration sentAt = world.now();
+    Duration allowed = limit;
+    SimulatedNode gateway = cluster.anyMachine();
+    cluster.ask(
+        gateway,
+        node -> node.queries().search(body),
+        page -> {
+          check(page, hits, floor);
+          if (byWords && !page.provisionalScores()) {
+            checkScores(page);
+          }
+          if (allowed != null) {
+            checkTime(gateway, world.now().minus(sentAt), allowed);
+          }
+        },
+        () ->
+            referee.require(
+                allowed == null, Check.SEARCHES_GO_ON, "a search through %s failed", gateway));
+  }
+
+  private void check(SearchResult page, int hits, Fence floor) {
+    answered++;
+    referee.require(
+        page.cut().covers(floor),
+        Check.READS_NEVER_GO_BACKWARDS,
+        "a search was answered at %s, after others had reached %s",
+        page.cut(),
+        floor);
+    shown = shown.merge(page.cut());
+    List<ItemRecord> matches = matchesAt(page.cut(), page.configuration().index());
+    List<ItemRecord> best = matches.subList(0, Math.min(hits, matches.size()));
+    List<ItemRecord> found = Lists.transform(page.hits(), SearchResult.Hit::record);
+    referee.require(
+        found.equals(best) && requireNonNull(page.total()) == matches.size(),
+        Check.SERVED_EXACTLY_AT_THE_CUT,
+        "a search at %s gave %s of %d, where the views hold %s of %d",
+        page.cut(),
+        found,
+        page.total(),
+        best,
+        matches.size());
+  }
+
+  private List<ItemRecord> matchesAt(Fence cut, long index) {
+    ClusterMap map = requireNonNull(mapsByShards.get(cut.sequences().size()));
+    List<ItemRecord> matches = new ArrayList<>();
+    cut.sequences()
+        .forEach((shard, sequence) -> {
+          List<ItemRecord> view = views.get(new ViewName(shard, index, sequence));
+          referee.require(
+              view != null,
+              Check.SERVED_EXACTLY_AT_THE_CUT,
+              "a search was answered at %s, but no replica opened that view of shard %d",
+              cut,
+              shard);
+          if (view != null) {
+            view.stream().filter(item -> map.shardOf(item.id()) == shard).forEach(matches::add);
+          }
+        });
+    matches.sort(
+        Comparator.comparingLong(HotItemRanker::views)
+            .reversed()
+            .thenComparing(item -> item.id().toString()));
+    return matches;
+  }
+
+  private void checkScores(SearchResult page) {
+    for (SearchResult.Hit hit : page.hits()) {
+      Scored name = new Scored(page.cut(), page.configuration().index(), hit.record().id());
+      float first = scores.computeIfAbsent(name, _ -> hit.score());
+      referee.require(
+          first == hit.score(),
+          Check.SERVED_EXACTLY_AT_THE_CUT,
+          "%s was scored %s by one search and %s by another",
+          name,
+          first,
+          hit.score());
+    }
+  }
+
+  private void checkTime(SimulatedNode gateway, Duration took, Duration allowed) {
+    slowest = Comparators.max(slowest, took);
+    referee.require(
+        took.compareTo(allowed) <= 0,
+        Check.SEARCHES_GO_ON,
+        "a search through %s took %d ms",
+        gateway,
+        took.toMillis());
+  }
+}
