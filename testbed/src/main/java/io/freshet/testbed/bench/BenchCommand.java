@@ -54,7 +54,8 @@ import tools.jackson.databind.node.ObjectNode;
     subcommands = {CompareCommand.class, MergeCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class BenchCommand implements Subcommand {
-  private static final int SECONDS_TO_WARM_ITSELF = 10;
+  /** Connections are opened this long before a common start, since idle ones are closed. */
+  private static final Duration TIME_TO_CONNECT = Duration.ofSeconds(3);
 
   @Spec private CommandSpec spec;
   @Mixin private LoadOptions load;
@@ -96,9 +97,8 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--rehearsal",
       paramLabel = "SECONDS",
-      description =
-          "First warms this process up, without the cluster (default: what --warm-up lacks of 10).")
-  private @Nullable Integer rehearsal;
+      description = "First warms this process up, without the cluster (default: ${DEFAULT-VALUE}).")
+  private int rehearsal = 10;
 
   @Option(
       names = "--patience",
@@ -194,11 +194,10 @@ public final class BenchCommand implements Subcommand {
   }
 
   private void rehearse(Scratch scratch) {
-    int seconds = rehearsal != null ? rehearsal : SECONDS_TO_WARM_ITSELF - load.warmUp;
-    if (seconds > 0) {
-      progress("rehearsing for " + seconds + " s, without the cluster");
+    if (rehearsal > 0) {
+      progress("rehearsing for " + rehearsal + " s, without the cluster");
       Rehearsal.run(
-          Duration.ofSeconds(seconds),
+          Duration.ofSeconds(rehearsal),
           remote.usesTls() ? scratch.path().resolve("rehearsal") : null);
     }
   }
@@ -299,6 +298,10 @@ public final class BenchCommand implements Subcommand {
       scenario.prepare(stage);
     }
     stage.driver().prepareProbes();
+    if (remote.startAt != null) {
+      Tasks.sleep(Duration.between(Instant.now(), remote.startAt).minus(TIME_TO_CONNECT));
+    }
+    stage.driver().target().http().openConnections();
     if (remote.startAt != null) {
       Duration wait = Duration.between(Instant.now(), remote.startAt);
       if (wait.isNegative()) {

@@ -18,10 +18,12 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ public final class Http implements AutoCloseable {
 
   private static final byte[] ERROR_START = "{\"error\"".getBytes(UTF_8);
   private static final int CONNECTIONS_TO_EACH_NODE = 512;
+  private static final int CONNECTIONS_AT_FIRST = 3;
 
   /**
    * @param status 0 if no answer came; the body then says why
@@ -111,6 +114,9 @@ public final class Http implements AutoCloseable {
    */
   public Http(List<String> urls, @Nullable Path authority, @Nullable String key, Duration timeout) {
     HttpClientOptions options = new HttpClientOptions().setMaxChunkSize(1 << 20);
+    if (OpenSSLEngineOptions.isAvailable()) {
+      options.setSslEngineOptions(new OpenSSLEngineOptions());
+    }
     if (authority != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
@@ -126,10 +132,7 @@ public final class Http implements AutoCloseable {
     this.authority = authority;
     this.key = key;
     this.timeout = timeout;
-    rotation =
-        new Rotation(
-            urls.size(),
-            (node, path) -> send(null, node, "GET", path, new byte[0], Rotation.CHECK_TIMEOUT));
+    rotation = new Rotation(urls.size(), this::checkHealth);
   }
 
   public Http(List<String> urls, Duration timeout) {
@@ -145,6 +148,24 @@ public final class Http implements AutoCloseable {
       viewers = new Http(urls, authority, key, timeout);
     }
     return viewers;
+  }
+
+  /**
+   * Opens a few connections to each node, for this client and the viewers', as programs that have
+   * been running would have. It asks only for liveness, and waits little for a node that is away.
+   */
+  public void openConnections() {
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (Http client : List.of(this, forViewers())) {
+      for (int i = 0; i < CONNECTIONS_AT_FIRST * nodes(); i++) {
+        replies.add(client.checkHealth(i % nodes(), "/health/live"));
+      }
+    }
+    replies.forEach(CompletableFuture::join);
+  }
+
+  private CompletableFuture<Reply> checkHealth(int node, String path) {
+    return send(null, node, "GET", path, new byte[0], Rotation.CHECK_TIMEOUT);
   }
 
   public int nodes() {

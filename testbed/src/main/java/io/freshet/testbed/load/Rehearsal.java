@@ -21,8 +21,6 @@ public final class Rehearsal {
   /** On a slow machine the time may all go to the first handshakes, so it lasts for these too. */
   private static final int LEAST_QUERIES = 2000;
 
-  private static final Duration BULK_PAUSE = Duration.ofMillis(100);
-
   private Rehearsal() {}
 
   /**
@@ -32,17 +30,13 @@ public final class Rehearsal {
     Certificates tls = tlsFolder == null ? null : Certificates.issue(tlsFolder, "127.0.0.1");
     Plan plan = new Plan(0, ITEMS, 0, 1, CONNECTIONS);
     try (StandInCluster standIn = new StandInCluster(tls);
-        Http http =
-            new Http(
-                Collections.nCopies(GATEWAYS, standIn.url()),
-                tls == null ? null : tls.authority(),
-                "rehearsal",
-                Duration.ofSeconds(30))) {
+        Http http = connect(standIn.url(), tls)) {
       Driver driver =
           new Driver(plan, new FreshetTarget(http, plan.catalogue(), true), List::of, null);
       driver.setPatience(Duration.ZERO);
       driver.load();
       driver.prepareProbes();
+      http.openConnections();
       Phase phase =
           new Phase(
               Mix.QUILLMARKET,
@@ -60,9 +54,25 @@ public final class Rehearsal {
                 || done.count(Measurement.QUERIES) + done.count(Measurement.FAILED_QUERIES)
                     < LEAST_QUERIES) {
               driver.bulkLoad(window, ITEMS, 1);
-              Tasks.sleep(BULK_PAUSE);
+              shakeHands(standIn.url(), tls);
             }
           });
     }
+  }
+
+  /** A new client makes new connections, which the real load will do whenever it falls behind. */
+  private static void shakeHands(String url, @Nullable Certificates tls) {
+    try (Http http = connect(url, tls)) {
+      http.openConnections();
+    }
+    Tasks.sleep(Duration.ofMillis(100));
+  }
+
+  private static Http connect(String url, @Nullable Certificates tls) {
+    return new Http(
+        Collections.nCopies(GATEWAYS, url),
+        tls == null ? null : tls.authority(),
+        "rehearsal",
+        Duration.ofSeconds(30));
   }
 }

@@ -42,14 +42,15 @@ public final class Window {
   }
 
   /**
-   * Counts failures in all and by their cause, and keeps one example of each cause. They count if
-   * the window is open, or was when the thing was due.
+   * Counts failures in all and by their cause, and keeps one example of each cause. What was due in
+   * the warm-up is counted apart.
    */
   void countFailure(String name, String cause, long amount, long due, String example) {
-    if (holds(due) || holds(System.nanoTime())) {
-      measurement.count(name, amount);
-      measurement.count(name + "." + cause, amount);
-      measurement.example(name + "." + cause, example);
+    String counter = due < opens ? "in_warm_up." + name : name;
+    if (due < closed) {
+      measurement.count(counter, amount);
+      measurement.count(counter + "." + cause, amount);
+      measurement.example(counter + "." + cause, example);
     }
   }
 
