@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Ints;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -16,6 +18,8 @@ import org.apache.lucene.util.BytesRef;
  * as small numbers, which hold for this reader only.
  */
 public final class KeywordReader {
+  private static final int MASKS_AT_ONCE = 4096;
+
   private final ColumnarView view;
   private final FieldRef field;
   private final KeywordIndex.View keywords;
@@ -80,6 +84,70 @@ public final class KeywordReader {
       copyNumbers(count);
       leads = table.leads();
     }
+  }
+
+  /**
+   * By number, how many of these items have each value. It passes over all the field's docs in
+   * order, which for many items is far quicker than to {@link #read} each.
+   */
+  public int[] countAll(BitSet ordinals, Runnable checkTime) {
+    int[] counts = {};
+    int[] wanted = new int[DocSet.WINDOW];
+    for (int leaf = 0; leaf < lists.length; leaf++) {
+      for (int base = 0; base < keywords.rare().get(leaf).maxDoc(); base += DocSet.WINDOW) {
+        checkTime.run();
+        synchronized (table) {
+          counts = countRare(leaf, base, ordinals, wanted, counts);
+        }
+      }
+    }
+    counts = ArrayUtil.grow(counts, numberLimit());
+    int[] batch = new int[MASKS_AT_ONCE];
+    long[] held = new long[batch.length];
+    for (int next = ordinals.nextSetBit(0); next >= 0; ) {
+      checkTime.run();
+      int count = 0;
+      for (; next >= 0 && count < batch.length; next = ordinals.nextSetBit(next + 1)) {
+        batch[count++] = next;
+      }
+      masks.get(batch, count, held);
+      for (int i = 0; i < count; i++) {
+        for (long mask = held[i] & ~KeywordIndex.HAS_RARE; mask != 0; mask &= mask - 1) {
+          counts[commonNumbers[Long.numberOfTrailingZeros(mask)]]++;
+        }
+      }
+    }
+    return counts;
+  }
+
+  /** Adds one window of a segment's docs to the counts, and returns those, which may have grown. */
+  private int[] countRare(int leaf, int base, BitSet ordinals, int[] wanted, int[] before) {
+    SegmentView segment = keywords.rare().get(leaf);
+    KeywordTable.Lists own = lists[leaf];
+    int[] owners = segment.ordinals();
+    int count = 0;
+    for (int doc = base, end = Math.min(segment.maxDoc(), base + DocSet.WINDOW); doc < end; doc++) {
+      wanted[count] = doc;
+      count += ordinals.get(owners[doc]) ? 1 : 0;
+    }
+    count = segment.docs().retain(wanted, 0, count);
+    for (int i = 0; i < count; i++) {
+      if (own.starts[wanted[i]] == 0) {
+        int ordinal = owners[wanted[i]];
+        own.learn(segment, wanted[i], () -> rareValues(ordinal));
+      }
+    }
+    leads = table.leads();
+    int[] counts = ArrayUtil.grow(before, numberLimit());
+    int[] rare = own.numbers;
+    for (int i = 0; i < count; i++) {
+      int at = own.starts[wanted[i]];
+      for (; rare[at] >= 0; at++) {
+        counts[rare[at]]++;
+      }
+      counts[~rare[at]]++;
+    }
+    return counts;
   }
 
   /**

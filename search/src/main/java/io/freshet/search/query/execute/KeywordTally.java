@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -22,6 +23,9 @@ import org.apache.lucene.util.IntsRefBuilder;
  * Counts keywords by their numbers in each shard, and looks at the text of only the frequent ones.
  */
 final class KeywordTally implements Counts.Tally {
+  /** With fewer matches, reading each one's keywords costs less than passing over all. */
+  private static final int MOST_ITEMS_PER_MATCH_IN_A_PASS = 32;
+
   private final Facet facet;
   private final Deadline deadline;
   private final Map<Integer, ShardCounts> shards = new LinkedHashMap<>();
@@ -61,7 +65,14 @@ final class KeywordTally implements Counts.Tally {
     }
 
     void finish() throws IOException {
-      Ordinals.inBatches(matches, this::count);
+      if ((long) matches.cardinality() * MOST_ITEMS_PER_MATCH_IN_A_PASS > matches.length()) {
+        counts = keywords.countAll(matches, deadline::check);
+        IntStream.range(0, counts.length)
+            .filter(number -> counts[number] > 0)
+            .forEach(seen::append);
+      } else {
+        Ordinals.inBatches(matches, this::count);
+      }
       for (int place = 0; place < countsOfFew.length; place++) {
         if (countsOfFew[place] > 0) {
           count(keywords.numberOfFew(place), (int) countsOfFew[place]);
