@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Postings as a list of entries, in a file or on the heap. */
 public final class ListPostings extends Postings {
+  private static final int ENTRIES_PER_LINE = 16;
+  private static final int LEAST_INTERPOLATED = 8 * ENTRIES_PER_LINE;
+
   private final @Nullable MemorySegment file;
   private final long offset;
   private final PostingList heap;
@@ -51,9 +54,23 @@ public final class ListPostings extends Postings {
   /** The index of its first doc that is not below this one, or its size. */
   public int seek(int doc) {
     int from = hint;
-    int index = seek(doc, from > 0 && entry(from - 1) >>> CODE_BITS >= doc ? 0 : from);
+    int index = seek(doc, from == 0 || entry(from - 1) >>> CODE_BITS >= doc ? startFor(doc) : from);
     hint = index;
     return index;
+  }
+
+  /** An index with only lower docs before it, close to the doc's own if docs are spread evenly. */
+  private int startFor(int doc) {
+    if (count < LEAST_INTERPOLATED) {
+      return 0;
+    }
+    int start = (int) Math.min(count, (long) count * doc / ((entry(count - 1) >>> CODE_BITS) + 1));
+    for (int step = ENTRIES_PER_LINE;
+        start > 0 && entry(start - 1) >>> CODE_BITS >= doc;
+        step *= 2) {
+      start = Math.max(0, start - step);
+    }
+    return start;
   }
 
   @Override

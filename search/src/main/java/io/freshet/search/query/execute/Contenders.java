@@ -1,8 +1,8 @@
 package io.freshet.search.query.execute;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.util.LongHeap;
 
 /**
  * Docs of any segments whose bounds could get them among the hits. They wait until there are
@@ -13,18 +13,16 @@ final class Contenders {
   static final float SLACK = 0.9999f;
 
   private static final int LEAST_WAITING = 96;
-  private static final int TOUCHED_AT_ONCE = 10;
+  private static final int MOST_TOUCHED_AT_ONCE = 10;
 
   /**
    * @param bound of its score, with the boost
    */
   record Contender(ScoreCollector from, int doc, float boost, float bound) {}
 
-  private static final Comparator<Contender> BEST_FIRST =
-      (one, other) -> Float.compare(other.bound, one.bound);
-
   private final TopHits top;
   private final int enough;
+  private final int touchedAtOnce;
   private final List<Contender> waiting = new ArrayList<>();
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
@@ -34,6 +32,7 @@ final class Contenders {
   Contenders(TopHits top, int depth) {
     this.top = top;
     this.enough = LEAST_WAITING + 2 * depth;
+    this.touchedAtOnce = Math.min(MOST_TOUCHED_AT_ONCE, depth + 1);
   }
 
   /** A doc that is sure to score less cannot get in. */
@@ -52,24 +51,38 @@ final class Contenders {
   }
 
   void settle() {
-    waiting.sort(BEST_FIRST);
-    for (int i = 0; i < waiting.size() && waiting.get(i).bound >= bar(); i++) {
-      if (i % TOUCHED_AT_ONCE == 0) {
-        touch(i);
-      }
-      Contender next = waiting.get(i);
-      next.from.score(next.doc, next.boost, top);
+    if (waiting.isEmpty()) {
+      return;
     }
+    // Bounds are not negative, so they order as their bits do. Few ever leave the heap.
+    LongHeap bestFirst = new LongHeap(waiting.size());
+    for (int i = 0; i < waiting.size(); i++) {
+      bestFirst.push(~((long) Float.floatToRawIntBits(waiting.get(i).bound) << Integer.SIZE | i));
+    }
+    List<Contender> next = new ArrayList<>(touchedAtOnce);
+    do {
+      next.clear();
+      while (next.size() < touchedAtOnce
+          && bestFirst.size() > 0
+          && waiting.get((int) ~bestFirst.top()).bound >= bar()) {
+        next.add(waiting.get((int) ~bestFirst.pop()));
+      }
+      touch(next);
+      for (Contender one : next) {
+        if (one.bound >= bar()) {
+          one.from.score(one.doc, one.boost, top);
+        }
+      }
+    } while (next.size() == touchedAtOnce);
     waiting.clear();
   }
 
-  /** Reads ahead for the next few, so that their cache misses overlap. */
-  private void touch(int first) {
-    int end = Math.min(waiting.size(), first + TOUCHED_AT_ONCE);
+  /** Reads ahead, so that their cache misses overlap. */
+  private void touch(List<Contender> next) {
     long sum = 0;
     for (int reads = 1; reads <= 2; reads++) {
-      for (int i = first; i < end && waiting.get(i).bound >= bar(); i++) {
-        sum += waiting.get(i).from.touch(waiting.get(i).doc, reads);
+      for (Contender one : next) {
+        sum += one.from.touch(one.doc, reads);
       }
     }
     touched = sum;
