@@ -93,6 +93,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
   boolean cutUnreadable;
 
   private final SortedMap<Integer, Long> cut = new TreeMap<>();
+  private final long indexHeapBytes;
   private ClusterMap map;
   private long sequence;
 
@@ -110,7 +111,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
     Node(String name, Path folder) {
       process = world.node(name);
-      factory = new ShardIndexes(folder.resolve(name), INDEX_HEAP_BYTES * (1 + nodes.size() % 3));
+      factory = new ShardIndexes(folder.resolve(name), indexHeapBytes * (1 + nodes.size() % 3));
       queries =
           new QueryCoordinator(
               process.environment(),
@@ -220,6 +221,12 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
   /** Shard s lives on the nodes s, s + 1 and so on. One more node is a gateway without replicas. */
   TestCluster(long seed, Path folder, int searchNodes, int shards, int copies) {
+    this(seed, folder, searchNodes, shards, copies, INDEX_HEAP_BYTES);
+  }
+
+  TestCluster(
+      long seed, Path folder, int searchNodes, int shards, int copies, long indexHeapBytes) {
+    this.indexHeapBytes = indexHeapBytes;
     world = new World(seed);
     SortedMap<NodeId, NodeInfo> members = new TreeMap<>();
     for (int i = 0; i <= searchNodes; i++) {
@@ -394,7 +401,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
   @Override
   public void watch(Consumer<ClusterMap> listener) {
-    throw new AssertionError("queries read the map when they need it");
+    // Only admission listens, and these tests do not load it.
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopHits {
   private static final Comparator<Candidate> ORDER =
-      Comparator.<Candidate, byte[]>comparing(Candidate::key, Arrays::compareUnsigned)
-          .thenComparing(Candidate::id, Arrays::compareUnsigned);
+      (one, other) -> {
+        int byKey = Arrays.compareUnsigned(one.key, other.key);
+        return byKey != 0 ? byKey : Arrays.compareUnsigned(one.id(), other.id());
+      };
 
   /** The key ends with the id's hash, so the id itself is hardly ever needed to break a tie. */
   record Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal) {
@@ -57,6 +60,13 @@ final class TopHits {
 
   boolean admits(long lead) {
     return Long.compareUnsigned(lead, worstLead) <= 0;
+  }
+
+  /**
+   * Makes this the {@link #worstScore} until there are enough hits. None that is offered is worse.
+   */
+  void require(float leastScore) {
+    worstScore = leastScore;
   }
 
   /** The score of the last hit, once there are enough. */
@@ -98,6 +108,10 @@ final class TopHits {
   }
 
   List<RankedItem> inOrder() {
-    return worstFirst.stream().sorted(ORDER).map(Candidate::toWire).toList();
+    List<Candidate> hits = new ArrayList<>(worstFirst);
+    hits.sort(ORDER);
+    List<RankedItem> ranked = new ArrayList<>(hits.size());
+    hits.forEach(hit -> ranked.add(hit.toWire()));
+    return ranked;
   }
 }

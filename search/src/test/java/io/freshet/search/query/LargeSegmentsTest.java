@@ -1,0 +1,247 @@
+package io.freshet.search.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.collect.Comparators;
+import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.terms.Term;
+import io.freshet.search.query.wire.WordCounts;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Only a large segment is ordered by a keyword and has tiers. Searches over one are compared with
+ * their plain meaning, while items change their section, their boost and their text.
+ */
+class LargeSegmentsTest {
+  private static final long SEED = Long.getLong("seed", 1);
+  private static final int EFFORT = Integer.getInteger("effort", 1);
+  private static final int ITEMS = 80_000;
+  private static final int CATEGORIES = 5;
+  private static final List<String> WORDS =
+      IntStream.range(0, 200)
+          .mapToObj(n -> "w" + (char) ('a' + n % 20) + (char) ('a' + n / 20))
+          .toList();
+
+  private static final Random RANDOM = new Random(SEED);
+  private static final Map<String, Map<String, Object>> VALUES = new HashMap<>();
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void load(@TempDir Path folder) throws InterruptedException {
+    cluster = new TestCluster(SEED, folder, 1, 1, 1, 200 << 20);
+    for (int first = 0; first < ITEMS; first += 5000) {
+      cluster.commit(
+          IntStream.range(first, first + 5000).mapToObj(item -> written("i" + item)).toList());
+    }
+    while (largest().dictionary().identity() == null || largest().maxDoc() < 2 * DocSet.WINDOW) {
+      // More drains bring a merge.
+      cluster.commit(
+          Stream.generate(() -> written("i" + RANDOM.nextInt(ITEMS / 10))).limit(3000).toList());
+      Thread.sleep(20);
+    }
+  }
+
+  @AfterAll
+  static void close() {
+    cluster.close();
+  }
+
+  private static SearchView view() {
+    return (SearchView) cluster.nodes.getFirst().views.get(0).lastEntry().getValue();
+  }
+
+  private static SegmentView largest() {
+    return view().segments().getFirst();
+  }
+
+  private static ItemRecord written(String id) {
+    Map<String, Object> values = new HashMap<>();
+    values.put("catalog.title", words(RANDOM.nextInt(1, 6)));
+    values.put("catalog.body", words(RANDOM.nextInt(1, 12)));
+    values.put("catalog.category", "c" + Math.floorMod(id.hashCode(), CATEGORIES));
+    values.put("counts.quality", RANDOM.nextDouble());
+    values.put("counts.views", RANDOM.nextLong(1_000_000));
+    values.put(
+        "tags.tags",
+        List.of("t" + RANDOM.nextInt(1 + RANDOM.nextInt(300)), "u" + RANDOM.nextInt(3000)));
+    VALUES.put(id, values);
+    return cluster.record(id, values);
+  }
+
+  private static ItemRecord changed(String id) {
+    Map<String, Object> values = VALUES.get(id);
+    switch (RANDOM.nextInt(5)) {
+      case 0 -> values.put("catalog.category", category());
+      case 1 -> values.put("catalog.title", words(RANDOM.nextInt(1, 3)));
+      case 2 -> values.put("counts.views", RANDOM.nextLong(1_100_000));
+      default -> values.put("counts.quality", RANDOM.nextBoolean() ? 1 : RANDOM.nextDouble());
+    }
+    ItemRecord record = cluster.record(id, values);
+    return RANDOM.nextInt(10) == 0 ? TestCluster.hidden(record) : record;
+  }
+
+  private static String category() {
+    return "c" + RANDOM.nextInt(CATEGORIES);
+  }
+
+  private static String words(int count) {
+    return Stream.generate(() -> WORDS.get((int) Math.pow(WORDS.size(), RANDOM.nextDouble()) - 1))
+        .limit(count)
+        .collect(Collectors.joining(" "));
+  }
+
+  @Test
+  void aLargeSegmentKeepsEachCategoryTogether() {
+    SegmentView segment = largest();
+    List<Integer> categories = new ArrayList<>();
+    segment
+        .docs()
+        .forEach(doc ->
+            categories.add(
+                Math.floorMod(
+                    view().id(segment.ordinals()[doc]).toString().hashCode(), CATEGORIES)));
+
+    assertThat(
+            IntStream.range(1, categories.size())
+                .filter(i -> !categories.get(i).equals(categories.get(i - 1)))
+                .count())
+        .isLessThan(categories.size() / 20);
+    assertThat(segment.dictionary().find(new Term(WORDS.getFirst())).tiers()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void repeatedSearchesGiveTheBestHitsAtEveryCut() {
+    for (int i = 0; i < 14 * EFFORT; i++) {
+      JsonNode request = request(i);
+      BruteForce meaning = new BruteForce(request);
+      Map<ItemId, ItemRecord> matches =
+          cluster.records.values().stream()
+              .filter(meaning::matches)
+              .collect(Collectors.toMap(ItemRecord::id, item -> item));
+      @SuppressWarnings("IdentityHashMapUsage")
+      Map<WordCounts, Map<ItemRecord, Double>> scores = new HashMap<>();
+      for (int round = 0; round < 5; round++) {
+        JsonNode reply = cluster.search(cluster.gateway(), request);
+        check(
+            request,
+            reply,
+            matches,
+            scores.computeIfAbsent(cluster.tableOf(reply), _ -> new IdentityHashMap<>()));
+
+        // The hits fall or go, and others rise.
+        List<ItemRecord> changes =
+            Stream.concat(
+                    TestCluster.ids(reply).stream().limit(round == 3 ? 10 : round),
+                    Stream.generate(() -> "i" + RANDOM.nextInt(ITEMS)).limit(8))
+                .map(LargeSegmentsTest::changed)
+                .toList();
+        cluster.commit(changes);
+        changes.forEach(
+            item -> matches.compute(item.id(), (_, _) -> meaning.matches(item) ? item : null));
+      }
+    }
+  }
+
+  @Test
+  void aFacetOfManyMatchesCountsEveryKeyword() {
+    for (String filter :
+        List.of("{}", "{'catalog.category':'c1'}", "{'counts.views':{'lte':9000}}")) {
+      cluster.commit(
+          Stream.generate(() -> written("i" + RANDOM.nextInt(ITEMS))).limit(50).toList());
+      JsonNode request =
+          TestCluster.json(
+              "{'limit':0,'facets':{'tags.tags':{'size':100}},'filter':" + filter + "}");
+      Map<Object, Long> tags =
+          cluster.records.values().stream()
+              .filter(new BruteForce(request)::matches)
+              .flatMap(item -> BruteForce.values(item, "tags.tags").stream())
+              .collect(Collectors.groupingBy(tag -> tag, Collectors.counting()));
+
+      JsonNode buckets = cluster.search(cluster.gateway(), request).at("/facets/tags.tags/buckets");
+
+      assertThat(buckets.valueStream().map(bucket -> bucket.get("count").asLong()))
+          .containsExactlyElementsOf(
+              tags.values().stream().sorted(Comparator.reverseOrder()).limit(100).toList());
+      buckets.forEach(bucket ->
+          assertThat(tags)
+              .containsEntry(bucket.get("value").asString(), bucket.get("count").asLong()));
+    }
+  }
+
+  private static JsonNode request(int number) {
+    String filter =
+        switch (number % 4) {
+          case 0 -> "";
+          case 1 ->
+              ",'filter':{'catalog.category':['%s','%s'],'counts.views':{'lte':300000}}"
+                  .formatted(category(), category());
+          default -> ",'filter':{'catalog.category':'%s'}".formatted(category());
+        };
+    String order =
+        switch (number % 7) {
+          case 0 -> "";
+          case 1 -> ",'sort':['counts.views:desc']";
+          default ->
+              ",'boost':{'counts.quality':{'weight':%s,'max':1}}"
+                  .formatted(number % 2 == 0 ? 1 : 0.2);
+        };
+    String q = number % 12 == 11 ? "w" : words(1 + number % 3);
+    return TestCluster.json(
+        "{'q':'%s','match':'%s','prefix':%s,'limit':6,'count':true,'fields':[]%s%s}"
+            .formatted(q, number % 5 == 4 ? "any" : "all", q.length() == 1, filter, order));
+  }
+
+  private static void check(
+      JsonNode request,
+      JsonNode reply,
+      Map<ItemId, ItemRecord> matches,
+      Map<ItemRecord, Double> known) {
+    BruteForce meaning = new BruteForce(request);
+    List<ItemRecord> hits =
+        TestCluster.ids(reply).stream().map(id -> matches.get(ItemId.of(id))).toList();
+    assertThat(reply.get("total").asInt()).as("%s", request).isEqualTo(matches.size());
+    assertThat(hits)
+        .as("%s", request)
+        .hasSize(Math.min(6, matches.size()))
+        .doesNotContainNull()
+        .doesNotHaveDuplicates();
+    if (request.has("sort")) {
+      assertThat(hits)
+          .as("%s", request)
+          .isEqualTo(matches.values().stream().collect(Comparators.least(6, meaning.sortOrder())));
+      return;
+    }
+    meaning.by(cluster.tableOf(reply));
+    double[] scores =
+        matches.values().stream()
+            .mapToDouble(item -> known.computeIfAbsent(item, meaning::score))
+            .sorted()
+            .toArray();
+    for (int place = 0; place < hits.size(); place++) {
+      assertThat(reply.get("hits").get(place).get("score").asDouble())
+          .as("%s", request)
+          .isCloseTo(scores[scores.length - 1 - place], within(1e-4))
+          .isCloseTo(meaning.score(hits.get(place)), within(1e-4));
+    }
+  }
+}
