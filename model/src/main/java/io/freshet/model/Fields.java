@@ -116,32 +116,69 @@ public final class Fields {
     return isVector && in.varint32() == bytes.length - in.position() ? in.position() : -1;
   }
 
-  /** Replaces the bytes of strings. */
-  public interface Recoder {
-    /** Writes the length of what stands for the string in [from, to), and then its bytes. */
-    void recode(int from, int to, boolean inList, ByteWriter out);
+  /** A cursor before the first string. */
+  public Strings strings() {
+    return new Strings(0, bytes.length);
   }
 
-  /** The same fields with other bytes for each string, which need not be UTF-8. */
-  public Fields recoded(Recoder recoder, int expectedBytes) {
-    ByteWriter out = new ByteWriter(expectedBytes);
-    int copied = 0;
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
-      int tag = in.varint32() & ((1 << TAG_BITS) - 1);
-      if (tag != STRING && tag != STRINGS) {
-        skip(in, tag);
-        continue;
-      }
-      int strings = tag == STRING ? 1 : in.varint32();
-      out.raw(bytes, copied, in.position());
-      for (; strings > 0; strings--) {
-        int length = in.varint32();
-        in.skip(length);
-        recoder.recode(in.position() - length, in.position(), tag == STRINGS, out);
-      }
-      copied = in.position();
+  /** Steps over strings, lone ones and those of lists, without decoding them. */
+  public final class Strings {
+    private final ByteReader in;
+    private final int end;
+    private int tag;
+    private int leftInField;
+    private int lengthAt;
+    private int from;
+
+    private Strings(int start, int end) {
+      in = new ByteReader(bytes, start);
+      this.end = end;
     }
-    return new Fields(out.raw(bytes, copied, bytes.length).finish());
+
+    public boolean next() {
+      while (leftInField == 0) {
+        if (in.position() == end) {
+          return false;
+        }
+        enter(in.varint32() & ((1 << TAG_BITS) - 1));
+      }
+      leftInField--;
+      lengthAt = in.position();
+      int length = in.varint32();
+      from = in.position();
+      in.skip(length);
+      return true;
+    }
+
+    private void enter(int next) {
+      tag = next;
+      if (tag == STRING || tag == STRINGS) {
+        leftInField = tag == STRING ? 1 : in.varint32();
+      } else {
+        skip(in, tag);
+      }
+    }
+
+    public byte[] bytes() {
+      return bytes;
+    }
+
+    /** Where the varint with the string's length starts. Its bytes follow that. */
+    public int lengthAt() {
+      return lengthAt;
+    }
+
+    public int from() {
+      return from;
+    }
+
+    public int to() {
+      return in.position();
+    }
+
+    public boolean isInList() {
+      return tag == STRINGS;
+    }
   }
 
   private static void write(ByteWriter out, long field, Object value) {
@@ -247,6 +284,15 @@ public final class Fields {
 
     public @Nullable Object get(int field) {
       return places[3 * field + 2] == 0 ? null : read(readerAt(field), places[3 * field]);
+    }
+
+    /** Those of one field. */
+    public Strings strings(int field) {
+      Strings strings = new Strings(places[3 * field + 1], places[3 * field + 2]);
+      if (places[3 * field + 2] != 0) {
+        strings.enter(places[3 * field]);
+      }
+      return strings;
     }
 
     /** The UTF-8 of a field that is one string, without a copy; null for any other. */

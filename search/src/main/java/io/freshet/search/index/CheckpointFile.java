@@ -1,4 +1,5 @@
 package io.freshet.search.index;
+import io.freshet.search.index.upkeep.NewFile;
 
 import io.freshet.model.ByteReader;
 import io.freshet.search.index.column.ColumnFormat;
@@ -31,7 +32,7 @@ record CheckpointFile(ByteReader description, Columns columns) {
   static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
-  private static final int VERSION = 9;
+  private static final int VERSION = 12;
 
   /** Null if the folder has no checkpoint, or one in the format of an earlier release. */
   static @Nullable CheckpointFile read(Path folder) throws IOException {
@@ -56,7 +57,7 @@ record CheckpointFile(ByteReader description, Columns columns) {
       throws IOException {
     Files.deleteIfExists(folder.resolve(UNFINISHED));
     try (Directory directory = new MMapDirectory(folder)) {
-      try (IndexOutput out = directory.createOutput(UNFINISHED, IOContext.DEFAULT)) {
+      try (IndexOutput out = NewFile.create(folder.resolve(UNFINISHED))) {
         CodecUtil.writeHeader(out, FORMAT, VERSION);
         out.writeVInt(description.length);
         out.writeBytes(description, description.length);

@@ -1,4 +1,5 @@
 package io.freshet.search.index;
+import java.util.ArrayList;
 
 import static com.google.common.base.Verify.verify;
 
@@ -52,7 +53,10 @@ final class ColumnarIndex implements ShardIndex {
    */
   private static final int MOST_UNDO_BYTES_FOR_A_CHECKPOINT = 32 << 20;
 
-  private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
+  /** Looking for upkeep costs as much as some ten changes, so not every generation does it. */
+  private static final Duration BETWEEN_UPKEEP = Duration.ofMillis(200);
+
+  private static final int UPKEEPS_PER_LOG_FILE = 8;
 
   private final NodeResources node;
   private final Path folder;
@@ -78,6 +82,8 @@ final class ColumnarIndex implements ShardIndex {
   private long changesSinceCheckpoint;
   private long undoBytesAtCheckpoint;
   private long accountedBytes;
+  private long upkeepNanos;
+  private long bytesSinceUpkeep;
 
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
     this.node = node;
@@ -113,6 +119,7 @@ final class ColumnarIndex implements ShardIndex {
       throw e;
     }
     checkpointedAt = node.nanoTime.getAsLong();
+    upkeepNanos = checkpointedAt - BETWEEN_UPKEEP.toNanos();
     account(columns.bytes() + records.bytes());
   }
 
@@ -130,16 +137,17 @@ final class ColumnarIndex implements ShardIndex {
       }
       write(changed);
       progress = reached;
+      if (node.nanoTime.getAsLong() - upkeepNanos >= BETWEEN_UPKEEP.toNanos()) {
+        upkeepAtRest();
+      }
     });
   }
 
   private void write(List<ItemRecord> changed) throws IOException {
-    int bytes = 0;
     for (List<ItemRecord> batch : Lists.partition(changed, RecordIndexer.BATCH)) {
-      bytes += writer.write(batch);
-      if (bytes > BYTES_BETWEEN_UPKEEP) {
+      bytesSinceUpkeep += writer.write(new ArrayList<>(batch));
+      if (bytesSinceUpkeep > node.logBuffers.bytes() / UPKEEPS_PER_LOG_FILE) {
         upkeep();
-        bytes = 0;
       }
     }
     changesSinceCheckpoint += changed.size();
@@ -148,19 +156,15 @@ final class ColumnarIndex implements ShardIndex {
   @Override
   public boolean tidy() {
     long before = fields.rewrites();
-    change(() -> {});
+    change(this::upkeepAtRest);
     return fields.rewrites() != before;
   }
 
-  /** Runs one step of the writer, and then whatever upkeep is due. */
+  /** Runs one step of the writer. */
   private void change(IORunnable step) {
     throwIfFailed();
     try {
       step.run();
-      upkeep();
-      if (checkpoint == null && isCheckpointDue()) {
-        checkpoint = startCheckpoint();
-      }
     } catch (IOException e) {
       throw fail(new UncheckedIOException(e));
     } catch (RuntimeException e) {
@@ -168,7 +172,17 @@ final class ColumnarIndex implements ShardIndex {
     }
   }
 
+  /** Between generations, which is when a checkpoint can be taken. */
+  private void upkeepAtRest() throws IOException {
+    upkeepNanos = node.nanoTime.getAsLong();
+    upkeep();
+    if (checkpoint == null && isCheckpointDue()) {
+      checkpoint = startCheckpoint();
+    }
+  }
+
   private void upkeep() throws IOException {
+    bytesSinceUpkeep = 0;
     records.upkeep(node.nanoTime.getAsLong());
     fields.upkeep(
         node.nanoTime.getAsLong(),

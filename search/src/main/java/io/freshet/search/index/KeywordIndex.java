@@ -1,4 +1,8 @@
 package io.freshet.search.index;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.apache.lucene.util.BytesRef;
+import io.freshet.model.Fields;
+import java.util.HashMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -62,7 +66,11 @@ final class KeywordIndex {
   final Column masks;
   private final Overlays overlays;
   private final Tables tables = new Tables();
-  private final Map<String, Integer> bits = new LinkedHashMap<>();
+  private final Map<BytesRef, Integer> bits = new HashMap<>();
+
+  /** Pairs of a start and an end, for the value that is being set. */
+  private final IntsRefBuilder rareValues = new IntsRefBuilder();
+
   private ImmutableList<String> common = ImmutableList.of();
 
   KeywordIndex(Workspace space, Overlays overlays, String name) {
@@ -79,36 +87,40 @@ final class KeywordIndex {
         : value == null ? List.of() : (List<String>) value;
   }
 
-  void set(int ordinal, @Nullable Object value) throws IOException {
-    List<byte[]> rareValues = new ArrayList<>();
+  void set(int ordinal, Fields.Strings keywords) throws IOException {
+    rareValues.clear();
+    BytesRef keyword = new BytesRef(keywords.bytes());
     long rareBytes = 0;
     long mask = 0;
-    for (String keyword : listOf(value)) {
+    while (keywords.next()) {
+      keyword.offset = keywords.from();
+      keyword.length = keywords.to() - keywords.from();
       Integer bit = bits.get(keyword);
       if (bit == null && bits.size() < MAX_COMMON) {
-        bit = addCommon(keyword);
+        bit = addCommon(keyword.utf8ToString());
       }
       if (bit == null) {
-        rareValues.add(keyword.getBytes(UTF_8));
-        rareBytes += rareValues.getLast().length + 1;
+        rareValues.append(keywords.from());
+        rareValues.append(keywords.to());
+        rareBytes += keyword.length + 1;
       }
       mask |= bit == null ? HAS_RARE : 1L << bit;
     }
     masks.set(ordinal, mask);
-    if (rareValues.isEmpty()) {
+    if (rareValues.length() == 0) {
       rare.remove(ordinal);
       return;
     }
     overlays.makeRoom(rareBytes);
     rare.startDocument(ordinal, true);
-    for (byte[] keyword : rareValues) {
-      rare.addKeyword(keyword);
+    for (int at = 0; at < rareValues.length(); at += 2) {
+      rare.addKeyword(keywords.bytes(), rareValues.intAt(at), rareValues.intAt(at + 1));
     }
   }
 
   private int addCommon(String keyword) {
-    bits.put(keyword, bits.size());
-    common = ImmutableList.copyOf(bits.keySet());
+    bits.put(new BytesRef(keyword), bits.size());
+    common = ImmutableList.<String>builder().addAll(common).add(keyword).build();
     return bits.size() - 1;
   }
 

@@ -1,4 +1,5 @@
 package io.freshet.search.index;
+import org.apache.lucene.internal.hppc.IntHashSet;
 
 import static com.google.common.base.Verify.verify;
 
@@ -21,13 +22,66 @@ import org.jspecify.annotations.Nullable;
  * Works out what a record changes, and writes only that.
  *
  * <p>Most of the cost is waiting for memory. So records come in small batches, and what a batch
- * will need is read first, in loops whose cache misses overlap.
+ * will need is read first, in loops whose cache misses overlap. Each step is taken for a whole
+ * batch, so that its tables stay in the cache meanwhile.
  */
 final class RecordIndexer {
-  static final int BATCH = 32;
+  static final int BATCH = 256;
+
+  /** What so many records will write must stay in the nearest caches until they do. */
+  private static final int PREFETCHED = 32;
 
   /** A record that is newer than the one held, and the cells in which they differ. */
-  private record Replacement(ItemRecord record, Held held, List<Cell> changed) {}
+  private static final class Replacement {
+    final ItemRecord record;
+    final Held held;
+    final List<Cell> changed;
+
+    /** By group, those of its values whose words have been coded. */
+    private @Nullable Fields[] coded = NONE_CODED;
+
+    Replacement(ItemRecord record, Held held, List<Cell> changed) {
+      this.record = record;
+      this.held = held;
+      this.changed = changed;
+    }
+
+    @Nullable Fields coded(int group) {
+      return group < coded.length ? coded[group] : null;
+    }
+
+    void noteCoded(int group, Fields value) {
+      if (group >= coded.length) {
+        coded = Arrays.copyOf(coded, 2 * group + 1);
+      }
+      coded[group] = value;
+    }
+  }
+
+  /** Values that wait to be coded together. */
+  private final class Uncoded {
+    private final List<Fields> values = new ArrayList<>();
+    private final List<Replacement> owners = new ArrayList<>();
+    private final IntsRefBuilder groups = new IntsRefBuilder();
+
+    void add(Replacement owner, int group, Fields value) {
+      values.add(value);
+      owners.add(owner);
+      groups.append(group);
+    }
+
+    void code(boolean areNew) {
+      Fields[] coded = records.words().code(values, areNew);
+      for (int i = 0; i < coded.length; i++) {
+        owners.get(i).noteCoded(groups.intAt(i), coded[i]);
+      }
+      values.clear();
+      owners.clear();
+      groups.clear();
+    }
+  }
+
+  private static final @Nullable Fields[] NONE_CODED = {};
 
   private final RecordStore records;
   private final FieldIndexes fields;
@@ -35,10 +89,8 @@ final class RecordIndexer {
   /** Pairs of an ordinal and a group that changes in it. */
   private final IntsRefBuilder changes = new IntsRefBuilder();
 
-  /** By group, the values with text that change in the record that is being written. */
-  private @Nullable Fields[] coded = {};
-
-  private final IntFunction<@Nullable Fields> codedValues = this::changedText;
+  private final IntHashSet hashes = new IntHashSet(BATCH);
+  private final Uncoded uncoded = new Uncoded();
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -51,35 +103,40 @@ final class RecordIndexer {
 
   /** Returns the bytes of the records that were written. */
   int write(List<ItemRecord> batch) throws IOException {
-    if (batch.size() > 1 && mayRepeatAnItem(batch)) {
-      return write(batch.subList(0, 1)) + write(batch.subList(1, batch.size()));
-    }
-    Held[] held = records.findAll(batch);
-    List<Replacement> replacements = new ArrayList<>(batch.size());
-    changes.clear();
-    for (int i = 0; i < held.length; i++) {
-      compare(batch.get(i), held[i], replacements);
-    }
-    prefetch(changes.ints(), changes.length());
     int bytes = 0;
-    for (Replacement replacement : replacements) {
-      replace(replacement);
-      bytes += replacement.record().row().bytes().length;
+    for (int from = 0, to; from < batch.size(); from = to) {
+      to = endOfDistinctItems(batch, from);
+      bytes += writeDistinct(batch.subList(from, to));
     }
     return bytes;
   }
 
-  private static boolean mayRepeatAnItem(List<ItemRecord> batch) {
-    int[] hashes = new int[batch.size()];
-    for (int i = 0; i < hashes.length; i++) {
-      hashes[i] = batch.get(i).id().hash();
-      for (int earlier = 0; earlier < i; earlier++) {
-        if (hashes[earlier] == hashes[i]) {
-          return true;
-        }
-      }
+  private int writeDistinct(List<ItemRecord> batch) throws IOException {
+    Held[] held = records.findAll(batch);
+    List<Replacement> replacements = new ArrayList<>(batch.size());
+    for (int i = 0; i < held.length; i++) {
+      compare(batch.get(i), held[i], replacements);
     }
-    return false;
+    code(replacements);
+    int bytes = 0;
+    for (int i = 0; i < replacements.size(); i++) {
+      if (i % PREFETCHED == 0) {
+        prefetch(replacements.subList(i, Math.min(replacements.size(), i + PREFETCHED)));
+      }
+      replace(replacements.get(i));
+      bytes += replacements.get(i).record.row().bytes().length;
+    }
+    return bytes;
+  }
+
+  /** Items that have the same hash count as one. */
+  private int endOfDistinctItems(List<ItemRecord> batch, int from) {
+    hashes.clear();
+    int to = from;
+    while (to < batch.size() && hashes.add(batch.get(to).id().hash())) {
+      to++;
+    }
+    return to;
   }
 
   private void compare(ItemRecord record, Held held, List<Replacement> into) {
@@ -87,17 +144,60 @@ final class RecordIndexer {
     if (held.isNew() ? !deleted : record.row().sequence() > held.sequence()) {
       List<Cell> changed = deleted ? List.of() : record.row().cellsChangedAfter(held.sequence());
       into.add(new Replacement(record, held, changed));
-      for (int i = 0; !held.isNew() && i < changed.size(); i++) {
-        changes.append(held.ordinal());
-        changes.append(changed.get(i).group());
-      }
     }
   }
 
-  private void prefetch(int[] pairs, int length) {
+  /** Codes the values that will be stored apart, and all that a record carries of changed text. */
+  private void code(List<Replacement> replacements) {
+    List<Replacement> withText = new ArrayList<>();
+    for (Replacement replacement : replacements) {
+      boolean hasText = false;
+      for (Cell cell : replacement.changed) {
+        Fields value = cell.fields();
+        hasText |= fields.hasText(cell.group());
+        if (value != null
+            && (fields.hasText(cell.group())
+                || (cell.carriesLargeValue() && value.startOfOnlyVector() < 0))) {
+          uncoded.add(replacement, cell.group(), value);
+        }
+      }
+      if (hasText) {
+        withText.add(replacement);
+      }
+    }
+    uncoded.code(/* areNew= */ true);
+    for (Replacement replacement : withText) {
+      for (int group : fields.textGroups()) {
+        Fields value =
+            replacement.coded(group) == null ? replacement.record.row().cell(group).fields() : null;
+        if (value != null) {
+          uncoded.add(replacement, group, value);
+        }
+      }
+    }
+    uncoded.code(/* areNew= */ false);
+  }
+
+  private void prefetch(List<Replacement> coming) {
+    changes.clear();
+    for (Replacement next : coming) {
+      for (int i = 0; !next.held.isNew() && i < next.changed.size(); i++) {
+        changes.append(next.held.ordinal());
+        changes.append(next.changed.get(i).group());
+      }
+    }
+    int[] pairs = changes.ints();
+    int length = changes.length();
     long sum = 0;
     for (int at = 0; at < length; at += 2) {
-      sum += fields.touch(pairs[at], pairs[at + 1]) + records.touch(pairs[at]);
+      sum += fields.touch(pairs[at], pairs[at + 1]) + records.touch(pairs[at], pairs[at + 1]);
+    }
+    for (int at = 0; at < length; at += 2) {
+      if (fields.hasText(pairs[at + 1])) {
+        for (int group : fields.textGroups()) {
+          sum += records.touch(pairs[at], group);
+        }
+      }
     }
     touched = sum;
     for (int at = 0; at < length; at += 2) {
@@ -109,62 +209,40 @@ final class RecordIndexer {
   }
 
   private void replace(Replacement replacement) throws IOException {
-    ItemRecord record = replacement.record();
-    Held held = replacement.held();
+    ItemRecord record = replacement.record;
+    Held held = replacement.held;
     if (record.visibility() == Visibility.DELETED) {
       records.remove(held.ordinal());
       fields.remove(held.ordinal());
       return;
     }
-    codeText(replacement.changed());
-    int ordinal = held.isNew() ? records.add(held, record, codedValues) : held.ordinal();
+    int ordinal = held.isNew() ? records.add(held, record, replacement::coded) : held.ordinal();
     boolean needsText = held.isNew();
-    for (Cell cell : replacement.changed()) {
+    for (Cell cell : replacement.changed) {
       fields.pending.note(ordinal, cell);
-      needsText |= change(ordinal, held, cell);
+      needsText |= change(ordinal, held, cell, replacement.coded(cell.group()));
     }
     if (needsText) {
       // A new document starts out visible.
-      fields.indexText(ordinal, group -> codedValue(record, held, group));
+      fields.indexText(ordinal, group -> codedValue(replacement, group));
     }
     if (!held.isNew()) {
-      records.amend(held, record, replacement.changed(), codedValues);
+      records.amend(held, record, replacement.changed, replacement::coded);
     }
     if (record.visibility() != held.visibility()) {
       fields.setHidden(ordinal, record.visibility() == Visibility.HIDDEN);
     }
   }
 
-  private void codeText(List<Cell> changed) {
-    Arrays.fill(coded, null);
-    for (Cell cell : changed) {
-      if (cell.fields() != null && fields.hasText(cell.group())) {
-        if (cell.group() >= coded.length) {
-          coded = Arrays.copyOf(coded, cell.group() + 1);
-        }
-        coded[cell.group()] = records.words().code(cell.fields(), /* isNew= */ true);
-      }
-    }
-  }
-
-  private @Nullable Fields changedText(int group) {
-    return group < coded.length ? coded[group] : null;
-  }
-
-  private @Nullable Fields codedValue(ItemRecord record, Held held, int group) {
-    Fields changed = changedText(group);
-    if (changed != null) {
-      return changed;
-    }
-    Cell cell = record.row().cell(group);
-    if (cell.isLeftOut()) {
-      return held.stored().codedValue(group);
-    }
-    return cell.fields() == null ? null : records.words().code(cell.fields(), /* isNew= */ false);
+  private static @Nullable Fields codedValue(Replacement replacement, int group) {
+    Fields coded = replacement.coded(group);
+    return coded == null && replacement.record.row().cell(group).isLeftOut()
+        ? replacement.held.stored().codedValue(group)
+        : coded;
   }
 
   /** Returns whether the item's text changed. */
-  private boolean change(int ordinal, Held held, Cell after) throws IOException {
+  private boolean change(int ordinal, Held held, Cell after, @Nullable Fields coded) throws IOException {
     int group = after.group();
     if (after.isLeftOut()) {
       verify(
@@ -179,6 +257,6 @@ final class RecordIndexer {
       return false;
     }
     return fields.change(
-        ordinal, group, held.stored().codedValue(group), after.fields(), changedText(group));
+        ordinal, group, held.stored().codedValue(group), after.fields(), coded);
   }
 }

@@ -1,4 +1,8 @@
 package io.freshet.search.replica;
+import org.apache.lucene.util.IntsRefBuilder;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.AbstractList;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -30,13 +34,45 @@ public final class RecordBatch {
     return out.toByteString();
   }
 
-  public static List<ItemRecord> decode(ByteString encoded) {
-    List<ItemRecord> records = new ArrayList<>();
-    for (ByteReader in = new ByteReader(encoded); in.hasMore(); ) {
-      records.add(
-          new ItemRecord(
-              ItemId.fromUtf8(in.sized()), VISIBILITIES.get(in.varint32()), Row.wrap(in.sized())));
+  public static Decoded decode(ByteString encoded) {
+    return new Decoded(encoded.toByteArray());
+  }
+
+  /** Each record is made when it is asked for, so that it is in the cache when it is used. */
+  public static final class Decoded extends AbstractList<ItemRecord> implements RandomAccess {
+    private final byte[] bytes;
+    private final IntsRefBuilder starts = new IntsRefBuilder();
+    private long lastDelete;
+
+    private Decoded(byte[] bytes) {
+      this.bytes = bytes;
+      for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+        starts.append(in.position());
+        in.skip(in.varint32());
+        boolean isDeleted = VISIBILITIES.get(in.varint32()) == ItemRecord.Visibility.DELETED;
+        int rowBytes = in.varint32();
+        if (isDeleted) {
+          lastDelete = Math.max(lastDelete, Row.sequenceAt(bytes, in.position()));
+        }
+        in.skip(rowBytes);
+      }
     }
-    return records;
+
+    /** The highest sequence of a deleted item's record, or 0. */
+    long lastDelete() {
+      return lastDelete;
+    }
+
+    @Override
+    public int size() {
+      return starts.length();
+    }
+
+    @Override
+    public ItemRecord get(int index) {
+      ByteReader in = new ByteReader(bytes, starts.intAt(Objects.checkIndex(index, size())));
+      return new ItemRecord(
+          ItemId.fromUtf8(in.sized()), VISIBILITIES.get(in.varint32()), Row.wrap(in.sized()));
+    }
   }
 }

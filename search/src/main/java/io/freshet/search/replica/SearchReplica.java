@@ -213,12 +213,8 @@ final class SearchReplica {
       if (generation.getAsOf() < lastDelete) {
         return false;
       }
-      List<ItemRecord> records = RecordBatch.decode(generation.getRecords());
-      for (ItemRecord record : records) {
-        if (record.visibility() == ItemRecord.Visibility.DELETED) {
-          lastDelete = Math.max(lastDelete, record.row().sequence());
-        }
-      }
+      RecordBatch.Decoded records = RecordBatch.decode(generation.getRecords());
+      lastDelete = Math.max(lastDelete, records.lastDelete());
       open.apply(
           configuration,
           records,

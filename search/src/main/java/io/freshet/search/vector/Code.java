@@ -49,7 +49,7 @@ record Code(byte[] components, float scale) {
       for (int i = 0; i < rotated.length; i++) {
         rotated[i] *= SIGNS[round * rotated.length + i];
       }
-      rotated = hadamard(rotated);
+      hadamard(rotated);
     }
     return along(rotated);
   }
@@ -58,10 +58,11 @@ record Code(byte[] components, float scale) {
   static Code along(float[] rotated) {
     float inverse = Byte.MAX_VALUE / Math.max(largest(rotated), SMALLEST_DIVISOR);
     byte[] components = new byte[rotated.length];
+    int squares = 0;
     for (int i = 0; i < rotated.length; i++) {
       components[i] = (byte) Float.floatToRawIntBits(rotated[i] * inverse + ROUNDER);
+      squares += components[i] * components[i];
     }
-    int squares = VectorUtil.dotProduct(components, components);
     return new Code(components, squares == 0 ? 0 : (float) (1 / Math.sqrt(squares)));
   }
 
@@ -88,20 +89,26 @@ record Code(byte[] components, float scale) {
     return Float.intBitsToFloat(largest);
   }
 
-  /** Every step pairs neighbours, so that none has short loops. It spoils its argument. */
-  private static float[] hadamard(float[] values) {
-    int half = values.length / 2;
-    float[] from = values;
-    float[] to = new float[values.length];
-    for (int step = 1; step <= half; step *= 2) {
-      for (int i = 0; i < half; i++) {
-        to[i] = from[2 * i] + from[2 * i + 1];
-        to[half + i] = from[2 * i] - from[2 * i + 1];
+  /** In place. Each pass makes two steps, and its inner loop is as long as it can be. */
+  private static void hadamard(float[] values) {
+    int quarter = 1;
+    for (; 4 * quarter <= values.length; quarter *= 4) {
+      for (int n = 0; n < values.length / 4; n++) {
+        int at = 4 * n - 3 * (n & (quarter - 1));
+        float firstSum = values[at] + values[at + quarter];
+        float firstDifference = values[at] - values[at + quarter];
+        float secondSum = values[at + 2 * quarter] + values[at + 3 * quarter];
+        float secondDifference = values[at + 2 * quarter] - values[at + 3 * quarter];
+        values[at] = firstSum + secondSum;
+        values[at + quarter] = firstDifference + secondDifference;
+        values[at + 2 * quarter] = firstSum - secondSum;
+        values[at + 3 * quarter] = firstDifference - secondDifference;
       }
-      float[] spare = from;
-      from = to;
-      to = spare;
     }
-    return from;
+    for (int at = 0; at + quarter < values.length; at++) {
+      float difference = values[at] - values[at + quarter];
+      values[at] += values[at + quarter];
+      values[at + quarter] = difference;
+    }
   }
 }

@@ -1,4 +1,5 @@
 package io.freshet.search.vector;
+import io.freshet.search.index.upkeep.NewFile;
 
 import static java.util.Objects.requireNonNull;
 
@@ -60,7 +61,7 @@ final class Merge {
     Sorting slots = new Sorting(source, kept, keepsClusters ? placed : 0, clusters);
     String name = path.getFileName().toString();
     try (Directory folder = new NIOFSDirectory(requireNonNull(path.getParent()))) {
-      try (IndexOutput out = folder.createOutput(name, IOContext.DEFAULT)) {
+      try (IndexOutput out = NewFile.create(path)) {
         CodecUtil.writeHeader(out, Run.CODEC, Run.FORMAT);
         out.writeVInt(width);
         out.writeVLong(end);

@@ -53,6 +53,8 @@ final class Sketch {
     }
     float alongSigns = Float.MIN_NORMAL;
     float centreAlongSigns = 0;
+    float squares = 0;
+    float alongCentre = 0;
     int words = residual.length / Long.SIZE;
     for (int word = 0; word < words; word++) {
       long signs = 0;
@@ -60,12 +62,14 @@ final class Sketch {
         long sign = signBit(residual[i]);
         signs |= sign << bit;
         alongSigns += Math.abs(residual[i]);
+        squares += residual[i] * residual[i];
+        alongCentre += residual[i] * centre[i];
         centreAlongSigns += (1 - 2 * (int) sign) * (centre[i] - origin[i]);
       }
       into[at + word] = signs;
     }
-    float factor = VectorUtil.dotProduct(residual, residual) / alongSigns;
-    float offset = VectorUtil.dotProduct(centre, residual) - factor * centreAlongSigns;
+    float factor = squares / alongSigns;
+    float offset = alongCentre - factor * centreAlongSigns;
     into[at + words] =
         (long) Float.floatToRawIntBits(offset) << 32
             | Integer.toUnsignedLong(Float.floatToRawIntBits(factor));

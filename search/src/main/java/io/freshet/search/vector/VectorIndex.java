@@ -155,7 +155,8 @@ public final class VectorIndex implements Closeable {
     return out.toArrayCopy();
   }
 
-  private Column locations(FieldRef field) {
+  /** By item, where its vector of a field is. */
+  public Column locations(FieldRef field) {
     return locations.computeIfAbsent(
         field, _ -> space.columns().column(field.group() + "." + field.field() + " vector"));
   }

@@ -63,6 +63,9 @@ public final class IndexBenchCommand implements Subcommand {
   @Option(names = "--queries", description = "Queries a second, whose CPU is counted apart.")
   private int queryRate = 100;
 
+  @Option(names = "--bulk", description = "Bulk rows a second, which count as changes too.")
+  private int bulkRate = 0;
+
   @Option(names = "--seed")
   private long seed = 1;
 
@@ -107,6 +110,7 @@ public final class IndexBenchCommand implements Subcommand {
       }
       ChangeStream stream = new ChangeStream(seed, items, mix);
       for (int round = 0; round < seconds * ROUNDS_PER_SECOND; round++) {
+        recording.addScores(bulkRowsBefore(round), bulkRowsBefore(round + 1), items);
         recording.addChanges(stream, changesBefore(round), changesBefore(round + 1));
       }
     }
@@ -115,6 +119,10 @@ public final class IndexBenchCommand implements Subcommand {
 
   private long changesBefore(int round) {
     return (long) round * rate / ROUNDS_PER_SECOND;
+  }
+
+  private long bulkRowsBefore(int round) {
+    return (long) round * bulkRate / ROUNDS_PER_SECOND;
   }
 
   private void load(DataInputStream in, Configuration configuration) throws IOException {
@@ -153,7 +161,7 @@ public final class IndexBenchCommand implements Subcommand {
         queries.runNext(List.copyOf(views).get(Math.max(0, views.size() - 2)));
       }
     }
-    long changes = changesBefore(rounds) - changesBefore(warmUp);
+    long changes = changesBefore(rounds) - changesBefore(warmUp) + bulkRowsBefore(rounds - warmUp);
     System.out.printf(
         "change %s%nround p50 %.1f ms, p99 %.1f ms, max %.1f ms; ended %.1f s late%nquery %s%n",
         CpuUse.now().less(queries.totalNanos()).each(before, changes),

@@ -75,6 +75,13 @@ final class Recording implements Closeable {
     endRound();
   }
 
+  /** Gives items a new quality score, as the rows of a bulk load do. They join the next round. */
+  void addScores(long from, long to, int items) {
+    for (long number = from; number < to; number++) {
+      stage(Write.put((int) (number % items), Group.QUALITY, ChangeStream.version(number)));
+    }
+  }
+
   void addChanges(ChangeStream stream, long from, long to) throws IOException {
     for (long number = from; number < to; number++) {
       stage(stream.at(number));

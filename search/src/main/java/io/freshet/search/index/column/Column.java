@@ -148,6 +148,15 @@ public final class Column {
     pages = grown;
   }
 
+  /** Takes a page that is not sparse in place of an empty one. */
+  void restore(int number, long[] page) {
+    Page.forEach(page, (_, _) -> valueCounts[number]++);
+    if (valueCounts[number] > 0) {
+      pagesWithValues++;
+      replace(number, page);
+    }
+  }
+
   /** The latest values, for any thread. */
   long[] copyOfPage(int number) {
     return pages[number].clone();

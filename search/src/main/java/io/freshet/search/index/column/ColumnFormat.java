@@ -1,4 +1,6 @@
 package io.freshet.search.index.column;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 
 import static io.freshet.search.index.column.Column.PAGE_BITS;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
@@ -19,15 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Columns in a checkpoint: the count of items, the names, and then page by page every column. A
- * page with few values is their count and then each one's index and value. Any other is {@link
- * #DENSE}, its first value, a width, and that many bytes of each value's difference from the first.
+ * page starts with a number. {@link #NARROW} is followed by its length and its longs. {@link #DENSE}
+ * is followed by its first value, a width, and that many bytes of each value's difference from the
+ * first. {@link #SPARSE} is followed by nothing. Then come a count of items, and the index and value
+ * of each, which replaces any before it.
  *
  * <p>Going by pages lets an item's undo entries be walked once for all columns. A viral item has
  * thousands by the time that its page is written.
  */
 public final class ColumnFormat {
-  private static final int DENSE = PAGE_SIZE;
-  private static final int MOST_LISTED_VALUES = PAGE_SIZE / 16;
+  private static final int SPARSE = 0;
+  private static final int NARROW = 1;
+  private static final int DENSE = 2;
 
   private ColumnFormat() {}
 
@@ -41,7 +46,6 @@ public final class ColumnFormat {
         out.writeString(name);
       }
       List<Column> byId = List.copyOf(saved.values());
-      long[] values = new long[PAGE_SIZE];
       byte[] encoded = new byte[Long.BYTES * PAGE_SIZE];
       for (int from = 0; from < snapshot.items(); from += PAGE_SIZE) {
         int number = from >>> PAGE_BITS;
@@ -49,14 +53,14 @@ public final class ColumnFormat {
         List<long[]> latest = byId.stream().map(column -> column.copyOfPage(number)).toList();
         Map<Integer, LongStream.Builder> replaced = replaced(columns, number, count, snapshot);
         for (int id = 0; id < latest.size(); id++) {
-          writePage(rewound(latest.get(id), replaced.get(id), values), count, encoded, out);
+          writePage(latest.get(id), replaced.get(id), count, encoded, out);
         }
       }
     };
   }
 
   /**
-   * By column id, pairs of an index in the page and a value that it had, the newest first. As
+   * By column id, pairs of an index in the page and the value that it had at the snapshot. As
    * {@link Column.Reader#get(int)} does, this reads an item's stamp after its values.
    */
   private static Map<Integer, LongStream.Builder> replaced(
@@ -68,59 +72,57 @@ public final class ColumnFormat {
       long stamp = stamps[item];
       if (stamp > since.position) {
         VarHandle.loadLoadFence();
+        // The oldest value of a column comes last, and it alone counts.
+        Map<Integer, Long> oldest = new HashMap<>();
+        columns.undo.forEach(stamp, since.position, oldest::put);
         int index = item;
-        columns.undo.forEach(
-            stamp,
-            since.position,
-            (column, old) -> {
-              replaced.computeIfAbsent(column, _ -> LongStream.builder()).add(index).add(old);
-            });
+        oldest.forEach(
+            (column, old) ->
+                replaced.computeIfAbsent(column, _ -> LongStream.builder()).add(index).add(old));
       }
     }
     return replaced;
   }
 
-  /** The page as a dense one, which is the scratch array unless it was dense already. */
-  private static long[] rewound(
-      long[] page, LongStream.@Nullable Builder replaced, long[] scratch) {
-    long[] values = page;
-    if (page.length != PAGE_SIZE) {
-      values = scratch;
-      Arrays.fill(scratch, 0);
-      Page.forEach(page, (index, value) -> scratch[index] = value);
+  private static void writePage(
+      long[] page, LongStream.@Nullable Builder replaced, int count, byte[] encoded, DataOutput out)
+      throws IOException {
+    LongStream.Builder listed = LongStream.builder();
+    if (Page.isSparse(page)) {
+      out.writeVInt(SPARSE);
+      SparsePage.forEach(page, (index, value) -> listed.add(index).add(value));
+    } else if (NarrowPage.is(page)) {
+      out.writeVInt(NARROW);
+      out.writeVInt(page.length);
+      ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(page);
+      out.writeBytes(encoded, Long.BYTES * page.length);
+    } else {
+      writeDense(page, count, encoded, out);
     }
-    long[] pairs = replaced == null ? new long[0] : replaced.build().toArray();
+    if (replaced != null) {
+      replaced.build().forEach(listed);
+    }
+    long[] pairs = listed.build().toArray();
+    out.writeVInt(pairs.length / 2);
     for (int at = 0; at < pairs.length; at += 2) {
-      values[(int) pairs[at]] = pairs[at + 1];
+      out.writeVInt((int) pairs[at]);
+      out.writeLong(pairs[at + 1]);
     }
-    return values;
   }
 
-  private static void writePage(long[] page, int count, byte[] encoded, DataOutput out)
+  private static void writeDense(long[] page, int count, byte[] encoded, DataOutput out)
       throws IOException {
+    long first = page[0];
     long differing = 0;
-    int held = 0;
     for (int i = 0; i < count; i++) {
-      differing |= page[i] ^ page[0];
-      held += page[i] == 0 ? 0 : 1;
+      differing |= page[i] ^ first;
     }
-    if (held <= MOST_LISTED_VALUES) {
-      out.writeVInt(held);
-      for (int i = 0; held > 0; i++) {
-        if (page[i] != 0) {
-          out.writeVInt(i);
-          out.writeLong(page[i]);
-          held--;
-        }
-      }
-      return;
+    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(differing), Byte.SIZE);
+    for (int i = 0; i < count; i++) {
+      BitUtil.VH_LE_LONG.set(encoded, i * width, page[i] ^ first);
     }
     out.writeVInt(DENSE);
-    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(differing), Byte.SIZE);
-    for (int i = 0; width > 0 && i < count; i++) {
-      BitUtil.VH_LE_LONG.set(encoded, i * width, page[i] ^ page[0]);
-    }
-    out.writeLong(page[0]);
+    out.writeLong(first);
     out.writeVInt(width);
     out.writeBytes(encoded, count * width);
   }
@@ -144,20 +146,41 @@ public final class ColumnFormat {
 
   private static void readPage(DataInput in, Column column, int from, int count, byte[] encoded)
       throws IOException {
-    int listed = in.readVInt();
-    if (listed != DENSE) {
-      for (int left = listed; left > 0; left--) {
-        column.set(from + in.readVInt(), in.readLong());
-      }
-      return;
+    int kind = in.readVInt();
+    if (kind != SPARSE) {
+      long[] page = kind == NARROW ? readNarrow(in, count, encoded) : readDense(in, count, encoded);
+      column.restore(from >>> PAGE_BITS, page);
     }
+    for (int left = in.readVInt(); left > 0; left--) {
+      int index = in.readVInt();
+      long value = in.readLong();
+      // A page may have been copied with items that came after the snapshot.
+      if (index < count) {
+        column.set(from + index, value);
+      }
+    }
+  }
+
+  private static long[] readNarrow(DataInput in, int count, byte[] encoded) throws IOException {
+    long[] page = new long[in.readVInt()];
+    in.readBytes(encoded, 0, Long.BYTES * page.length);
+    ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(page);
+    for (int index = count; index < PAGE_SIZE; index++) {
+      NarrowPage.put(page, index, 0);
+    }
+    return page;
+  }
+
+  private static long[] readDense(DataInput in, int count, byte[] encoded) throws IOException {
+    long[] page = new long[PAGE_SIZE];
     long first = in.readLong();
     int width = in.readVInt();
     in.readBytes(encoded, 0, count * width);
     long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
     for (int i = 0; i < count; i++) {
-      column.set(from + i, first ^ ((long) BitUtil.VH_LE_LONG.get(encoded, i * width) & mask));
+      page[i] = first ^ ((long) BitUtil.VH_LE_LONG.get(encoded, i * width) & mask);
     }
+    return page;
   }
 
   private static Columns withItems(int items) {

@@ -20,13 +20,36 @@ final class RecordNotes {
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
   private static final long HIDDEN = 1 << Amendment.MARK_BITS;
   private static final long FINGERPRINT_MASK = -2 * HIDDEN;
-  private static final HashFunction FINGERPRINT =
-      Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
+  private static final int PRIME_BITS = 61;
+  private static final long PRIME = (1L << PRIME_BITS) - 1;
+  private static final int BYTES_PER_TERM = 7;
+  private static final long KEY = new SecureRandom().nextLong(1, PRIME);
 
   private long[][] pages = {};
 
+  /**
+   * The id's bytes are the terms of a polynomial, which is worked out at the key, modulo a prime.
+   * Two polynomials agree at no more points than they have terms, whoever chose them.
+   */
   static long fingerprint(ItemId id) {
-    return FINGERPRINT.hashBytes(id.utf8()).asLong() & FINGERPRINT_MASK;
+    byte[] utf8 = id.utf8();
+    long sum = utf8.length;
+    for (int from = 0; from < utf8.length; from += BYTES_PER_TERM) {
+      long term = 0;
+      for (int at = from; at < Math.min(utf8.length, from + BYTES_PER_TERM); at++) {
+        term = (term << Byte.SIZE) | Byte.toUnsignedLong(utf8[at]);
+      }
+      sum = timesKey(sum) + term;
+    }
+    return (timesKey(sum) << (Long.SIZE - PRIME_BITS)) & FINGERPRINT_MASK;
+  }
+
+  /** Modulo the prime, except that the result may be a few above it. */
+  private static long timesKey(long value) {
+    long low = value * KEY;
+    long high = (Math.multiplyHigh(value, KEY) << (Long.SIZE - PRIME_BITS)) | (low >>> PRIME_BITS);
+    long sum = (low & PRIME) + high;
+    return (sum & PRIME) + (sum >>> PRIME_BITS);
   }
 
   void makeRoomFor(int ordinal) {

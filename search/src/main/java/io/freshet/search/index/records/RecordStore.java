@@ -320,9 +320,9 @@ public final class RecordStore implements Closeable {
     return notes.isOf(ordinal, fingerprint);
   }
 
-  /** Reads the address of an item's record, and returns a number that means nothing. */
-  public long touch(int ordinal) {
-    return packed.touch(ONLY_SLOT, ordinal);
+  /** Reads where an item's value of a group may be, and returns a number that means nothing. */
+  public long touch(int ordinal, int group) {
+    return packed.touch(ONLY_SLOT, ordinal) + values.touch(group, ordinal);
   }
 
   /** Has the next {@link #prefetch} bring into the cache what holds these groups' values. */

@@ -9,8 +9,8 @@ final class KeywordIntake extends Intake {
     super(lexicon, new PostingPool(/* positions= */ false, 0));
   }
 
-  void add(int doc, byte[] keyword) {
-    if (waiting.add(keyword, 0, keyword.length, doc)) {
+  void add(int doc, byte[] bytes, int from, int to) {
+    if (waiting.add(bytes, from, to, doc)) {
       finish();
     }
   }

@@ -64,16 +64,16 @@ final class Overlay implements Segment.Contents {
 
   void addText(int doc, int field, CodedText text, Vocabulary vocabulary, Analysis analysis) {
     if (intake == null) {
-      intake = new TextIntake(lexicon, yardstick, room);
+      intake = new TextIntake(lexicon, yardstick, room, vocabulary);
     }
-    ((TextIntake) intake).add(doc, field, text, vocabulary, analysis);
+    ((TextIntake) intake).add(doc, field, text, analysis);
   }
 
-  void addKeyword(int doc, byte[] keyword) {
+  void addKeyword(int doc, byte[] bytes, int from, int to) {
     if (intake == null) {
       intake = new KeywordIntake(lexicon);
     }
-    ((KeywordIntake) intake).add(doc, keyword);
+    ((KeywordIntake) intake).add(doc, bytes, from, to);
   }
 
   /** Whether it holds no more than a new one. */
@@ -87,7 +87,7 @@ final class Overlay implements Segment.Contents {
 
   @Override
   public Dictionary dictionary(int maxDoc) {
-    Intake held = intake == null ? new TextIntake(lexicon, yardstick, 0) : intake;
+    Intake held = intake == null ? new TextIntake(lexicon, yardstick, 0, new Vocabulary(0)) : intake;
     NumberLists layouts = held.finish();
     return new OverlayTerms(lexicon, held.postings, order, maxDoc, layouts, yardstick);
   }

@@ -1,4 +1,6 @@
 package io.freshet.search.index.terms;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * once it has ended, since their weights depend on its length.
  */
 final class TextIntake extends Intake {
-  /** How many words are looked up together, and how many occurrences are posted together. */
-  private static final int BATCH = 128;
+  /** So many words wait, so that the tables of the commonest stay in the cache while they are used. */
+  private static final int BATCH = Integer.getInteger("tb", 16384);
+
+  /** So many occurrences are posted together. */
+  private static final int POSTED_TOGETHER = 256;
+
+  /** A run that is spelled out may be long, and have many terms. */
+  private static final int MOST_SPELLED_BYTES = 16 << 10;
 
   // A text is one field of one doc: three ints.
   private static final int DOC = 0;
@@ -25,17 +33,32 @@ final class TextIntake extends Intake {
   private static final int TEXT_INTS = 3;
 
   /** Occurrences are kept for as long as a field lasts, but not the room for a long one. */
-  private static final int USUAL_OCCURRENCES = 4 * BATCH;
+  private static final int USUAL_OCCURRENCES = 2 * POSTED_TOGETHER;
 
-  /**
-   * A text that has ended. Its occurrences lie before {@code end}, and then its marker if it has
-   * one.
-   */
-  private record Ended(PostingPool.Text text, int end, int markerCode) {}
+  /** A text that has been looked up. Its occurrences lie before {@code end}, and then its marker. */
+  private static final class Ended {
+    final PostingPool.Text text;
+    final int end;
+    final int length;
+    final int firstWord;
+    final int lastWord;
+    int print;
+
+    Ended(PostingPool.Text text, int end, int length, int firstWord, int lastWord) {
+      this.text = text;
+      this.end = end;
+      this.length = length;
+      this.firstWord = firstWord;
+      this.lastWord = lastWord;
+    }
+
+    boolean hasMarker() {
+      return length <= WholeFields.MOST_WORDS;
+    }
+  }
 
   private final Gains gains;
-  private final int[] words = new int[BATCH];
-  private final int[] answers = new int[BATCH];
+  private final Vocabulary vocabulary;
   private final List<Ended> ended = new ArrayList<>();
   private @Nullable Analysis analysis;
   private @Nullable Runs runs;
@@ -46,69 +69,114 @@ final class TextIntake extends Intake {
   /** By doc, where its texts start. Docs without any may be missing at the end. */
   private final IntsRefBuilder firstTexts = new IntsRefBuilder();
 
+  // Words that have not been looked up. They are those of the texts from the first that waits,
+  // whose lengths say how many each has.
+  private int[] words = {};
+  private int[] answers = {};
+  private int waiting;
+  private int firstWaitingText;
+  private int spelledBytes;
+  private final Queue<byte[]> spelled = new ArrayDeque<>();
+
   // Occurrences of terms that are not in the postings yet.
   private int[] ids = new int[USUAL_OCCURRENCES];
   private int[] positions = new int[USUAL_OCCURRENCES];
   private int found;
 
-  // Of the text that is being added.
+  // Of the text that is being looked up.
   private int doc = -1;
   private int position;
   private int lastWord;
 
-  TextIntake(Lexicon lexicon, Yardstick yardstick, int room) {
+  TextIntake(Lexicon lexicon, Yardstick yardstick, int room, Vocabulary vocabulary) {
     super(lexicon, new PostingPool(/* positions= */ true, room));
+    this.vocabulary = vocabulary;
     gains = new Gains(yardstick);
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void add(int newest, int field, CodedText text, Vocabulary vocabulary, Analysis wanted) {
+  void add(int newest, int field, CodedText text, Analysis wanted) {
     if (analysis != wanted) {
+      Runs known = lexicon.runs(wanted);
+      if (known != runs) {
+        lookUp();
+      }
       analysis = wanted;
-      runs = lexicon.runs(wanted);
+      runs = known;
     }
-    if (newest != doc) {
-      doc = newest;
-      position = -1;
+    int first = waiting;
+    while (text.hasMore()) {
+      if (waiting == words.length) {
+        words = ArrayUtil.grow(words);
+      }
+      int word = text.next();
+      words[waiting++] = word;
+      if (word == 0) {
+        byte[] run = text.spelled();
+        spelled.add(run);
+        spelledBytes += run.length;
+      }
     }
-    int start = position + 1;
-    int firstWord = found;
-    addWords(text, vocabulary, requireNonNull(runs));
-    int length = position + 1 - start;
     while (firstTexts.length() <= newest) {
       firstTexts.append(textsUsed);
     }
     texts = ArrayUtil.grow(texts, textsUsed + TEXT_INTS);
     texts[textsUsed + DOC] = newest;
     texts[textsUsed + FIELD] = field;
-    texts[textsUsed + LENGTH] = length;
+    texts[textsUsed + LENGTH] = waiting - first;
     textsUsed += TEXT_INTS;
-    if (length > 0) {
-      endText(new PostingPool.Text(doc, start, gains.of(field, length)), firstWord, length);
-    }
-    if (found >= BATCH) {
-      post();
+    if (waiting >= BATCH || spelledBytes >= MOST_SPELLED_BYTES) {
+      lookUp();
     }
   }
 
-  private void addWords(CodedText text, Vocabulary vocabulary, Runs known) {
-    while (text.hasMore()) {
-      int count = 0;
-      int word;
-      do {
-        word = text.next();
-        words[count++] = word;
-      } while (word != 0 && count < BATCH && text.hasMore());
-      count -= word == 0 ? 1 : 0;
-      known.findMost(words, count, vocabulary, answers);
-      for (int i = 0; i < count; i++) {
-        addRun(
-            answers[i] != Runs.UNKNOWN ? answers[i] : known.termsOf(words[i], vocabulary), known);
-      }
-      if (word == 0) {
-        addRun(known.termsOf(text.spelled()), known);
+  private void lookUp() {
+    if (firstWaitingText == textsUsed) {
+      return;
+    }
+    Runs known = requireNonNull(runs);
+    answers = ArrayUtil.growNoCopy(answers, waiting);
+    known.findMost(words, waiting, vocabulary, answers);
+    for (int from = 0; firstWaitingText < textsUsed; firstWaitingText += TEXT_INTS) {
+      int to = from + texts[firstWaitingText + LENGTH];
+      lookUp(firstWaitingText, from, to, known);
+      from = to;
+      if (found >= POSTED_TOGETHER) {
+        post();
       }
     }
+    post();
+    if (waiting > 2 * BATCH) {
+      words = new int[0];
+      answers = new int[0];
+    }
+    waiting = 0;
+    spelledBytes = 0;
+  }
+
+  private void lookUp(int text, int from, int to, Runs known) {
+    if (texts[text + DOC] != doc) {
+      doc = texts[text + DOC];
+      position = -1;
+    }
+    int start = position + 1;
+    int first = found;
+    for (int i = from; i < to; i++) {
+      addRun(answers[i] != Runs.UNKNOWN ? answers[i] : answerFor(words[i], known), known);
+    }
+    int length = position + 1 - start;
+    texts[text + LENGTH] = length;
+    if (length > 0) {
+      PostingPool.Text whole = new PostingPool.Text(doc, start, gains.of(texts[text + FIELD], length));
+      ended.add(new Ended(whole, found, length, ids[first], lastWord));
+      if (ended.getLast().hasMarker()) {
+        append(0, start);
+      }
+    }
+  }
+
+  private int answerFor(int word, Runs known) {
+    return word == 0 ? known.termsOf(spelled.remove()) : known.termsOf(word, vocabulary);
   }
 
   private void addRun(int answer, Runs known) {
@@ -137,25 +205,30 @@ final class TextIntake extends Intake {
     positions[found++] = at;
   }
 
-  private void endText(PostingPool.Text text, int firstWord, int length) {
-    int end = found;
-    int markerCode = -1;
-    if (length <= WholeFields.MOST_WORDS) {
-      int print = lexicon.printOf(ids[firstWord], lastWord, length);
-      append(lexicon.markerOf(print), text.start());
-      markerCode = WholeFields.codeOf(print);
+  private void findMarkers() {
+    for (int i = 0; i < ended.size(); i++) {
+      Ended next = ended.get(i);
+      if (next.hasMarker()) {
+        next.print = lexicon.printOf(next.firstWord, next.lastWord, next.length);
+      }
     }
-    ended.add(new Ended(text, end, markerCode));
+    for (int i = 0; i < ended.size(); i++) {
+      Ended next = ended.get(i);
+      if (next.hasMarker()) {
+        ids[next.end] = lexicon.markerOf(next.print);
+      }
+    }
   }
 
   private void post() {
+    findMarkers();
     postings.prepare(ids, found, lexicon.size());
     int from = 0;
     for (Ended next : ended) {
-      postings.addText(next.text(), ids, positions, from, next.end());
-      from = next.end();
-      if (next.markerCode() >= 0) {
-        postings.addMarker(ids[from++], next.text(), next.markerCode());
+      postings.addText(next.text, ids, positions, from, next.end);
+      from = next.end;
+      if (next.hasMarker()) {
+        postings.addMarker(ids[from++], next.text, WholeFields.codeOf(next.print));
       }
     }
     ended.clear();
@@ -168,7 +241,7 @@ final class TextIntake extends Intake {
 
   @Override
   NumberLists finish() {
-    post();
+    lookUp();
     // The lexicon may now forget its runs.
     analysis = null;
     runs = null;
@@ -178,7 +251,7 @@ final class TextIntake extends Intake {
   @Override
   long bytes() {
     return super.bytes()
-        + (long) Integer.BYTES * (texts.length + firstTexts.length() + 2L * ids.length);
+        + (long) Integer.BYTES * (texts.length + firstTexts.length() + 2L * (ids.length + waiting));
   }
 
   private static final class Layouts extends NumberLists {

@@ -12,8 +12,8 @@ import org.apache.lucene.util.BitUtil;
  */
 public final class CodedText {
   static final int MOST_WORDS = 1 << 22;
-  static final int MOST_CODE_BYTES = 1 + Integer.BYTES;
 
+  private static final int MOST_CODE_BYTES = 1 + Integer.BYTES;
   private static final int KIND_BITS = 2;
   private static final int SPELLED = (1 << KIND_BITS) - 1;
   private static final int LAST_IN_ONE_BYTE = (1 << (Byte.SIZE - KIND_BITS)) - 1;
@@ -33,6 +33,11 @@ public final class CodedText {
   @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
   public CodedText(ByteBuffer coded) {
     this(coded.array(), coded.position(), coded.limit());
+  }
+
+  /** The room that writing a string of so many bytes may need. Each byte may be a word's end. */
+  static int mostBytesFor(int plainBytes) {
+    return 3 * plainBytes + 2 * MOST_CODE_BYTES;
   }
 
   /** Writes four bytes, and returns where the code ends. */

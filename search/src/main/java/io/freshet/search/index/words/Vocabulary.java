@@ -53,6 +53,10 @@ public final class Vocabulary {
   /** Parts of the hashes of some recent words that have no number. */
   private final short[] metOnce;
 
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   /**
    * @param mostBytes about how much heap it may take
    */
@@ -101,22 +105,34 @@ public final class Vocabulary {
 
   /**
    * Finds the numbers of some words, or {@link #NONE}. The reads of one loop do not depend on each
-   * other, so their cache misses overlap.
+   * other, so their cache misses overlap. Each round tries one more slot for the words that are left.
+   *
+   * @param left room for {@code count} ints
    */
-  void find(long[] wanted, int[] hashes, int count, int[] numbers) {
+  void find(long[] wanted, int[] hashes, int count, int[] numbers, int[] left) {
     int[] table = slots;
     long[] held = keys;
     for (int i = 0; i < count; i++) {
-      numbers[i] = table[hashes[i] & (table.length - 1)];
+      left[i] = i;
     }
-    long differing = 0;
-    for (int i = 0; i < count; i++) {
-      long bits = difference(held, numbers[i], wanted, i);
-      differing |= ((bits | -bits) >>> (Long.SIZE - 1)) << i;
-    }
-    for (; differing != 0; differing &= differing - 1) {
-      int i = Long.numberOfTrailingZeros(differing);
-      numbers[i] = table[slotOf(wanted, i, hashes[i])];
+    for (int round = 0, open = count; open > 0; round++) {
+      for (int i = 0; i < open; i++) {
+        numbers[left[i]] = table[(hashes[left[i]] + round) & (table.length - 1)];
+      }
+      long sum = 0;
+      for (int i = 0; i < open; i++) {
+        int at = numbers[left[i]] * KEY_LONGS;
+        sum += held[at] + held[at + KEY_LONGS - 1];
+      }
+      touched = sum;
+      int kept = 0;
+      for (int i = 0; i < open; i++) {
+        int index = left[i];
+        long bits = difference(held, numbers[index], wanted, index);
+        left[kept] = index;
+        kept += (int) ((bits | -bits) >>> (Long.SIZE - 1)) & (-numbers[index] >>> 31);
+      }
+      open = kept;
     }
   }
 
