@@ -1,9 +1,9 @@
 package io.freshet.search.index;
-import io.freshet.search.index.upkeep.NewFile;
 
 import io.freshet.model.ByteReader;
 import io.freshet.search.index.column.ColumnFormat;
 import io.freshet.search.index.column.Columns;
+import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,4 @@
 package io.freshet.search.index;
-import java.util.ArrayList;
 
 import static com.google.common.base.Verify.verify;
 
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.store.DataOutput;

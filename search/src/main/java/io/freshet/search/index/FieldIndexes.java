@@ -58,7 +58,7 @@ final class FieldIndexes implements Closeable {
 
   /** Takes a field's new value. */
   private interface Setter {
-    void set(int ordinal, @Nullable Object value) throws IOException;
+    void set(int ordinal, Fields.Slices group) throws IOException;
   }
 
   private record Text(int id, int key, WordAnalysis analysis) {}
@@ -141,7 +141,7 @@ final class FieldIndexes implements Closeable {
             .others
             .getLast()
             .setter()
-            .set(ordinal, value == null ? null : value.get(ref.field()));
+            .set(ordinal, slices(value, groups.get(ref.group())));
       }
     }
     for (int ordinal : lostText.stream().toArray()) {
@@ -174,6 +174,7 @@ final class FieldIndexes implements Closeable {
   /** Returns the items whose values must be given again. */
   private BitSet add(IndexedField field, @Nullable ByteReader saved) throws IOException {
     FieldRef ref = field.ref();
+    int id = ref.field();
     fields.put(ref, field);
     while (groups.size() <= ref.group()) {
       groups.add(new Group());
@@ -193,14 +194,15 @@ final class FieldIndexes implements Closeable {
       }
       case VECTOR -> {
         group.others.add(
-            new Other(ref.field(), (item, value) -> vectors.put(ref, item, (float[]) value)));
+            new Other(id, (item, value) -> vectors.put(ref, item, (float[]) value.get(id))));
+        group.writes(vectors.locations(ref));
         return saved == null ? new BitSet() : vectors.lost(ref);
       }
       case KEYWORD -> {
         KeywordIndex keyword = new KeywordIndex(space, overlays, field.name());
         keywords.put(ref, keyword);
         termIndexes.add(keyword.rare);
-        group.others.add(new Other(ref.field(), keyword::set));
+        group.others.add(new Other(id, (item, value) -> keyword.set(item, value.strings(id))));
         group.writes(keyword.masks);
         group.writes(keyword.rare.locations());
         return keyword.open(saved);
@@ -212,7 +214,7 @@ final class FieldIndexes implements Closeable {
                 .putAll(numbers)
                 .put(ref, number)
                 .buildOrThrow();
-        group.others.add(new Other(ref.field(), number::set));
+        group.others.add(new Other(id, (item, value) -> number.set(item, value.get(id))));
         group.writes(number.columns().getFirst());
       }
     }
@@ -244,7 +246,7 @@ final class FieldIndexes implements Closeable {
       Group group = groups.get(groupId);
       Fields.Slices now = slices(value, group);
       for (Other field : group.others) {
-        field.setter().set(ordinal, now.get(field.id()));
+        field.setter().set(ordinal, now);
       }
     }
   }
@@ -266,7 +268,7 @@ final class FieldIndexes implements Closeable {
     Fields.Slices now = slices(codedAfter, group);
     for (Other field : group.others) {
       if (!now.isSame(field.id(), old)) {
-        field.setter().set(ordinal, slices(after, group).get(field.id()));
+        field.setter().set(ordinal, slices(after, group));
       }
     }
     for (Text field : group.texts) {
@@ -332,7 +334,7 @@ final class FieldIndexes implements Closeable {
   void remove(int ordinal) throws IOException {
     for (Group group : groups) {
       for (Other field : group.others) {
-        field.setter().set(ordinal, null);
+        field.setter().set(ordinal, slices(null, group));
       }
     }
     pending.remove(ordinal);

@@ -2,6 +2,7 @@ package io.freshet.search.index;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.docs.DocBits;
@@ -10,6 +11,7 @@ import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,12 @@ final class FilterCache {
   /** By segment id, how many of its docs have been tested. */
   private final Map<Integer, Integer> tested = new HashMap<>();
 
+  /** What views know of {@link #kept}. */
+  private Map<ColumnTest, Place> places = Map.of();
+
+  /** The ids of the segments that queries see, in their order. */
+  private int[] leaves = {};
+
   private long nextTestNanos;
   private long added;
 
@@ -60,6 +69,12 @@ final class FilterCache {
 
     /** By segment id. The bits of replaced docs mean nothing. */
     final Map<Integer, DocBits.Builder> docs = new HashMap<>();
+
+    /** The same by leaf, or null if the leaves have changed. */
+    DocBits.Builder @Nullable [] byLeaf;
+
+    /** The items that may have passed or failed it anew, some of them more than once. */
+    final IntsRefBuilder crossed = new IntsRefBuilder();
 
     volatile boolean isUsed;
     long usedNanos;
@@ -72,17 +87,25 @@ final class FilterCache {
     DocBits.Builder in(int segment) {
       return docs.computeIfAbsent(segment, _ -> new DocBits.Builder());
     }
+
+    DocBits.Builder[] in(int[] leaves) {
+      if (byLeaf == null) {
+        byLeaf = Arrays.stream(leaves).mapToObj(this::in).toArray(DocBits.Builder[]::new);
+      }
+      return byLeaf;
+    }
   }
 
-  private record Frozen(Kept kept, DocBits[] byLeaf) {}
+  private record Place(Kept kept, int index) {}
 
   /** What was kept when a view was opened, for any thread. */
   final class View {
-    private final Map<ColumnTest, Frozen> frozen = HashMap.newHashMap(kept.size());
+    private final Map<ColumnTest, Place> known = places;
+    private final DocBits[][] frozen = new DocBits[known.size()][];
 
     /** By leaf, or null if each doc must be tested. */
     DocBits @Nullable [] docs(ColumnTest test) {
-      Frozen found = frozen.get(test);
+      Place found = known.get(test);
       if (found == null) {
         if (uses.get(test, _ -> new AtomicInteger()).incrementAndGet() % USES_BEFORE_KEEPING == 0
             && !wanted.contains(test)) {
@@ -93,7 +116,7 @@ final class FilterCache {
       if (!found.kept.isUsed) {
         found.kept.isUsed = true;
       }
-      return found.byLeaf;
+      return frozen[found.index];
     }
   }
 
@@ -102,14 +125,12 @@ final class FilterCache {
   }
 
   View view(TermIndex text) {
-    List<SegmentView> segments = catchUp(text);
+    catchUp(text);
     View view = new View();
-    for (Kept one : kept.values()) {
-      DocBits[] byLeaf = new DocBits[segments.size()];
-      for (int leaf = 0; leaf < byLeaf.length; leaf++) {
-        byLeaf[leaf] = one.in(segments.get(leaf).id()).freeze();
-      }
-      view.frozen.put(one.test, new Frozen(one, byLeaf));
+    for (Place place : places.values()) {
+      DocBits.Builder[] docs = place.kept.in(leaves);
+      view.frozen[place.index] = new DocBits[docs.length];
+      Arrays.setAll(view.frozen[place.index], leaf -> docs[leaf].freeze());
     }
     return view;
   }
@@ -121,21 +142,33 @@ final class FilterCache {
 
   private List<SegmentView> catchUp(TermIndex text) {
     List<SegmentView> segments = text.view();
-    segments.forEach(this::testNewDocs);
-    if (tested.size() > segments.size()) {
-      tested.keySet().retainAll(segments.stream().map(SegmentView::id).toList());
-      kept.values().forEach(one -> one.docs.keySet().retainAll(tested.keySet()));
+    int[] ids = new int[segments.size()];
+    Arrays.setAll(ids, leaf -> segments.get(leaf).id());
+    if (!Arrays.equals(ids, leaves) || tested.size() > ids.length) {
+      leaves = ids;
+      tested.keySet().retainAll(Ints.asList(ids));
+      for (Kept one : kept.values()) {
+        one.docs.keySet().retainAll(Ints.asList(ids));
+        one.byLeaf = null;
+      }
     }
-    byColumn.forEach((column, tests) ->
-        column.takeChanges(ordinal -> {
-          long location = text.locations().get(ordinal);
-          for (int i = 0; location != 0 && i < tests.size(); i++) {
-            Kept one = tests.get(i);
-            one.in(TermIndex.segmentOf(location))
-                .set(TermIndex.docOf(location), one.test.passesNow(ordinal));
-          }
-        }));
+    segments.forEach(this::testNewDocs);
+    for (Kept one : kept.values()) {
+      testCrossed(one, text.locations());
+    }
     return segments;
+  }
+
+  private void testCrossed(Kept one, Column locations) {
+    for (int i = 0; i < one.crossed.length(); i++) {
+      int ordinal = one.crossed.intAt(i);
+      long location = locations.get(ordinal);
+      if (location != 0) {
+        one.in(leaves)[Ints.indexOf(leaves, TermIndex.segmentOf(location))].set(
+            TermIndex.docOf(location), one.test.passesNow(ordinal));
+      }
+    }
+    one.crossed.clear();
   }
 
   private void testNewDocs(SegmentView segment) {
@@ -220,31 +253,38 @@ final class FilterCache {
       }
     }
     kept.put(one.test, one);
+    number();
     for (Column column : one.test.columns()) {
       List<Kept> tests = byColumn.computeIfAbsent(column, _ -> new ArrayList<>());
       tests.add(one);
-      column.noteChanges((before, after) -> anyTellsApart(tests, column, before, after));
+      column.watch((ordinal, before, after) -> noteCrossing(tests, column, ordinal, before, after));
     }
     added++;
   }
 
   /** Most changes of a counter cross no filter's edge, and then cost no cache miss. */
-  private static boolean anyTellsApart(List<Kept> tests, Column column, long before, long after) {
+  private static void noteCrossing(
+      List<Kept> tests, Column column, int ordinal, long before, long after) {
     for (int i = 0; i < tests.size(); i++) {
       if (tests.get(i).test.tellsApart(column, before, after)) {
-        return true;
+        tests.get(i).crossed.append(ordinal);
       }
     }
-    return false;
+  }
+
+  private void number() {
+    places = HashMap.newHashMap(kept.size());
+    kept.forEach((test, one) -> places.put(test, new Place(one, places.size())));
   }
 
   private void drop(Kept one) {
     kept.remove(one.test);
+    number();
     for (Column column : one.test.columns()) {
       byColumn.computeIfPresent(
           column, (_, tests) -> tests.remove(one) && tests.isEmpty() ? null : tests);
       if (!byColumn.containsKey(column)) {
-        column.noteChanges(null);
+        column.watch(null);
       }
     }
   }

@@ -1,15 +1,11 @@
 package io.freshet.search.index;
-import org.apache.lucene.util.IntsRefBuilder;
-import org.apache.lucene.util.BytesRef;
-import io.freshet.model.Fields;
-import java.util.HashMap;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.Fields;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
@@ -17,11 +13,12 @@ import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,4 @@
 package io.freshet.search.index;
-import org.apache.lucene.internal.hppc.IntHashSet;
 
 import static com.google.common.base.Verify.verify;
 
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +87,11 @@ final class RecordIndexer {
   /** Pairs of an ordinal and a group that changes in it. */
   private final IntsRefBuilder changes = new IntsRefBuilder();
 
-  private final IntHashSet hashes = new IntHashSet(BATCH);
+  /**
+   * Open addressing, for the hashes of a batch's ids. Each has its lowest bit set, so none is 0.
+   */
+  private final int[] hashes = new int[4 * BATCH];
+
   private final Uncoded uncoded = new Uncoded();
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
@@ -101,7 +103,7 @@ final class RecordIndexer {
     this.fields = fields;
   }
 
-  /** Returns the bytes of the records that were written. */
+  /** Takes at most {@link #BATCH} records, and returns the bytes of those that were written. */
   int write(List<ItemRecord> batch) throws IOException {
     int bytes = 0;
     for (int from = 0, to; from < batch.size(); from = to) {
@@ -129,14 +131,20 @@ final class RecordIndexer {
     return bytes;
   }
 
-  /** Items that have the same hash count as one. */
+  /** Items whose hashes are alike count as one. */
   private int endOfDistinctItems(List<ItemRecord> batch, int from) {
-    hashes.clear();
-    int to = from;
-    while (to < batch.size() && hashes.add(batch.get(to).id().hash())) {
-      to++;
+    Arrays.fill(hashes, 0);
+    for (int at = from; at < batch.size(); at++) {
+      int hash = batch.get(at).id().hash() | 1;
+      int slot = (hash >>> 1) & (hashes.length - 1);
+      for (; hashes[slot] != 0; slot = (slot + 1) & (hashes.length - 1)) {
+        if (hashes[slot] == hash) {
+          return at;
+        }
+      }
+      hashes[slot] = hash;
     }
-    return to;
+    return batch.size();
   }
 
   private void compare(ItemRecord record, Held held, List<Replacement> into) {
@@ -242,7 +250,8 @@ final class RecordIndexer {
   }
 
   /** Returns whether the item's text changed. */
-  private boolean change(int ordinal, Held held, Cell after, @Nullable Fields coded) throws IOException {
+  private boolean change(int ordinal, Held held, Cell after, @Nullable Fields coded)
+      throws IOException {
     int group = after.group();
     if (after.isLeftOut()) {
       verify(
@@ -256,7 +265,6 @@ final class RecordIndexer {
       fields.set(ordinal, group, after.fields());
       return false;
     }
-    return fields.change(
-        ordinal, group, held.stored().codedValue(group), after.fields(), coded);
+    return fields.change(ordinal, group, held.stored().codedValue(group), after.fields(), coded);
   }
 }

@@ -1,8 +1,4 @@
 package io.freshet.search.replica;
-import org.apache.lucene.util.IntsRefBuilder;
-import java.util.Objects;
-import java.util.RandomAccess;
-import java.util.AbstractList;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -10,8 +6,11 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import org.apache.lucene.util.IntsRefBuilder;
 
 /** The records of a generation, as they travel. */
 public final class RecordBatch {

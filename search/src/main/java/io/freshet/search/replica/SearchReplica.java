@@ -1,6 +1,5 @@
 package io.freshet.search.replica;
 
-import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;

@@ -1,9 +1,9 @@
 package io.freshet.search.vector;
-import io.freshet.search.index.upkeep.NewFile;
 
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.upkeep.MappedFiles;
+import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -12,7 +12,6 @@ import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.NIOFSDirectory;
 

@@ -1,7 +1,5 @@
 package io.freshet.search.vector;
 
-import org.apache.lucene.util.VectorUtil;
-
 /**
  * A vector in a few longs: one bit a component, for the side of its cluster's centre on which it
  * lies; two numbers that turn those bits into a cosine; and whose vector it is.

@@ -2,8 +2,6 @@ package io.freshet.search.index.column;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
-import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +28,12 @@ public final class Column {
 
   private int pagesWithValues;
 
-  /** Says which changes somebody wants to know of. */
+  /** Hears of a change before it is made. */
   public interface Watch {
-    boolean matters(long before, long after);
+    void changing(int ordinal, long before, long after);
   }
 
   private @Nullable Watch watch;
-  private final IntsRefBuilder changed = new IntsRefBuilder();
 
   Column(Columns owner, int id) {
     this.owner = owner;
@@ -72,8 +69,8 @@ public final class Column {
       return;
     }
     owner.remember(id, ordinal, old);
-    if (watch != null && watch.matters(old, value)) {
-      changed.append(ordinal);
+    if (watch != null) {
+      watch.changing(ordinal, old, value);
     }
     int number = ordinal >>> PAGE_BITS;
     int index = ordinal & PAGE_MASK;
@@ -122,17 +119,9 @@ public final class Column {
     return page;
   }
 
-  /** Starts or stops noting what {@link #takeChanges} gives. */
-  public void noteChanges(@Nullable Watch wanted) {
+  /** Replaces the column's only watch. */
+  public void watch(@Nullable Watch wanted) {
     watch = wanted;
-  }
-
-  /** Gives the items that have changed since the last call, some of them more than once. */
-  public void takeChanges(IntConsumer each) {
-    for (int i = 0; i < changed.length(); i++) {
-      each.accept(changed.intAt(i));
-    }
-    changed.clear();
   }
 
   public Reader at(Snapshot snapshot) {

@@ -1,14 +1,13 @@
 package io.freshet.search.index.column;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 
 import static io.freshet.search.index.column.Column.PAGE_BITS;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Columns in a checkpoint: the count of items, the names, and then page by page every column. A
- * page starts with a number. {@link #NARROW} is followed by its length and its longs. {@link #DENSE}
- * is followed by its first value, a width, and that many bytes of each value's difference from the
- * first. {@link #SPARSE} is followed by nothing. Then come a count of items, and the index and value
- * of each, which replaces any before it.
+ * page starts with a number. {@link #NARROW} is followed by its length and its longs. {@link
+ * #DENSE} is followed by its first value, a width, and that many bytes of each value's difference
+ * from the first. {@link #SPARSE} is followed by nothing. Then come a count of items, and the index
+ * and value of each, which replaces any before it.
  *
  * <p>Going by pages lets an item's undo entries be walked once for all columns. A viral item has
  * thousands by the time that its page is written.
@@ -76,9 +75,8 @@ public final class ColumnFormat {
         Map<Integer, Long> oldest = new HashMap<>();
         columns.undo.forEach(stamp, since.position, oldest::put);
         int index = item;
-        oldest.forEach(
-            (column, old) ->
-                replaced.computeIfAbsent(column, _ -> LongStream.builder()).add(index).add(old));
+        oldest.forEach((column, old) ->
+            replaced.computeIfAbsent(column, _ -> LongStream.builder()).add(index).add(old));
       }
     }
     return replaced;

@@ -1,7 +1,5 @@
 package io.freshet.search.index.records;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import io.freshet.model.ItemId;
 import java.security.SecureRandom;
 import java.util.Arrays;

@@ -87,7 +87,8 @@ final class Overlay implements Segment.Contents {
 
   @Override
   public Dictionary dictionary(int maxDoc) {
-    Intake held = intake == null ? new TextIntake(lexicon, yardstick, 0, new Vocabulary(0)) : intake;
+    Intake held =
+        intake == null ? new TextIntake(lexicon, yardstick, 0, new Vocabulary(0)) : intake;
     NumberLists layouts = held.finish();
     return new OverlayTerms(lexicon, held.postings, order, maxDoc, layouts, yardstick);
   }

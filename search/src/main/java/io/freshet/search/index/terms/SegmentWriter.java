@@ -4,6 +4,7 @@ import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.search.index.upkeep.NewFile;
 import io.freshet.search.index.upkeep.PoliteThread;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,7 +95,7 @@ final class SegmentWriter {
     String name = path.getFileName().toString();
     try (Directory folder =
         new MMapDirectory(requireNonNull(path.getParent()), NoLockFactory.INSTANCE)) {
-      try (IndexOutput out = folder.createOutput(name, IOContext.DEFAULT)) {
+      try (IndexOutput out = NewFile.create(path)) {
         new SegmentWriter(order, isText, yardstick, out).write(folder, name + ".terms");
       }
       folder.sync(List.of(name));

@@ -186,8 +186,8 @@ public final class TermIndex implements Closeable {
   }
 
   /** Gives the newest document one value of a keyword field. */
-  public void addKeyword(byte[] keyword) {
-    overlay().addKeyword(segments.getLast().maxDoc() - 1, keyword);
+  public void addKeyword(byte[] bytes, int from, int to) {
+    overlay().addKeyword(segments.getLast().maxDoc() - 1, bytes, from, to);
   }
 
   private Overlay overlay() {

@@ -1,13 +1,13 @@
 package io.freshet.search.index.terms;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.words.CodedText;
 import io.freshet.search.index.words.Vocabulary;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * once it has ended, since their weights depend on its length.
  */
 final class TextIntake extends Intake {
-  /** So many words wait, so that the tables of the commonest stay in the cache while they are used. */
-  private static final int BATCH = Integer.getInteger("tb", 16384);
+  /**
+   * So many words wait, so that the tables of the commonest stay in the cache while they are used.
+   */
+  private static final int BATCH = 16_384;
 
   /** So many occurrences are posted together. */
   private static final int POSTED_TOGETHER = 256;
@@ -35,7 +37,9 @@ final class TextIntake extends Intake {
   /** Occurrences are kept for as long as a field lasts, but not the room for a long one. */
   private static final int USUAL_OCCURRENCES = 2 * POSTED_TOGETHER;
 
-  /** A text that has been looked up. Its occurrences lie before {@code end}, and then its marker. */
+  /**
+   * A text that has been looked up. Its occurrences lie before {@code end}, and then its marker.
+   */
   private static final class Ended {
     final PostingPool.Text text;
     final int end;
@@ -167,7 +171,8 @@ final class TextIntake extends Intake {
     int length = position + 1 - start;
     texts[text + LENGTH] = length;
     if (length > 0) {
-      PostingPool.Text whole = new PostingPool.Text(doc, start, gains.of(texts[text + FIELD], length));
+      PostingPool.Text whole =
+          new PostingPool.Text(doc, start, gains.of(texts[text + FIELD], length));
       ended.add(new Ended(whole, found, length, ids[first], lastWord));
       if (ended.getLast().hasMarker()) {
         append(0, start);

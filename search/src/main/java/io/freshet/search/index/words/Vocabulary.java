@@ -105,7 +105,8 @@ public final class Vocabulary {
 
   /**
    * Finds the numbers of some words, or {@link #NONE}. The reads of one loop do not depend on each
-   * other, so their cache misses overlap. Each round tries one more slot for the words that are left.
+   * other, so their cache misses overlap. Each round tries one more slot for the words that are
+   * left.
    *
    * @param left room for {@code count} ints
    */

@@ -1,5 +1,4 @@
 package io.freshet.search.index.words;
-import org.apache.lucene.util.BitUtil;
 
 import static io.freshet.search.index.words.Vocabulary.KEY_BYTES;
 import static io.freshet.search.index.words.Vocabulary.KEY_LONGS;
@@ -9,6 +8,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * Turns values into <em>coded</em> ones, in which each string is a {@link CodedText}, and back. The

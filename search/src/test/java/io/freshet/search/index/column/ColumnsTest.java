@@ -1,4 +1,5 @@
 package io.freshet.search.index.column;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,18 +23,18 @@ class ColumnsTest {
   private final Column column = columns.column("a");
 
   @Test
-  void changesAreListedOnceTheyAreWanted() {
+  void aWatchHearsOfEachChangeOnceItIsSet() {
     columns.addItem();
     columns.addItem();
     column.set(0, -1);
-    column.noteChanges((_, _) -> true);
-    for (int changes : new int[] {10_000, 0, 3}) {
-      IntStream.rangeClosed(1, changes).forEach(n -> column.set(n % 2, n));
-      IntStream.Builder changed = IntStream.builder();
-      column.takeChanges(changed);
-      assertThat(changed.build().toArray())
-          .isEqualTo(IntStream.rangeClosed(1, changes).map(n -> n % 2).toArray());
-    }
+    List<String> heard = new ArrayList<>();
+    column.watch((item, before, after) -> heard.add(item + ": " + before + " to " + after));
+    column.set(0, 5);
+    column.set(0, 5);
+    column.set(1, 7);
+    column.watch(null);
+    column.set(1, 8);
+    assertThat(heard).containsExactly("0: -1 to 5", "1: 0 to 7");
   }
 
   @Test
