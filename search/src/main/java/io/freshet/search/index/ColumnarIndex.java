@@ -56,7 +56,7 @@ final class ColumnarIndex implements ShardIndex {
   /** Looking for upkeep costs as much as some ten changes, so not every generation does it. */
   private static final Duration BETWEEN_UPKEEP = Duration.ofMillis(200);
 
-  private static final int UPKEEPS_PER_LOG_FILE = 8;
+  private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
   private final NodeResources node;
   private final Path folder;
@@ -139,6 +139,8 @@ final class ColumnarIndex implements ShardIndex {
       progress = reached;
       if (node.nanoTime.getAsLong() - upkeepNanos >= BETWEEN_UPKEEP.toNanos()) {
         upkeepAtRest();
+      } else {
+        forgetReleased();
       }
     });
   }
@@ -146,7 +148,7 @@ final class ColumnarIndex implements ShardIndex {
   private void write(List<ItemRecord> changed) throws IOException {
     for (List<ItemRecord> batch : Lists.partition(changed, RecordIndexer.BATCH)) {
       bytesSinceUpkeep += writer.write(new ArrayList<>(batch));
-      if (bytesSinceUpkeep > node.logBuffers.bytes() / UPKEEPS_PER_LOG_FILE) {
+      if (bytesSinceUpkeep > BYTES_BETWEEN_UPKEEP) {
         upkeep();
       }
     }
@@ -194,6 +196,10 @@ final class ColumnarIndex implements ShardIndex {
                 > MOST_UNDO_BYTES_FOR_A_CHECKPOINT + columns.bytes() / 4)) {
       finishCheckpoint(checkpoint);
     }
+    forgetReleased();
+  }
+
+  private void forgetReleased() throws IOException {
     long oldestSnapshot = columns.forgetReleased();
     records.freePlacesBefore(oldestSnapshot);
     if (offers.get() == 0) {

@@ -176,8 +176,13 @@ final class FilterCache {
     if (first < segment.maxDoc()) {
       for (Kept one : kept.values()) {
         DocBits.Builder docs = one.in(segment.id());
-        for (int doc = first; doc < segment.maxDoc(); doc++) {
-          docs.set(doc, one.test.passesNow(segment.ordinals()[doc]));
+        for (int doc = first; doc < segment.maxDoc(); ) {
+          int from = doc;
+          long word = docs.word(from) & ~(-1L << from);
+          for (int end = Math.min(segment.maxDoc(), (from | (Long.SIZE - 1)) + 1); doc < end; doc++) {
+            word |= (one.test.passesNow(segment.ordinals()[doc]) ? 1L : 0L) << doc;
+          }
+          docs.setWord(from, word);
         }
       }
       tested.put(segment.id(), segment.maxDoc());

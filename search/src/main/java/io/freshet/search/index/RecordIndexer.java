@@ -81,6 +81,9 @@ final class RecordIndexer {
 
   private static final @Nullable Fields[] NONE_CODED = {};
 
+  /** Stands for a coded value that only the store has. */
+  private static final Fields LEFT_OUT = Fields.wrap(new byte[0]);
+
   private final RecordStore records;
   private final FieldIndexes fields;
 
@@ -176,10 +179,11 @@ final class RecordIndexer {
     uncoded.code(/* areNew= */ true);
     for (Replacement replacement : withText) {
       for (int group : fields.textGroups()) {
-        Fields value =
-            replacement.coded(group) == null ? replacement.record.row().cell(group).fields() : null;
-        if (value != null) {
-          uncoded.add(replacement, group, value);
+        Cell cell = replacement.coded(group) == null ? replacement.record.row().cell(group) : null;
+        if (cell != null && cell.fields() != null) {
+          uncoded.add(replacement, group, cell.fields());
+        } else if (cell != null && cell.isLeftOut()) {
+          replacement.noteCoded(group, LEFT_OUT);
         }
       }
     }
@@ -242,11 +246,10 @@ final class RecordIndexer {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private static @Nullable Fields codedValue(Replacement replacement, int group) {
     Fields coded = replacement.coded(group);
-    return coded == null && replacement.record.row().cell(group).isLeftOut()
-        ? replacement.held.stored().codedValue(group)
-        : coded;
+    return coded == LEFT_OUT ? replacement.held.stored().codedValue(group) : coded;
   }
 
   /** Returns whether the item's text changed. */

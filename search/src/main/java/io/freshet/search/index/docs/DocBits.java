@@ -114,26 +114,31 @@ public final class DocBits extends DocSet {
       return size;
     }
 
+    /** The 64 bits among which this doc's is. */
+    public long word(int doc) {
+      return DocBits.word(pages, doc);
+    }
+
     public boolean get(int doc) {
-      return (word(pages, doc) >>> doc & 1) != 0;
+      return (word(doc) >>> doc & 1) != 0;
     }
 
     public void set(int doc, boolean value) {
-      long word = word(pages, doc);
+      long word = word(doc);
       setWord(doc, (word & ~(1L << doc)) | (value ? 1L : 0L) << doc);
     }
 
     /** Sets the docs from {@code first} on whose bits these are, the lowest first. */
     public void add(int first, long bits) {
-      setWord(first, word(pages, first) | bits << first);
+      setWord(first, word(first) | bits << first);
       if (first % Long.SIZE != 0) {
-        setWord(first + Long.SIZE, word(pages, first + Long.SIZE) | bits >>> -first);
+        setWord(first + Long.SIZE, word(first + Long.SIZE) | bits >>> -first);
       }
     }
 
     /** Replaces the 64 bits among which this doc's is. */
     public void setWord(int doc, long bits) {
-      long old = word(pages, doc);
+      long old = word(doc);
       if (old != bits) {
         ownPage(doc >>> WINDOW_BITS)[(doc >>> 6) & (WINDOW_LONGS - 1)] = bits;
         int more = Long.bitCount(bits) - Long.bitCount(old);

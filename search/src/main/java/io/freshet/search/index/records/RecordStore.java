@@ -74,7 +74,8 @@ public final class RecordStore implements Closeable {
     }
   }
 
-  /** About what a cell adds to an amendment. */
+  // About what an amendment takes without its cells, and what each adds.
+  private static final int AMENDMENT_BYTES = LogFile.HEADER_BYTES + 8;
   private static final int CELL_BYTES = 16;
 
   /** Room for a longer entry is not kept. */
@@ -105,7 +106,7 @@ public final class RecordStore implements Closeable {
     this.space = space;
     vacancies = new Vacancies(space.columns());
     hashes = space.columns().column("id hash");
-    packed = log("records", new Policy(0.8, 0.4, 1 << 20, this::repack));
+    packed = log("records", new Policy(0.85, 0.4, 1 << 20, this::repack));
     // Amendments are small and every change writes one, so they get more room and less copying.
     amendments = log("amendments", new Policy(0.5, 0.2, 256 << 10, LogCleaner.AS_THEY_ARE));
     values = log("values", new Policy(0.7, 0.33, 1 << 20, LogCleaner.AS_THEY_ARE));
@@ -187,7 +188,7 @@ public final class RecordStore implements Closeable {
       throws IOException {
     int ordinal = held.ordinal;
     int marks = notes.marks(ordinal);
-    int addedBytes = 0;
+    int addedBytes = marks == 0 ? AMENDMENT_BYTES : 0;
     for (Cell cell : changed) {
       // Only a marked group can have a large value apart.
       boolean wasMarked = (marks & Amendment.markOf(cell.group())) != 0;
