@@ -179,7 +179,9 @@ final class FilterCache {
         for (int doc = first; doc < segment.maxDoc(); ) {
           int from = doc;
           long word = docs.word(from) & ~(-1L << from);
-          for (int end = Math.min(segment.maxDoc(), (from | (Long.SIZE - 1)) + 1); doc < end; doc++) {
+          for (int end = Math.min(segment.maxDoc(), (from | (Long.SIZE - 1)) + 1);
+              doc < end;
+              doc++) {
             word |= (one.test.passesNow(segment.ordinals()[doc]) ? 1L : 0L) << doc;
           }
           docs.setWord(from, word);

@@ -39,16 +39,26 @@ final class ListsWriter {
   }
 
   void addNumbers() throws IOException {
-    for (int i = 0; i < numbers.length(); i++) {
-      if (used > BUFFER_BYTES - MOST_BYTES_PER_NUMBER) {
-        flush();
-      }
-      int rest = numbers.intAt(i);
-      for (; rest >= MORE; rest >>>= DIGIT_BITS) {
-        buffer[used++] = (byte) ((rest & (MORE - 1)) | MORE);
-      }
-      buffer[used++] = (byte) rest;
+    for (int i = 0; i < numbers.length() - 1; i++) {
+      append(numbers.intAt(i));
     }
+    addOne(numbers.intAt(numbers.length() - 1));
+  }
+
+  private void append(int number) throws IOException {
+    if (used > BUFFER_BYTES - MOST_BYTES_PER_NUMBER) {
+      flush();
+    }
+    int rest = number;
+    for (; rest >= MORE; rest >>>= DIGIT_BITS) {
+      buffer[used++] = (byte) ((rest & (MORE - 1)) | MORE);
+    }
+    buffer[used++] = (byte) rest;
+  }
+
+  /** Ends a list with this number. */
+  void addOne(int number) throws IOException {
+    append(number);
     buffer[used - 1] |= (byte) END;
     if ((++lists & skipMask) == 0) {
       addSkip(used);

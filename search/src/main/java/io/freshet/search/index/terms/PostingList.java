@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import java.io.IOException;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** One term's postings in a {@link PostingPool}, and the gaps between its positions. */
@@ -52,15 +53,31 @@ final class PostingList extends NumberLists {
   }
 
   @Override
+  void copy(int first, int[] newDocs, int count, ListsWriter out) throws IOException {
+    for (int i = 0; i < count; i++) {
+      int held = pool[address(first + i) + 1];
+      if (newDocs[i] < 0) {
+        continue;
+      }
+      if (Positions.isOne(held)) {
+        out.addOne(held);
+      } else {
+        read(first + i, out.numbers);
+        out.addNumbers();
+      }
+    }
+  }
+
+  @Override
   void read(int index, IntsRefBuilder into) {
     int newest = pool[address(index) + 1];
-    if (newest >= 0) {
+    if (Positions.isOne(newest)) {
       into.clear();
       into.append(newest);
       return;
     }
     int count = 1;
-    for (int link = newest; link < 0; link = repeats[~link + 1]) {
+    for (int link = newest; !Positions.isOne(link); link = Positions.older(link, repeats)) {
       count++;
     }
     into.grow(count);
@@ -68,9 +85,9 @@ final class PostingList extends NumberLists {
     int[] gaps = into.ints();
     int link = newest;
     for (int at = count - 1; at > 0; at--) {
-      int position = repeats[~link];
-      link = repeats[~link + 1];
-      gaps[at] = position - (link < 0 ? repeats[~link] : link);
+      int position = Positions.newest(link, repeats);
+      link = Positions.older(link, repeats);
+      gaps[at] = position - Positions.newest(link, repeats);
     }
     gaps[0] = link;
   }

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A term's postings lie in a chain of slices, each twice as long as the one before and followed
  * by the address of the next, so none is ever moved. A posting is an int that ends with an entry of
- * {@link Postings}. In text a second int is its only position, or the complement of an index into
- * the repeats.
+ * {@link Postings}. In text a second int is its {@link Positions}.
  */
 final class PostingPool {
   private static final int DOC_BITS = 17;
@@ -70,10 +69,7 @@ final class PostingPool {
   private int terms;
   private int ceiling;
 
-  /**
-   * Positions of terms that a doc has more than once. Each pair is a position and what the posting
-   * held before it was added.
-   */
+  /** See {@link Positions}. */
   private int[] repeats = {};
 
   private int repeatsUsed;
@@ -174,9 +170,10 @@ final class PostingPool {
   private void repeat(Text text, int address, int position) {
     int[] ints = pool;
     int posting = ints[address];
-    int link = ints[address + 1];
     int before =
-        (link < 0 ? repeats[~link] : link) < text.start ? 0 : posting >>> OCCURRENCES_SHIFT;
+        Positions.newest(ints[address + 1], repeats) < text.start
+            ? 0
+            : posting >>> OCCURRENCES_SHIFT;
     if (before < MOST_OCCURRENCES) {
       int eighths = EIGHTHS * (posting & CODE_MASK) - (posting >>> EXCESS_SHIFT & (EIGHTHS - 1));
       ints[address] = posting(text.doc, eighths + text.gains[before], before + 1);
@@ -185,6 +182,11 @@ final class PostingPool {
   }
 
   private void addPosition(int[] ints, int address, int position) {
+    int packed = Positions.with(ints[address + 1], position);
+    if (packed != Positions.NO_ROOM) {
+      ints[address + 1] = packed;
+      return;
+    }
     repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
     repeats[repeatsUsed] = position;
     repeats[repeatsUsed + 1] = ints[address + 1];
