@@ -15,6 +15,7 @@ import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
 import io.freshet.staging.wire.Spread;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,17 +33,29 @@ import java.util.stream.IntStream;
  * from the beginning, and skips the items that have it.
  *
  * <p>Every round moves all open changes on a little, so a small creator never waits for a large
- * one.
+ * one. Rounds are paced like bulk rows. But most parents have few items, so the first of them in
+ * each shard go at once, as a live write.
  */
 public final class ParentSpreader {
   public static final int MAX_OPEN = 256;
   private static final int ITEMS_PER_ROUND = 1024;
+  private static final int FIRST_ITEMS = 128;
+  private static final int CHANGES_PER_FIRST_ROUND = 8;
 
   /**
    * One parent's newest value on its way, with the place reached in each shard that is not done.
+   *
+   * @param sending the shards that have not answered a round with it yet
    */
   private record Open(
-      ItemId parent, long sequence, ParentValue value, Map<Integer, ByteString> places) {}
+      ItemId parent,
+      long sequence,
+      ParentValue value,
+      Map<Integer, ByteString> places,
+      Set<Integer> sending) {}
+
+  /** Each has one round under way at most. */
+  private record Lane(int target, boolean paced) {}
 
   private final Loop loop;
   private final Shard shard;
@@ -52,7 +65,7 @@ public final class ParentSpreader {
   private final OwedParents owedParents;
   private final Runnable wake;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
-  private final Set<Integer> busyShards = new HashSet<>();
+  private final Set<Lane> busy = new HashSet<>();
   private int shardCount;
   private boolean finishing;
   private boolean full;
@@ -100,7 +113,8 @@ public final class ParentSpreader {
     }
     open.keySet().retainAll(parents);
     for (int target = 0; target < shardCount && !open.isEmpty(); target++) {
-      sendRound(target);
+      sendRound(new Lane(target, false));
+      sendRound(new Lane(target, true));
     }
     if (!finishing && finished.getFinishedCount() > 0) {
       finishing = true;
@@ -120,30 +134,47 @@ public final class ParentSpreader {
             .setGroup(Parents.groupOf(parent))
             .setRow(ByteString.copyFrom(row.bytes()))
             .build(),
-        places);
+        places,
+        new HashSet<>());
   }
 
-  private void sendRound(int target) {
-    List<Open> round =
-        open.values().stream().filter(spreading -> spreading.places().containsKey(target)).toList();
-    if (round.isEmpty() || !busyShards.add(target)) {
+  /** The changes that a lane's next round would carry. */
+  private List<Open> due(Lane lane) {
+    List<Open> first = new ArrayList<>();
+    List<Open> paced = new ArrayList<>();
+    for (Open spreading : open.values()) {
+      ByteString place = spreading.places().get(lane.target());
+      if (place != null && !spreading.sending().contains(lane.target())) {
+        (place.isEmpty() && first.size() < CHANGES_PER_FIRST_ROUND ? first : paced).add(spreading);
+      }
+    }
+    return lane.paced() ? paced : first;
+  }
+
+  private void sendRound(Lane lane) {
+    List<Open> round = busy.contains(lane) ? List.of() : due(lane);
+    if (round.isEmpty()) {
       return;
     }
+    busy.add(lane);
+    int target = lane.target();
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     for (Open spreading : round) {
+      spreading.sending().add(target);
       batch.addSpreads(
           Spread.newBuilder()
               .setParent(ByteString.copyFrom(spreading.parent().utf8()))
               .setValue(spreading.value())
               .setAfter(requireNonNull(spreading.places().get(target)))
-              .setLimit(ITEMS_PER_ROUND / round.size()));
+              .setLimit(lane.paced() ? ITEMS_PER_ROUND / round.size() : FIRST_ITEMS));
     }
     send(
         target,
         batch,
-        ITEMS_PER_ROUND,
+        lane.paced() ? ITEMS_PER_ROUND : 0,
         answer -> {
-          busyShards.remove(target);
+          busy.remove(lane);
+          round.forEach(spreading -> spreading.sending().remove(target));
           answer
               .map(ByteReader::new)
               .ifPresent(places ->
