@@ -6,6 +6,7 @@ import io.freshet.control.Role;
 import io.freshet.runtime.NodeId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,22 @@ record Assignment(Set<String> connectors, Set<Integer> shards) {
             .collect(Collectors.toSet()));
   }
 
-  /** A shard's likely leader if that may run sources, so that its debts need not travel. */
+  /**
+   * A shard's likely leader if that may run sources, so that its debts need not travel. A node that
+   * is still warming up is chosen only if none is ready.
+   */
   static @Nullable NodeId resolverOf(ClusterMap map, int shard) {
+    NodeId ready = resolverOf(map, shard, map::isReady);
+    return ready != null ? ready : resolverOf(map, shard, _ -> true);
+  }
+
+  private static @Nullable NodeId resolverOf(ClusterMap map, int shard, Predicate<NodeId> fit) {
     for (NodeId node : map.placement(shard).staging()) {
-      if (runsSources(map, node)) {
+      if (runsSources(map, node) && fit.test(node)) {
         return node;
       }
     }
-    List<NodeId> others = sourceNodes(map);
+    List<NodeId> others = sourceNodes(map).stream().filter(fit).toList();
     return others.isEmpty() ? null : others.get(shard % others.size());
   }
 

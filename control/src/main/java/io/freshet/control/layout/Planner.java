@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import com.google.common.collect.Sets;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
@@ -11,6 +12,7 @@ import io.freshet.control.wire.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -108,10 +110,11 @@ public final class Planner {
       present.put(source, node == null ? List.of() : List.of(node));
     }
     Spread spread = new Spread(layout, Role.SOURCE, Pace.unlimited(), present.values().stream());
+    Set<String> warm = Sets.filter(seen.steady(), layout::isReady);
     Connectors.Builder next = Connectors.newBuilder();
     present.forEach((source, runner) -> {
       List<String> live = spread.repair(runner, 1, node -> !layout.isAlive(node), Needs.none());
-      spread.rebalance(live, seen.steady(), Needs.none()).stream()
+      spread.rebalance(live, warm, Needs.none()).stream()
           .filter(layout.members()::containsKey)
           .forEach(node -> next.putNodeBySource(source, node));
     });
