@@ -393,6 +393,10 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- No test judges speed, so the nodes that tests start need not warm up. -->
+          <environmentVariables>
+            <FRESHET_REHEARSE>0</FRESHET_REHEARSE>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- One JVM for each eight cores, and at least one. -->
           <forkCount>0.125C</forkCount>

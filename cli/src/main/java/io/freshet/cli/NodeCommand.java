@@ -13,6 +13,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.server.Server;
 import io.freshet.server.ServerSettings;
 import io.freshet.server.security.NodeCredentials;
+import io.freshet.server.warm.Warming;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -134,6 +135,16 @@ public class NodeCommand implements Subcommand {
           "How long a new cluster lets a node be away before it replaces its replicas (default: 60).")
   private @Nullable Integer replaceAfter;
 
+  @Option(
+      names = "--rehearse",
+      paramLabel = "SECONDS",
+      defaultValue = "${env:FRESHET_REHEARSE:-" + Warming.Plan.USUAL_EFFORT_SECONDS + "}",
+      description =
+          "The processor time that it may spend on warming up before it is ready; 0 for none (default: FRESHET_REHEARSE, or "
+              + Warming.Plan.USUAL_EFFORT_SECONDS
+              + ").")
+  private int rehearse;
+
   @Override
   public Integer call() throws IOException {
     Server server;
@@ -156,6 +167,9 @@ public class NodeCommand implements Subcommand {
   }
 
   private ServerSettings settings() throws IOException {
+    if (rehearse < 0) {
+      throw new InvalidInputException("--rehearse takes 0 seconds or more");
+    }
     HostAndPort clients = parse("--http", http, ClusterCommand.DEFAULT_PORT);
     HostAndPort peers =
         parse("--address", address != null ? address : clients.getHost(), DEFAULT_PEER_PORT);
@@ -174,7 +188,8 @@ public class NodeCommand implements Subcommand {
         bound(clients),
         node,
         clusterSettings(),
-        credentials == null ? null : new NodeCredentials(credentials));
+        credentials == null ? null : new NodeCredentials(credentials),
+        Duration.ofSeconds(rehearse));
   }
 
   private ClusterSettings clusterSettings() throws IOException {

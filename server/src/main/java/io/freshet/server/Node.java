@@ -107,11 +107,6 @@ public final class Node {
     return queries;
   }
 
-  /** About how many items its search replicas hold. Any thread may call. */
-  public long indexedItems() {
-    return search.items();
-  }
-
   /** The parts that routes call, with sources that are not started yet. */
   public Backend backend(Environment env) {
     return new Backend(

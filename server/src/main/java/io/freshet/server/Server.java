@@ -7,6 +7,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.ThreadPriority;
 import io.freshet.runtime.network.PeerTls;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
@@ -106,6 +107,7 @@ public final class Server implements AutoCloseable {
     Environment environment =
         own(SystemRuntime.start(where, meters, defences, stopped::completeExceptionally))
             .environment();
+    environment.loop().execute(Server::favourThisThread);
     Node node = startNode(settings, environment);
     Backend backend = node.backend(environment);
     own(backend.sources());
@@ -118,8 +120,7 @@ public final class Server implements AutoCloseable {
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
     warmUp.start(
-        Warming.Plan.usual(settings.data(), credentials),
-        node::indexedItems,
+        Warming.Plan.of(settings.rehearsal(), settings.data(), credentials),
         node.control()::publish);
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());
   }
@@ -156,6 +157,14 @@ public final class Server implements AutoCloseable {
             indexes::heldBytes,
             node.control()::uses));
     return node;
+  }
+
+  private static void favourThisThread() {
+    if (!ThreadPriority.LOOP.take()) {
+      LOG.info(
+          "This node may not raise its loop's priority, so changes will take longer while its cores"
+              + " are busy. On Linux, allow it with LimitNICE=-10 or `ulimit -e 30`");
+    }
   }
 
   private void measureProcess(@Nullable NodeCredentials credentials) {

@@ -9,6 +9,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.server.security.NodeCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerBind where it listens for peers
  * @param httpBind where it listens for clients
  * @param credentials null only for a node that listens on loopback alone
+ * @param rehearsal the processor time that it may spend on warming up
  */
 public record ServerSettings(
     Path data,
@@ -27,7 +29,8 @@ public record ServerSettings(
     InetSocketAddress httpBind,
     NodeSettings node,
     ClusterSettings cluster,
-    @Nullable NodeCredentials credentials) {
+    @Nullable NodeCredentials credentials,
+    Duration rehearsal) {
 
   /**
    * @throws InvalidInputException if other machines could reach a node that has no credentials

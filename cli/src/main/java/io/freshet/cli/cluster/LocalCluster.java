@@ -46,6 +46,7 @@ public final class LocalCluster implements AutoCloseable {
   private final int seeds;
   private final List<String> flags;
   private final int size;
+  private final boolean isNew;
   private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
   private final Thread killAtExit = new Thread(this::killAll);
 
@@ -83,6 +84,7 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     dir = settings.dir.toRealPath();
+    isNew = known == null;
     if (known == null) {
       size = Objects.requireNonNullElse(settings.nodes, 3);
       int port = Objects.requireNonNullElse(settings.port, settings.fallbackPort);
@@ -215,7 +217,6 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void startMissing() throws IOException {
-    boolean isNew = processes.isEmpty();
     List<Integer> missing = IntStream.range(0, size).filter(n -> !isRunning(n)).boxed().toList();
     missing.forEach(ports::awaitFree);
     try (InputStream options = Resources.getResource(getClass(), OPTIONS).openStream()) {
@@ -263,6 +264,11 @@ public final class LocalCluster implements AutoCloseable {
         IntStream.range(0, seeds)
             .mapToObj(ports::peer)
             .collect(Collectors.joining(",", "--seeds=", "")));
+    if (isNew
+        && settings.forTrying
+        && flags.stream().noneMatch(it -> it.startsWith("--rehearse"))) {
+      arguments.add("--rehearse=0");
+    }
     arguments.addAll(flags);
     arguments.addAll(settings.ownFlags(node));
     return arguments;

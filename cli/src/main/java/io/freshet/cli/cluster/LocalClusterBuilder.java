@@ -31,6 +31,7 @@ public final class LocalClusterBuilder {
   private String classPath = System.getProperty("java.class.path");
   private List<String> entry = List.of(Main.class.getName(), "node");
   boolean detached;
+  boolean forTrying;
 
   LocalClusterBuilder(Path dir) {
     this.dir = dir;
@@ -98,11 +99,17 @@ public final class LocalClusterBuilder {
     return this;
   }
 
+  /** A new cluster then skips its rehearsal, since a person waits for it with little load. */
+  public LocalClusterBuilder forTrying() {
+    forTrying = true;
+    return this;
+  }
+
   /** Lets the nodes outlive this program, on a port that people can remember. */
   LocalClusterBuilder detached(int defaultPort) {
     detached = true;
     fallbackPort = defaultPort;
-    return this;
+    return forTrying();
   }
 
   /** Starts each node that is not running, and returns when all of them serve. */

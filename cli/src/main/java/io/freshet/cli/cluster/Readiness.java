@@ -14,9 +14,11 @@ final class Readiness implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** Why the node cannot yet both search and reach every shard's leader; nothing if it can. */
+  /** Why the node is not ready, or cannot search or reach every leader; nothing if all is well. */
   Optional<String> obstacle(String url) {
-    return refusal(request(url + "/v1/search").POST(BodyPublishers.ofString("{\"limit\":1}")))
+    return refusal(request(url + "/health/ready"))
+        .or(() ->
+            refusal(request(url + "/v1/search").POST(BodyPublishers.ofString("{\"limit\":1}"))))
         .or(() -> refusal(request(url + "/v1/fence")));
   }
 

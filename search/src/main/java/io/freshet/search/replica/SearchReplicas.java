@@ -16,7 +16,6 @@ import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
-import io.freshet.search.index.SearchView;
 import io.freshet.search.replica.wire.FilesRequest;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
@@ -100,19 +99,6 @@ public final class SearchReplicas implements Views {
   public @Nullable IndexView acquireNewest(int shard, long index, long fence) {
     SearchReplica replica = replicas.get(new Key(shard, index));
     return replica == null ? null : replica.views.acquire(Math.max(fence, replica.views.newest()));
-  }
-
-  /** About how many items its replicas hold, all together. */
-  public long items() {
-    long items = 0;
-    for (SearchReplica replica : replicas.values()) {
-      IndexView view = replica.views.acquire(replica.views.newest());
-      if (view != null) {
-        items += view instanceof SearchView searchable ? searchable.size() : 0;
-        view.release();
-      }
-    }
-    return items;
   }
 
   /** Drops a replica's index, so that it is built again from staging. Call it on the loop. */

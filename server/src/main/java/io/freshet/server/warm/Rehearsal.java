@@ -38,14 +38,18 @@ final class Rehearsal {
   /** The JVM compiles a method fully once it has run about so often. */
   private static final int LEAST_SEARCHES = 5000;
 
+  /** One write sets off a dozen commits, and a search only itself. */
+  private static final int SEARCHERS = 4;
+
   /** The requests that succeeded. */
-  record Tally(long writes, long searches, long ownSearches) {}
+  record Tally(long writes, long searches, long reads, long ownSearches) {}
 
   private final Sample sample;
   private final QueryCoordinator own;
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
   private final AtomicLong ownSearches = new AtomicLong();
+  private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
 
   Rehearsal(Sample sample, Backend real) {
@@ -62,19 +66,20 @@ final class Rehearsal {
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("freshet-rehearsal").daemon().factory())) {
       try {
-        startWrites(actors, door);
+        startWrites(actors, door, understudy.services());
+        repeat(actors, reads, new SampleReads(door, new SplittableRandom())::next);
         startSearches(actors, door);
         awaitQuietCompiler(mustEnd);
       } finally {
         over = true;
       }
     }
-    return new Tally(writes.get(), searches.get(), ownSearches.get());
+    return new Tally(writes.get(), searches.get(), reads.get(), ownSearches.get());
   }
 
-  private void startWrites(ExecutorService actors, StageDoor door) {
+  private void startWrites(ExecutorService actors, StageDoor door, StandIn services) {
     RandomGenerator random = new SplittableRandom();
-    SampleChanges changes = new SampleChanges(sample, random);
+    SampleChanges changes = new SampleChanges(sample, services.version, random);
     // Most requests are small, since code that runs once a request is the last to become hot.
     repeat(
         actors,
@@ -86,11 +91,16 @@ final class Rehearsal {
   }
 
   private void startSearches(ExecutorService actors, StageDoor door) {
-    SampleSearches forStage = new SampleSearches(sample, new SplittableRandom());
-    repeat(
-        actors,
-        searches,
-        () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
+    for (int i = 0; i < SEARCHERS; i++) {
+      SampleSearches forStage = new SampleSearches(sample, new SplittableRandom());
+      repeat(
+          actors,
+          searches,
+          () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
+    }
+    if (sample.rows().isEmpty()) {
+      return;
+    }
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
     repeat(actors, ownSearches, () -> own.searchOwnShards(forOwn.next()).get());
   }

@@ -8,18 +8,43 @@ import io.freshet.model.json.Conversions;
 import java.util.List;
 import java.util.Objects;
 
-/** Some real rows, which give made-up traffic the fields, words and sizes of the real one. */
+/**
+ * Some real rows, which give made-up traffic the fields, words and sizes of the real one. A group
+ * that none of them has gets {@link MadeUpValues}.
+ */
 record Sample(Configuration configuration, List<Row> rows) {
   /** Larger values would only slow a rehearsal down. */
   private static final int MAX_VALUE_BYTES = 32 << 10;
 
+  private static final String USUAL_GROUPS =
+      """
+      owner: item
+      groups:
+        item:
+          fields: {title: text, kind: keyword, maker: keyword, size: long, added: timestamp}
+        counts: {versions: staging, fields: {views: long}}
+        rating: {fields: {score: double, listed: boolean}}
+        review: {fields: {state: keyword}, hide_when: {state: [hidden]}, lookup: {url: stand-in}}
+        maker: {link: item.maker, fields: {name: text}}
+        words: {derive: {from: [item.title], builtin: tokens}, fields: {words: keyword}}
+        meaning: {fields: {vector: {type: vector, dimensions: 64}}}
+      """;
+
+  /** For a cluster that has no configuration yet. */
+  static Sample usual() {
+    return new Sample(Configuration.parse(USUAL_GROUPS), List.of());
+  }
+
+  /** Never none. */
   List<Fields> valuesOf(GroupSpec group) {
-    return rows.stream()
-        .map(row -> row.cell(group.id()).fields())
-        .filter(Objects::nonNull)
-        .filter(fields -> fields.bytes().length <= MAX_VALUE_BYTES)
-        .map(
-            fields -> configuration.isReshaped(group) ? Conversions.convert(group, fields) : fields)
-        .toList();
+    List<Fields> real =
+        rows.stream()
+            .map(row -> row.cell(group.id()).fields())
+            .filter(Objects::nonNull)
+            .filter(fields -> fields.bytes().length <= MAX_VALUE_BYTES)
+            .map(fields ->
+                configuration.isReshaped(group) ? Conversions.convert(group, fields) : fields)
+            .toList();
+    return real.isEmpty() ? MadeUpValues.of(group) : real;
   }
 }

@@ -4,17 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.freshet.control.Role;
 import io.freshet.runtime.Environment;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
-import io.freshet.server.routes.read.QueryRoutes;
-import io.freshet.server.routes.write.ChangeRoutes;
-import io.freshet.server.routes.write.OutcomeCounters;
+import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.NodeCredentials;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,8 +30,8 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.MessageDigest;
 import java.security.cert.CertificateFactory;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -40,6 +42,17 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Understudy}'s HTTP port, and the one client that knows its key. */
 final class StageDoor implements Closeable {
   private static final int TIMEOUT_MILLIS = 5000;
+
+  private static final WarmUp NOT_WAITING =
+      new WarmUp() {
+        @Override
+        public List<String> problems() {
+          return List.of();
+        }
+
+        @Override
+        public void admit() {}
+      };
 
   private final String key = "Bearer " + UUID.randomUUID();
   private final HttpListener listener;
@@ -52,8 +65,13 @@ final class StageDoor implements Closeable {
     url =
         (tls == null ? "http://" : "https://") + address.getHostString() + ":" + address.getPort();
     Environment env = gateway.environment();
-    List<Route> routes = new ArrayList<>(new QueryRoutes(gateway).routes());
-    routes.addAll(new ChangeRoutes(gateway, new OutcomeCounters(env.meters())).routes());
+    List<Route> routes =
+        Api.routes(
+            gateway,
+            NOT_WAITING,
+            null,
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            Set.of(Role.GATEWAY));
     listener =
         new HttpListener(
             routes,
@@ -79,6 +97,20 @@ final class StageDoor implements Closeable {
    * @throws IOException unless the request succeeds
    */
   byte[] post(String path, byte[] body) throws IOException {
+    HttpURLConnection request = open(path);
+    request.setDoOutput(true);
+    try (OutputStream out = request.getOutputStream()) {
+      out.write(body);
+    }
+    return reply(request);
+  }
+
+  /** Gives the reply's body, as {@link #post} does. */
+  byte[] get(String path) throws IOException {
+    return reply(open(path));
+  }
+
+  private HttpURLConnection open(String path) throws IOException {
     var request = (HttpURLConnection) URI.create(url + path).toURL().openConnection(Proxy.NO_PROXY);
     if (request instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(tls);
@@ -87,10 +119,10 @@ final class StageDoor implements Closeable {
     }
     request.setReadTimeout(TIMEOUT_MILLIS);
     request.setRequestProperty("Authorization", key);
-    request.setDoOutput(true);
-    try (OutputStream out = request.getOutputStream()) {
-      out.write(body);
-    }
+    return request;
+  }
+
+  private static byte[] reply(HttpURLConnection request) throws IOException {
     try (InputStream in = request.getInputStream()) {
       return in.readAllBytes();
     }

@@ -37,13 +37,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
  * A throwaway cluster of three small nodes inside this process. It runs the code of a real one,
- * down to the sockets and the disk, and shares nothing else with it. It has the real groups, but
- * contacts no source, and listens only on loopback, under the node's credentials if there are any.
+ * down to the sockets and the disk, and shares nothing else with it. It has the real groups, with a
+ * {@link StandIn} for their services. It listens only on loopback, under the node's credentials if
+ * there are any.
  */
 final class Understudy implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
@@ -60,13 +59,17 @@ final class Understudy implements Closeable {
   private final Closer parts = Closer.create();
   private final List<Backend> backends = new ArrayList<>();
 
-  private Understudy() {}
+  private final StandIn services;
+
+  private Understudy() throws IOException {
+    services = parts.register(new StandIn());
+  }
 
   static Understudy start(Path folder, Configuration real, @Nullable NodeCredentials credentials)
       throws IOException {
     Understudy understudy = new Understudy();
     try {
-      understudy.startNodes(folder, withoutSources(real), credentials);
+      understudy.startNodes(folder, understudy.services.replaceSources(real), credentials);
       return understudy;
     } catch (IOException | RuntimeException failure) {
       understudy.close();
@@ -85,6 +88,10 @@ final class Understudy implements Closeable {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       return new InetSocketAddress(socket.getInetAddress(), socket.getLocalPort());
     }
+  }
+
+  StandIn services() {
+    return services;
   }
 
   Backend gateway() {
@@ -128,7 +135,10 @@ final class Understudy implements Closeable {
                   env.loop(),
                   () -> completedFuture(new Node(env, settings, cluster, _ -> {}, own))));
       nodes.add(node);
-      backends.add(node.backend(env));
+      Backend backend = node.backend(env);
+      backends.add(backend);
+      parts.register(backend.sources()::close);
+      backend.sources().start();
     }
   }
 
@@ -153,15 +163,6 @@ final class Understudy implements Closeable {
         new MemoryBudget(whole.heapBytes() / HEAP_DIVISOR, whole.loop()::nanoTime),
         whole.meters(),
         whole.defences());
-  }
-
-  /** Every group becomes one that is written to directly. */
-  private static Configuration withoutSources(Configuration real) {
-    ObjectNode root = (ObjectNode) YAMLMapper.shared().readTree(real.yaml());
-    root.remove("sources");
-    root.get("groups")
-        .forEach(group -> ((ObjectNode) group).remove(List.of("lookup", "derive", "link")));
-    return Configuration.parse(YAMLMapper.shared().writeValueAsString(root));
   }
 
   private static <T> T await(CompletableFuture<T> work) {

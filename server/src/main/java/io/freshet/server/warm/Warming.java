@@ -1,7 +1,7 @@
 package io.freshet.server.warm;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.freshet.control.ClusterMap;
-import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.model.Row;
@@ -11,21 +11,19 @@ import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.NodeCredentials;
 import io.freshet.staging.Staging;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides how warm a node is. It is cold while it is {@link Connecting}, warming during its {@link
- * Rehearsal}, and then ready for good. A node with few items is ready at once, and rehearses beside
- * its work if it comes to hold many, as in a first load.
+ * Rehearsal}, and then ready for good.
  */
 public final class Warming implements WarmUp, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
@@ -33,24 +31,25 @@ public final class Warming implements WarmUp, AutoCloseable {
       "this node is still starting; use another gateway, or try again";
   private static final int SAMPLE_ROWS = 400;
   private static final long LEAST_FREE_BYTES = 2L << 30;
-  private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
 
   private static final Duration CLEARING_UP = Duration.ofSeconds(5);
-  private static final int SLOWER_BESIDE_WORK = 2;
 
   /** Clients that have sent so many requests did not wait, and warm the node by themselves. */
   private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
 
   /**
-   * When a node rehearses, and with what.
+   * How long a node rehearses, and with what. Compiling takes a certain amount of work, so a node
+   * that gets less of the processor goes on for longer.
    *
-   * @param leastItems a node that holds fewer does not rehearse
+   * @param effort the processor time that it may spend; zero for no rehearsal
    * @param folder for the files of the rehearsal, which it removes
    */
   public record Plan(
-      long leastItems, Duration longest, Path folder, @Nullable NodeCredentials credentials) {
-    public static Plan usual(Path data, @Nullable NodeCredentials credentials) {
-      return new Plan(100_000, Duration.ofSeconds(25), data.resolve("rehearsal"), credentials);
+      Duration effort, Duration longest, Path folder, @Nullable NodeCredentials credentials) {
+    public static final int USUAL_EFFORT_SECONDS = 30;
+
+    public static Plan of(Duration effort, Path data, @Nullable NodeCredentials credentials) {
+      return new Plan(effort, effort.multipliedBy(2), data.resolve("rehearsal"), credentials);
     }
   }
 
@@ -67,10 +66,9 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   /**
-   * @param indexedItems how many this node's search replicas hold
    * @param publish tells the cluster, on the loop
    */
-  public void start(Plan plan, LongSupplier indexedItems, Consumer<Warmth> publish) {
+  public void start(Plan plan, Consumer<Warmth> publish) {
     Consumer<Warmth> enter =
         next -> {
           warmth = next;
@@ -82,7 +80,7 @@ public final class Warming implements WarmUp, AutoCloseable {
             .daemon()
             .start(() -> {
               try {
-                run(plan, indexedItems, enter);
+                run(plan, enter);
               } catch (InterruptedException e) {
                 // The node is stopping.
               }
@@ -128,18 +126,14 @@ public final class Warming implements WarmUp, AutoCloseable {
     }
   }
 
-  private void run(Plan plan, LongSupplier indexedItems, Consumer<Warmth> enter)
-      throws InterruptedException {
+  private void run(Plan plan, Consumer<Warmth> enter) throws InterruptedException {
     boolean whole;
-    boolean large;
     try {
       removeLeftovers(plan);
       whole = Connecting.await(backend);
-      large =
-          Math.max(indexedItems.getAsLong(), whole ? fairShareOfItems() : 0) >= plan.leastItems();
-      if (large) {
+      if (plan.effort().isPositive()) {
         enter.accept(Warmth.WARMING);
-        rehearse(plan, plan.longest());
+        rehearse(plan);
       }
     } finally {
       enter.accept(Warmth.READY);
@@ -147,12 +141,6 @@ public final class Warming implements WarmUp, AutoCloseable {
     LOG.info(
         "This node takes requests now, {}",
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
-    if (!large) {
-      while (indexedItems.getAsLong() < plan.leastItems()) {
-        Thread.sleep(LOOK_PERIOD);
-      }
-      rehearse(plan, plan.longest().multipliedBy(SLOWER_BESIDE_WORK));
-    }
   }
 
   private static void removeLeftovers(Plan plan) {
@@ -163,30 +151,17 @@ public final class Warming implements WarmUp, AutoCloseable {
     }
   }
 
-  /** About how many items a node of this cluster holds, which a new one is soon to. */
-  private long fairShareOfItems() {
-    ClusterMap map = backend.map();
-    double share = Math.min(1.0, (double) ClusterSettings.DEFAULT_COPIES / map.nodes().size());
-    return backend
-        .attempt(backend.staging().status(anyShard(map)))
-        .join()
-        .map(shard -> (long) (shard.items() * map.shards().size() * share))
-        .orElse(0L);
-  }
-
   /** On a busy machine a rehearsal may be slow to end, and the node does not wait for that. */
-  private void rehearse(Plan plan, Duration longest) throws InterruptedException {
+  private void rehearse(Plan plan) throws InterruptedException {
     Thread started =
-        Thread.ofPlatform()
-            .name("freshet-rehearsal")
-            .daemon()
-            .start(() -> tryToRehearse(plan, longest));
+        Thread.ofPlatform().name("freshet-rehearsal").daemon().start(() -> tryToRehearse(plan));
     rehearsal = started;
-    var _ = started.join(longest.plus(CLEARING_UP));
+    var _ = started.join(plan.longest().plus(CLEARING_UP));
   }
 
   /** A rehearsal that fails costs only speed. */
-  private void tryToRehearse(Plan plan, Duration longest) {
+  private void tryToRehearse(Plan plan) {
+    long mostCpuNanos = cpuNanos() + plan.effort().toNanos();
     long started = System.nanoTime();
     try {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
@@ -199,24 +174,43 @@ public final class Warming implements WarmUp, AutoCloseable {
                   plan.credentials(),
                   () ->
                       closed
-                          || System.nanoTime() - started > longest.toNanos()
+                          || System.nanoTime() - started > plan.longest().toNanos()
+                          || cpuNanos() > mostCpuNanos
                           || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
       LOG.info(
-          "This node has rehearsed for {} s: {} writes and {} searches, and {} searches of its own shards",
+          "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of its own shards",
           Duration.ofNanos(System.nanoTime() - started).toSeconds(),
           tally.writes(),
           tally.searches(),
+          tally.reads(),
           tally.ownSearches());
-    } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("This node could not rehearse, so it will be slow at first: {}", e.toString());
     }
   }
 
-  private Sample sample() throws ExecutionException, InterruptedException {
-    Staging.Page page = backend.staging().scan(anyShard(backend.map()), 0, null, SAMPLE_ROWS).get();
+  private static long cpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
+  /** A node rehearses even if its cluster cannot give it rows or a configuration. */
+  private Sample sample() {
+    ClusterMap map = backend.view().map();
+    if (map == null || map.configuration() == null) {
+      return Sample.usual();
+    }
     List<Row> rows =
-        page.items().stream().map(Staging.Item::row).filter(row -> !row.isDeleted()).toList();
-    return new Sample(backend.configuration(), rows);
+        backend
+            .staging()
+            .scan(anyShard(map), 0, null, SAMPLE_ROWS)
+            .thenApply(Staging.Page::items)
+            .exceptionally(_ -> List.of())
+            .join()
+            .stream()
+            .map(Staging.Item::row)
+            .filter(row -> !row.isDeleted())
+            .toList();
+    return new Sample(map.configuration(), rows);
   }
 
   /** Nodes that start together ask different ones. */

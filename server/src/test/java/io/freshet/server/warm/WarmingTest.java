@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -41,7 +42,7 @@ class WarmingTest {
             moderation:
               fields: {state: keyword}
               hide_when: {state: [down]}
-              lookup: {url: 'http://127.0.0.1:1/{id}'}
+              lookup: {url: 'http://127.0.0.1:1/real.example/{id}'}
             embedding: {fields: {vector: {type: vector, dimensions: 2}}}
           """);
 
@@ -86,8 +87,9 @@ class WarmingTest {
     try (Understudy stage = Understudy.start(folder.resolve("stage"), CONFIGURATION, null);
         StageDoor door = new StageDoor(stage.gateway(), null)) {
       awaitServing(stage.gateway());
-      assertThat(stage.gateway().configuration().groups()).allMatch(g -> g.lookup() == null);
-      byte[] changes = new SampleChanges(sample, new Random(1)).next(3000);
+      assertThat(stage.gateway().configuration().yaml()).doesNotContain("real.example");
+      byte[] changes =
+          new SampleChanges(sample, stage.services().version, new Random(1)).next(3000);
       assertThat(outcomes(door.post("/v1/changes", changes)))
           .contains("applied", "superseded", "deleted")
           .doesNotContain("invalid");
@@ -113,13 +115,41 @@ class WarmingTest {
   }
 
   @Test
-  void largeNodeRehearsesBeforeItIsReadyAndLeavesNoTrace() throws Exception {
+  @Timeout(120)
+  void emptyClusterRehearsesLinksLookupsDerivationsAndReads() throws Exception {
+    Sample sample = Sample.usual();
+    try (Understudy stage =
+            Understudy.start(folder.resolve("usual"), sample.configuration(), null);
+        StageDoor door = new StageDoor(stage.gateway(), null)) {
+      awaitServing(stage.gateway());
+      byte[] changes =
+          new SampleChanges(sample, stage.services().version, new Random(1)).next(3000);
+      assertThat(outcomes(door.post("/v1/changes", changes)))
+          .contains("applied")
+          .doesNotContain("invalid");
+      while (stage.gateway().shardStatuses(stage.gateway().map()).get().stream()
+          .anyMatch(shard ->
+              shard.isEmpty()
+                  || shard.get().released() < shard.get().head()
+                  || shard.get().owed().values().stream().anyMatch(owed -> owed > 0))) {
+        Thread.sleep(50);
+      }
+      SampleReads reads = new SampleReads(door, new Random(1));
+      for (int i = 0; i < 16; i++) {
+        assertThat(reads.next()).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void nodeRehearsesBeforeItIsReadyAndLeavesNoTrace() throws Exception {
     Fence before = backend.staging().fence().get();
     Path files = folder.resolve("large");
     try (Warming warming = new Warming(backend)) {
       assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
       warming.start(
-          new Warming.Plan(10, Duration.ofSeconds(3), files, null), () -> 0, published::add);
+          new Warming.Plan(Duration.ofHours(1), Duration.ofSeconds(3), files, null),
+          published::add);
 
       assertThat(next()).isEqualTo(Warmth.WARMING);
       // The other gateways are ready.
@@ -133,11 +163,11 @@ class WarmingTest {
   }
 
   @Test
-  void smallNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
+  void withoutRehearsalNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
     Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
     try (Warming warming = new Warming(backend)) {
       warming.start(
-          new Warming.Plan(1000, Duration.ofHours(1), files, null), () -> 90, published::add);
+          new Warming.Plan(Duration.ZERO, Duration.ofHours(1), files, null), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();
     }

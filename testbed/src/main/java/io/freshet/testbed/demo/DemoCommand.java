@@ -51,7 +51,11 @@ public final class DemoCommand implements Subcommand {
       String yaml = feed.setUp(Files.createDirectory(scratch.path().resolve("sources")));
       out.println("Starting three nodes in " + scratch.path());
       try (LocalCluster cluster =
-          LocalCluster.builder(scratch.path().resolve("cluster")).port(port).yaml(yaml).start()) {
+          LocalCluster.builder(scratch.path().resolve("cluster"))
+              .forTrying()
+              .port(port)
+              .yaml(yaml)
+              .start()) {
         out.printf("Loading %,d items from 12 sources%n", items);
         feed.load(cluster.urls(), items);
         suggest(feed, cluster, out);

@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -138,7 +139,8 @@ class DataFolderTest {
                 new InetSocketAddress(loopback, ports[1]),
                 new NodeSettings(EnumSet.allOf(Role.class), "", url, List.of()),
                 ClusterSettings.of(1).withConfiguration(Configuration.parse(Caller.YAML)),
-                null));
+                null,
+                Duration.ZERO));
     node = new Caller(url);
     while (node.send("POST", "/v1/search", "{}").status() != 200) {
       Thread.sleep(50);

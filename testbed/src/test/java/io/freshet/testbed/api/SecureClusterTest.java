@@ -25,6 +25,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -71,7 +72,8 @@ class SecureClusterTest {
                   new InetSocketAddress(LOOPBACK, ports[2 + node]),
                   new NodeSettings(EnumSet.allOf(Role.class), "", URLS.get(node), seeds),
                   ClusterSettings.of(2).withConfiguration(Configuration.parse(Caller.YAML)),
-                  new NodeCredentials(dir.resolve("node")))));
+                  new NodeCredentials(dir.resolve("node")),
+                  Duration.ZERO)));
     }
     admin = client(Files.readString(dir.resolve("admin.key")).strip());
     admin.write(Change.put("banned", "catalog", Version.of(1), Map.of("title", "secret")));
@@ -187,7 +189,8 @@ class SecureClusterTest {
             new InetSocketAddress(LOOPBACK, ports[1]),
             new NodeSettings(EnumSet.allOf(Role.class), "", url, List.of()),
             ClusterSettings.of(1),
-            new NodeCredentials(dir.resolve("node")));
+            new NodeCredentials(dir.resolve("node")),
+            Duration.ZERO);
     try (Server _ = Server.start(settings);
         FreshetClient survivor =
             FreshetClient.builder(url).trust(dir.resolve("ca.pem")).apiKey(key).build()) {

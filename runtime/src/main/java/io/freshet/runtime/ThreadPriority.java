@@ -1,0 +1,68 @@
+package io.freshet.runtime;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.stream.Stream;
+
+/**
+ * A thread's share of busy cores, on Linux. Java's own priorities do nothing there unless the
+ * process is root's.
+ */
+public enum ThreadPriority {
+  /**
+   * About nine times a usual thread's share. Every step of every change passes the loop, so with a
+   * usual share among a dozen busy threads it makes commits take seconds (journal/cold-start.md).
+   */
+  LOOP(-10),
+
+  /** About a fourteenth of a usual thread's share, so upkeep never stops altogether. */
+  UPKEEP(12);
+
+  private static final int SCHED_RESET_ON_FORK = 0x40000000;
+
+  private final int niceness;
+
+  ThreadPriority(int niceness) {
+    this.niceness = niceness;
+  }
+
+  /**
+   * Gives it to the calling thread. Threads that this one starts inherit a low priority, but not a
+   * high one.
+   *
+   * @return false if the system refuses, which costs only speed
+   */
+  public boolean take() {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment noRealTime = arena.allocate(ValueLayout.JAVA_INT);
+      // In both calls, 0 names the calling thread alone.
+      return (niceness > 0 || call("sched_setscheduler", 0, SCHED_RESET_ON_FORK, noRealTime))
+          && call("setpriority", 0, 0, niceness);
+    }
+  }
+
+  private static boolean call(String function, Object... arguments) {
+    MemoryLayout[] layouts =
+        Stream.of(arguments)
+            .map(each -> each instanceof MemorySegment ? ValueLayout.ADDRESS : ValueLayout.JAVA_INT)
+            .toArray(MemoryLayout[]::new);
+    Linker linker = Linker.nativeLinker();
+    try {
+      return linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow(function),
+              FunctionDescriptor.of(ValueLayout.JAVA_INT, layouts))
+          .invokeWithArguments(arguments)
+          .equals(0);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call " + function, e);
+    }
+  }
+}
