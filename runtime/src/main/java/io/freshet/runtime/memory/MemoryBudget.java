@@ -19,6 +19,11 @@ public final class MemoryBudget {
   /** A client has stalled once it is so far behind a pace of {@link #LEAST_BYTES_A_SECOND}. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * Among so many waiting clients one has a tenth of that, or a steady stream would hold it all.
+   */
+  private static final int CROWD = 256;
+
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
   private static final long SMALL_REPLY_BYTES = 256 << 10;
   private static final long REFUSAL_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -78,9 +83,10 @@ public final class MemoryBudget {
       return;
     }
     List<Reservation> candidates = new ArrayList<>(awaitingClients);
+    long impatience = candidates.size() > CROWD ? PATIENCE_NANOS * 9 / 10 : 0;
     for (int i = 0; i < candidates.size() && !fits(share, bytes); i++) {
       Reservation other = candidates.get(i);
-      boolean stalled = now - other.stallsAtNanos > 0;
+      boolean stalled = now + impatience - other.stallsAtNanos > 0;
       if (!other.equals(asker) && other.held[share.ordinal()] > 0 && (stalled || !onlyStalled)) {
         other.cutOff();
       }

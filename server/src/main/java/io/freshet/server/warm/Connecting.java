@@ -27,6 +27,9 @@ final class Connecting {
   /** Past this it probes one shard, or a mass start would connect every node to every other. */
   private static final int MOST_PROBED_SHARDS = 64;
 
+  /** Past this too, or each shard's leader would have to meet the whole fleet. */
+  private static final int MOST_PROBING_NODES = 128;
+
   private Connecting() {}
 
   /** Says whether the control group, every shard and a search came to answer promptly. */
@@ -45,7 +48,10 @@ final class Connecting {
 
   private static CompletableFuture<?> probe(Backend backend) {
     ClusterMap map = backend.view().map();
-    boolean large = map != null && map.shards().size() > MOST_PROBED_SHARDS;
+    boolean large =
+        map != null
+            && (map.shards().size() > MOST_PROBED_SHARDS
+                || map.nodes().size() > MOST_PROBING_NODES);
     ItemId any = ItemId.of(backend.environment().self().address());
     CompletableFuture<?> staging = large ? backend.staging().read(any) : backend.staging().fence();
     CompletableFuture<?> search =

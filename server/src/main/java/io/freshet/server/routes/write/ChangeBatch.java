@@ -62,6 +62,10 @@ final class ChangeBatch implements BulkTurns.Rows {
   private static final WriteResult BUSY =
       WriteResult.refused(Outcome.THROTTLED, "the cluster is busy; send this line again");
 
+  private static final WriteResult NO_MEMORY =
+      WriteResult.refused(
+          Outcome.THROTTLED, "this node's memory for writes is full; send this line again");
+
   /** One line that is not blank. It is throttled until staging answers it, or it proves invalid. */
   private static final class Line {
     final int number;
@@ -280,13 +284,18 @@ final class ChangeBatch implements BulkTurns.Rows {
     if (!token.isEmpty()) {
       headers.put("Freshet-Token", new Fence(token).toString(configuration.epoch()));
     }
-    Iterable<Line> throttled =
-        () -> unread.stream().mapToObj(number -> new Line(number, 0)).iterator();
+    Iterable<Line> throttled = () -> unread.stream().mapToObj(ChangeBatch::unreadLine).iterator();
     Iterable<Consumer<JsonGenerator>> answers =
         Iterables.transform(Iterables.concat(lines, throttled), line -> out -> write(out, line));
     return Reply.inSteps("application/x-ndjson", answers)
         .withStatus(status(counts.keySet()))
         .withHeaders(headers);
+  }
+
+  private static Line unreadLine(int number) {
+    Line line = new Line(number, 0);
+    line.result = NO_MEMORY;
+    return line;
   }
 
   private int status(Set<Outcome> seen) {
