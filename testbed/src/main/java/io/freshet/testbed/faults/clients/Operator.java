@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -89,6 +90,17 @@ public final class Operator {
         .require("change the configuration")
         .path("index")
         .asLong(0);
+  }
+
+  /** Waits until some shard has had so many. A fence has each shard's sequence after a dot. */
+  public void awaitChangesOfAShard(long changes) {
+    await(
+        "a shard to reach " + changes + " changes",
+        () ->
+            Pattern.compile("\\.(\\d+)")
+                .matcher(get("/v1/fence").path("fence").asString(""))
+                .results()
+                .anyMatch(sequence -> Long.parseLong(sequence.group(1)) >= changes));
   }
 
   public void awaitIndex(long index) {

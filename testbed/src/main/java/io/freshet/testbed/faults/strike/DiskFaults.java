@@ -9,6 +9,11 @@ import java.util.Random;
 
 /** Disks that are emptied, rolled back, damaged or filled. */
 final class DiskFaults {
+  /** A smaller shard's search replica is filled from staging. */
+  static final long CHANGES_FOR_A_COPY_OF_FILES = 105_000;
+
+  private static final String COPIED_FILES = " MiB of files of ";
+
   private final Nodes nodes;
   private final Blows blows;
   private final Victims victims;
@@ -98,6 +103,26 @@ final class DiskFaults {
     blows.start(victim);
     blows.hold();
     blows.makeServe(victim, victims);
+  }
+
+  /** A search node starts from a peer's files twice. The first time it is killed just after. */
+  void loseIndex() throws IOException {
+    int victim = victims.withRole("search");
+    startWithoutIndex(victim);
+    blows.kill(victim);
+    blows.start(victim);
+    blows.awaitHealth();
+    blows.rest();
+    startWithoutIndex(victim);
+    blows.makeServe(victim, victims);
+  }
+
+  private void startWithoutIndex(int victim) throws IOException {
+    blows.kill(victim);
+    Disks.wipe(nodes.data(victim).resolve("search"));
+    LogWatch log = new LogWatch(nodes, List.of(victim));
+    blows.start(victim);
+    blows.note(log.await(COPIED_FILES).text());
   }
 
   /** Kills the receiver of a store's copy, and in the next attempt its sender. */

@@ -43,6 +43,7 @@ public enum Fault {
   FAILING_STORE,
   DAMAGED_LOG,
   DAMAGED_INDEX,
+  LOST_INDEX,
   CRASH_IN_TRANSFER,
   FULL_DISK,
   ISOLATE_SHARD_LEADER,
@@ -70,7 +71,8 @@ public enum Fault {
   }
 
   public boolean needsMainLoad() {
-    return EnumSet.of(SEARCH_FLOOD, LARGE_REPLIES, OVERLOAD, CRASH_IN_REBUILD).contains(this);
+    return EnumSet.of(SEARCH_FLOOD, LARGE_REPLIES, OVERLOAD, CRASH_IN_REBUILD, LOST_INDEX)
+        .contains(this);
   }
 
   /** Such a fault needs a fourth staging node. */

@@ -118,6 +118,10 @@ public final class Nemesis {
       case OLD_FILES, OLD_SNAPSHOT -> disks.restoreOld(fault == Fault.OLD_SNAPSHOT);
       case DAMAGED_LOG -> disks.damage(victims.shardLeader(), "raft/log", random);
       case DAMAGED_INDEX -> disks.damage(victims.withRole("search"), "search", random);
+      case LOST_INDEX -> {
+        operator.awaitChangesOfAShard(DiskFaults.CHANGES_FOR_A_COPY_OF_FILES);
+        disks.loseIndex();
+      }
       case CRASH_IN_TRANSFER -> disks.crashInTransfer();
       case FULL_DISK -> disks.fill();
       case ISOLATE_SHARD_LEADER -> blows.partition(victims.shardLeader(), true, true);
