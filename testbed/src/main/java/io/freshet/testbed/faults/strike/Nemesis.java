@@ -77,6 +77,7 @@ public final class Nemesis {
       case NONE -> blows.hold();
       case KILL_SHARD_LEADER -> blows.crash(victims.shardLeader());
       case FREEZE_SHARD_LEADER -> blows.freeze(victims.shardLeader());
+      case FREEZE_EACH_STAGING -> nodes.withRole("staging").forEach(this::freezeAndRecover);
       case KILL_CONTROL_LEADER -> blows.crash(victims.controlLeader());
       case FREEZE_CONTROL_LEADER -> blows.freeze(victims.controlLeader());
       case KILL_ASSEMBLER -> blows.crash(victims.withRole("assembler"));
@@ -135,6 +136,12 @@ public final class Nemesis {
       }
       case RANDOM -> strikeAtRandom();
     }
+  }
+
+  private void freezeAndRecover(int victim) {
+    blows.freeze(victim);
+    blows.awaitHealth();
+    blows.rest();
   }
 
   private void crashAll() {
