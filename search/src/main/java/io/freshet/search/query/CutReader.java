@@ -18,18 +18,23 @@ final class CutReader {
    */
   private static final double PERIOD_NANOS_A_NODE = 600_000;
 
+  private static final long LEAST_FULL_PERIOD_NANOS = Duration.ofMillis(10).toNanos();
   private static final long LONGEST_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** After a smaller batch the period is shorter, since waiting would gather few more. */
+  private static final int FULL_PERIOD_FROM = 4;
 
   private final Loop loop;
   private final Cuts cuts;
   private @Nullable CompletableFuture<Fence> nextPoll;
   private @Nullable CompletableFuture<Fence> nextBatch;
   private long batchNanos;
+  private int members;
 
   CutReader(Loop loop, Cuts cuts) {
     this.loop = loop;
     this.cuts = cuts;
-    this.batchNanos = loop.nanoTime() - LONGEST_PERIOD_NANOS;
+    this.batchNanos = loop.nanoTime();
   }
 
   CompletableFuture<Fence> now() {
@@ -44,7 +49,11 @@ final class CutReader {
    */
   CompletableFuture<Fence> inBatch(double nodes) {
     if (nextBatch == null) {
-      long period = Math.min(LONGEST_PERIOD_NANOS, (long) (nodes * PERIOD_NANOS_A_NODE));
+      long full =
+          Math.clamp(
+              (long) (nodes * PERIOD_NANOS_A_NODE), LEAST_FULL_PERIOD_NANOS, LONGEST_PERIOD_NANOS);
+      long period = full * Math.min(members, FULL_PERIOD_FROM) / FULL_PERIOD_FROM;
+      members = 0;
       long left = Math.max(0, batchNanos + period - loop.nanoTime());
       nextBatch =
           Futures.delay(loop, Duration.ofNanos(left))
@@ -54,6 +63,7 @@ final class CutReader {
                 return cuts.read();
               });
     }
+    members++;
     return nextBatch;
   }
 

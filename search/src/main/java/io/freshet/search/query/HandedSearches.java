@@ -20,7 +20,7 @@ final class HandedSearches {
 
   static boolean suits(SearchRequest request) {
     return request.limit() <= MOST_HITS
-        && !request.partial()
+        && SearchBatches.suits(request)
         && request.waitFor().sequences().isEmpty();
   }
 

@@ -10,6 +10,7 @@ import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.FetchQuestion;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
@@ -102,20 +103,17 @@ final class PageFetch {
     }
     BitSet shards = new BitSet();
     lacking.forEach(item -> shards.set(item.getShard()));
-    QueryRequest round =
-        QueryRequest.newBuilder()
-            .setFetch(fetch.toBuilder().setMaxBytes((int) messageBytes))
-            .setHoldMillis(messageBytes > 0 ? HOLD_MILLIS : 0)
-            .build();
+    Fetch sized = fetch.toBuilder().setMaxBytes((int) messageBytes).build();
+    int holdMillis = messageBytes > 0 ? HOLD_MILLIS : 0;
     Function<BitSet, QueryRequest.Builder> question =
         some -> {
-          QueryRequest.Builder call = round.toBuilder();
+          FetchQuestion.Builder part = FetchQuestion.newBuilder().setFetch(sized);
           for (ShardItem item : lacking) {
             if (some.get(item.getShard())) {
-              call.addItems(item);
+              part.addItems(item);
             }
           }
-          return call;
+          return QueryRequest.newBuilder().setFetch(part).setHoldMillis(holdMillis);
         };
     return (batches != null && messageBytes == 0
             ? batches.fetch(attempt, shards, question)

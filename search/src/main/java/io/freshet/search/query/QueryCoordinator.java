@@ -264,7 +264,8 @@ public final class QueryCoordinator {
       BiFunction<Search, ClusterMap, BitSet> shards,
       Reservation memory) {
     BitSet asked = shards.apply(request.search(), attempt.map());
-    SearchBatches shared = isWide(asked, attempt.map()) && !request.partial() ? batches : null;
+    SearchBatches shared =
+        isWide(asked, attempt.map()) && SearchBatches.suits(request) ? batches : null;
     return statistics
         .complete(request.search(), attempt)
         .thenCompose(search ->

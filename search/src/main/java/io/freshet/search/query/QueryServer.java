@@ -55,10 +55,7 @@ public final class QueryServer {
 
   private CompletableFuture<QueryReply> answer(QueryRequest request) {
     QueryReply held = request.getHoldMillis() > 0 ? hold(request) : null;
-    boolean asks =
-        request.hasSearch()
-            || request.hasFetch()
-            || request.getSearchesCount() + request.getFetchesCount() > 0;
+    boolean asks = request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET;
     return held == null || asks ? admit(request) : completedFuture(held);
   }
 

@@ -12,9 +12,9 @@ public final class RecentWaits {
   private long calls;
   private long nanos;
 
-  synchronized void add(long waitedNanos) {
-    calls++;
-    nanos += Math.min(waitedNanos, 4 * LONG_ON_AVERAGE.toNanos());
+  synchronized void add(long waitedNanos, int questions) {
+    calls += questions;
+    nanos += questions * Math.min(waitedNanos, 4 * LONG_ON_AVERAGE.toNanos());
   }
 
   /** Whether the waits were long since this was last asked. */

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Fence;
 import io.freshet.runtime.Futures;
+import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.FetchBatch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankBatch;
 import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,6 +36,9 @@ final class SearchBatches {
   /** Bounds a reply, and the time for which a node works on one call. */
   private static final int MOST_MEMBERS = 64;
 
+  private static final int MOST_DEPTH = 200;
+  private static final int MOST_SEARCH_BYTES = 64 << 10;
+
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
   private final IdentityHashMap<Fence, Batch> rankings = new IdentityHashMap<>();
@@ -53,6 +59,13 @@ final class SearchBatches {
   SearchBatches(ReplicaChooser replicas, ViewLeases leases) {
     this.replicas = replicas;
     this.leases = leases;
+  }
+
+  /** A large question or answer would delay the others, and gains nothing from a shared packet. */
+  static boolean suits(SearchRequest request) {
+    return !request.partial()
+        && request.search().getDepth() <= MOST_DEPTH
+        && request.search().getSerializedSize() <= MOST_SEARCH_BYTES;
   }
 
   /**
@@ -151,7 +164,7 @@ final class SearchBatches {
           members.stream().map(member -> requireNonNull(member.search()).toByteString()).toList();
       QueryRequest call =
           QueryRequest.newBuilder()
-              .addAllSearches(searches)
+              .setRankBatch(RankBatch.newBuilder().addAllSearches(searches))
               .setMergedDepth(members.stream().mapToInt(Member::mergedDepth).max().orElseThrow())
               .setLot(SearchRun.lot(attempt))
               .build();
@@ -170,14 +183,14 @@ final class SearchBatches {
     }
 
     private QueryRequest.Builder fetchesIn(BitSet shards) {
-      QueryRequest.Builder call = QueryRequest.newBuilder();
+      FetchBatch.Builder batch = FetchBatch.newBuilder();
       for (int number = 0; number < members.size(); number++) {
         Member member = members.get(number);
         if (member.shards().intersects(shards)) {
-          call.addFetches(member.alone().apply(shards).setMember(number));
+          batch.addMembers(member.alone().apply(shards).getFetch().toBuilder().setMember(number));
         }
       }
-      return call;
+      return QueryRequest.newBuilder().setFetchBatch(batch);
     }
 
     private void deal(Gathered all) {

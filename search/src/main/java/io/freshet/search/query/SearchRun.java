@@ -14,11 +14,13 @@ import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.route.ShardsUnansweredException;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
@@ -113,17 +115,15 @@ final class SearchRun {
 
   private QueryRequest.Builder callFor(Search search, BitSet some) {
     QueryRequest.Builder call =
-        QueryRequest.newBuilder()
-            .setSearch(search)
-            .setMergedDepth(request.search().getDepth())
-            .setLot(lot(attempt));
+        QueryRequest.newBuilder().setMergedDepth(request.search().getDepth()).setLot(lot(attempt));
+    RankQuestion.Builder question = RankQuestion.newBuilder().setSearch(search);
     Fetch fetch = request.fetch();
-    if (fetch == null) {
-      return call;
+    if (fetch != null && some.equals(shards) && !request.isHybrid()) {
+      question.setFetch(fetch).setFirstHit(request.offset());
+    } else if (fetch != null) {
+      call.setHoldMillis(lease.millisForCall());
     }
-    return some.equals(shards) && !request.isHybrid()
-        ? call.setFetch(fetch).setFirstHit(request.offset())
-        : call.setHoldMillis(lease.millisForCall());
+    return call.setRank(question);
   }
 
   /** As good as random, and the same for every attempt. */
@@ -165,10 +165,14 @@ final class SearchRun {
           request.fetch() == null
               ? FetchedItem.newBuilder().setId(hit.getId()).setRow(NO_ROW).build()
               : fetched.get(hit.getId());
-      // Absent only where the testbed has taken away the exact cut, so that two views differ.
-      if (record != null) {
-        page.addRecords(record).addScores(hit.getScore());
+      if (record == null) {
+        // Two views at one sequence differ. A page without the hit would hide that.
+        throw new ShardsUnansweredException(
+            "a replica of shard "
+                + hit.getShard()
+                + " lacks a hit that was ranked at the same cut");
       }
+      page.addRecords(record).addScores(hit.getScore());
     }
     return page.build();
   }

@@ -6,9 +6,12 @@ import io.freshet.search.IndexView;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.execute.RefusedException;
+import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.FetchQuestion;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
@@ -70,44 +73,71 @@ final class ServedCall {
   }
 
   static int questionsOf(QueryRequest request) {
-    return Math.max(1, request.getSearchesCount() + request.getFetchesCount());
+    return Math.max(
+        1, request.getRankBatch().getSearchesCount() + request.getFetchBatch().getMembersCount());
   }
 
   /** Cancelling the reply stops the work. */
   CompletableFuture<QueryReply> start() {
-    if (request.getSearchesCount() + request.getFetchesCount() == 0) {
-      startAlone();
-    }
-    for (int member = 0; member < request.getSearchesCount(); member++) {
-      startSearch(member, request.getSearches(member));
-    }
-    if (request.getFetchesCount() > 0) {
-      startFetches();
+    switch (request.getQuestionCase()) {
+      case RANK -> startRanking(request.getRank());
+      case FETCH, QUESTION_NOT_SET -> startFetch(request.getFetch());
+      case RANK_BATCH -> startRankings(request.getRankBatch().getSearchesList());
+      case FETCH_BATCH -> startFetches(request.getFetchBatch().getMembersList());
     }
     answer.whenComplete((_, _) -> deadlines.forEach(Deadline::abandon));
     return answer;
   }
 
-  private void startAlone() {
+  private void startRanking(RankQuestion question) {
     Deadline deadline = newDeadline();
-    Runnable work = () -> runAlone(deadline);
-    if (request.hasSearch() && ShardsInPlay.namedItems(request.getSearch()).isEmpty()) {
-      node.queue().addSearch(deadline, request.getLot(), work);
+    Work work =
+        reply -> {
+          rank(question.getSearch(), deadline, reply);
+          if (question.hasFetch() && reply.getMissingShardsCount() == 0) {
+            fetch(question.getFetch(), hits(question, reply), deadline, reply);
+          }
+        };
+    if (ShardsInPlay.namedItems(question.getSearch()).isEmpty()) {
+      node.queue().addSearch(deadline, request.getLot(), () -> runAlone(deadline, work));
     } else {
-      node.queue().addRead(deadline, work);
+      node.queue().addRead(deadline, () -> runAlone(deadline, work));
     }
   }
 
-  private void runAlone(Deadline deadline) {
+  private void startFetch(FetchQuestion question) {
+    Deadline deadline = newDeadline();
+    Work work = reply -> fetch(question.getFetch(), question.getItemsList(), deadline, reply);
+    node.queue().addRead(deadline, () -> runAlone(deadline, work));
+  }
+
+  private void startRankings(List<ByteString> searches) {
+    for (int place = 0; place < searches.size(); place++) {
+      int member = place;
+      Deadline deadline = newDeadline();
+      Work work = reply -> rank(Search.parseFrom(searches.get(member)), deadline, reply);
+      node.queue().addSearch(deadline, request.getLot(), () -> runMember(member, deadline, work));
+    }
+  }
+
+  /** They are so short that a second thread would cost more to wake than it saves. */
+  private void startFetches(List<FetchQuestion> members) {
+    Deadline deadline = newDeadline();
+    Runnable all =
+        () -> {
+          for (FetchQuestion one : members) {
+            Work work = reply -> fetch(one.getFetch(), one.getItemsList(), deadline, reply);
+            runMember(one.getMember(), deadline, work);
+          }
+        };
+    node.queue().addRead(deadline, all);
+  }
+
+  private void runAlone(Deadline deadline, Work work) {
     QueryReply.Builder reply = envelope.clone().setWaitedMicros(began());
     try {
       deadline.check();
-      List<ShardItem> wanted = request.getItemsList();
-      if (request.hasSearch()) {
-        rank(request.getSearch(), deadline, reply);
-        wanted = request.hasFetch() && reply.getMissingShardsCount() == 0 ? hits(reply) : wanted;
-      }
-      fetch(request, wanted, deadline, reply);
+      work.answer(reply);
       answer.complete(reply.addAllShards(views.keySet()).build());
     } catch (CallQueue.PutOff later) {
       throw later;
@@ -119,28 +149,6 @@ final class ServedCall {
       answer.completeExceptionally(new UnavailableException("the query failed: " + e));
     }
     whenEnded.run();
-  }
-
-  private void startSearch(int member, ByteString search) {
-    Deadline deadline = newDeadline();
-    Work work = reply -> rank(Search.parseFrom(search), deadline, reply);
-    node.queue().addSearch(deadline, request.getLot(), () -> runMember(member, deadline, work));
-  }
-
-  /** They are so short that a second thread would cost more to wake than it saves. */
-  private void startFetches() {
-    Deadline deadline = newDeadline();
-    node.queue()
-        .addRead(
-            deadline,
-            () -> {
-              for (QueryRequest one : request.getFetchesList()) {
-                runMember(
-                    one.getMember(),
-                    deadline,
-                    reply -> fetch(one, one.getItemsList(), deadline, reply));
-              }
-            });
   }
 
   /** A member that is costly or fails is turned down. Asked alone, it shows what is wrong. */
@@ -172,18 +180,18 @@ final class ServedCall {
     node.ranker().rank(search, request.getShardsList(), views, deadline, reply);
   }
 
-  private List<ShardItem> hits(QueryReply.Builder reply) {
+  private static List<ShardItem> hits(RankQuestion question, QueryReply.Builder reply) {
     List<RankedItem> ranked =
-        request.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
-    return ranked.stream().skip(request.getFirstHit()).map(PageFetch::itemOf).toList();
+        question.getSearch().hasVector() ? reply.getNeighboursList() : reply.getHitsList();
+    return ranked.stream().skip(question.getFirstHit()).map(PageFetch::itemOf).toList();
   }
 
   private void fetch(
-      QueryRequest question, List<ShardItem> items, Deadline deadline, QueryReply.Builder reply) {
+      Fetch fetch, List<ShardItem> items, Deadline deadline, QueryReply.Builder reply) {
     List<ShardItem> held =
         items.stream().filter(item -> views.containsKey(item.getShard())).toList();
     if (!held.isEmpty()) {
-      new RecordFetcher(question.getFetch(), deadline).fetchInto(reply, held, views);
+      new RecordFetcher(fetch, deadline).fetchInto(reply, held, views);
     }
   }
 
@@ -191,7 +199,7 @@ final class ServedCall {
   private synchronized int began() {
     if (waitedMicros == 0) {
       long waited = node.clock().getAsLong() - arrivedNanos;
-      node.waits().add(waited);
+      node.waits().add(waited, questionsOf(request));
       waitedMicros = Math.clamp(waited / 1000, 1, Integer.MAX_VALUE);
     }
     return waitedMicros;

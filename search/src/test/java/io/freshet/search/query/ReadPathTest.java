@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -136,6 +137,21 @@ class ReadPathTest {
         .containsOnly("old");
     cluster.world.runFor(Duration.ofSeconds(2));
     assertThat(first.tryRetain()).as("the lease ends with the search's time").isFalse();
+  }
+
+  @Test
+  void aHitThatCannotBeFetchedAtItsCutIsNeverLeftOutInSilence() {
+    start(1);
+    Fence ranked = cluster.commit(List.of());
+    Fence without = cluster.publish(List.of(cluster.tombstone("i0")));
+    int shard = cluster.map().shardOf(ItemId.of("i0"));
+    NavigableMap<Long, IndexView> views = cluster.nodes.get(shard % 3).views.get(shard);
+    cluster.nodes.get((shard + 1) % 3).queryTime = Duration.ofMillis(50);
+    cluster.world.schedule(
+        Duration.ofMillis(20),
+        () -> views.put(ranked.sequence(shard), views.remove(without.sequence(shard))).release());
+    JsonNode reply = cluster.search(EVERYTHING);
+    assertThat(ids(reply)).hasSize(reply.get("total").asInt()).doesNotContain("i0");
   }
 
   @Test

@@ -52,7 +52,9 @@ class ServedCallTest {
   private CompletableFuture<QueryReply> start(int... depths) {
     QueryRequest.Builder request = QueryRequest.newBuilder().setTimeoutMillis(5000);
     for (int depth : depths) {
-      request.addSearches(Search.newBuilder().setDepth(depth).build().toByteString());
+      request
+          .getRankBatchBuilder()
+          .addSearches(Search.newBuilder().setDepth(depth).build().toByteString());
     }
     Ranker ranker =
         (search, _, _, deadline, reply) -> {

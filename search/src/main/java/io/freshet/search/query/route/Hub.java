@@ -64,7 +64,7 @@ public final class Hub {
   /** A hub's page; empty if this gateway must run the search. Cancelling it stops the hub. */
   public CompletableFuture<Optional<Page>> offer(ClusterMap map, HandedSearch search) {
     follow(map);
-    use(count.searched(loop.nanoTime(), gateways, hubs.size()));
+    use(count.searched(loop.nanoTime(), gateways, map.shards().size(), hubs.size()));
     Offer offer = new Offer(search, count.isBusy() ? List.of() : order);
     offer.tryNext();
     return offer.page;

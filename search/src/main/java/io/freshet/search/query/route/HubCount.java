@@ -14,6 +14,14 @@ final class HubCount {
   /** Less than half of the above, so that noise does not move gateways to and fro. */
   private static final double TOO_FEW = 400;
 
+  /**
+   * Past so many shards, the hits of a batch seldom share a node. Their fetches are then a packet
+   * each, and a hub bears only a quarter as many searches.
+   */
+  private static final double SHARDS_WITH_SHARED_FETCHES = 32;
+
+  private static final double LEAST_CAPACITY = 0.25;
+
   private static final double NANOS_A_SECOND = 1e9;
 
   /** This gateway's searches, each fading over a second. */
@@ -27,13 +35,15 @@ final class HubCount {
   }
 
   /** Notes a search, and gives the number of hubs to use, out of so many. */
-  int searched(long nowNanos, int gateways, int hubs) {
+  int searched(long nowNanos, int gateways, int shards, int hubs) {
     rate = 1 + rate * StrictMath.exp((lastNanos - nowNanos) / NANOS_A_SECOND);
     lastNanos = nowNanos;
-    while (count < hubs && rate * gateways > TOO_MANY * count) {
+    double load =
+        rate * gateways / Math.clamp(SHARDS_WITH_SHARED_FETCHES / shards, LEAST_CAPACITY, 1);
+    while (count < hubs && load > TOO_MANY * count) {
       count *= 2;
     }
-    while (count > Hubs.FEWEST && rate * gateways < TOO_FEW * count) {
+    while (count > Hubs.FEWEST && load < TOO_FEW * count) {
       count /= 2;
     }
     return Math.min(count, hubs);

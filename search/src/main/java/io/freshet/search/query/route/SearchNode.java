@@ -172,7 +172,7 @@ final class SearchNode {
         lacks.remove(cut.getShard());
       }
     }
-    boolean worked = request.hasSearch() || request.hasFetch() || reply.getMembersCount() > 0;
+    boolean worked = request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET;
     if (worked && reply.getMissingShardsCount() < request.getShardsCount()) {
       timed(tookNanos, ahead);
       roundTripNanos =

@@ -15,6 +15,7 @@ import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.route.ShardsUnansweredException;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.StoredTable;
 import io.freshet.search.query.wire.WordCounts;
@@ -260,7 +261,9 @@ public final class WordTables {
         new Attempt(
             by.map(), by.cut(), loop.nanoTime() + TIME_TO_COUNT.toNanos(), 0, new OpenCalls());
     QueryRequest call =
-        QueryRequest.newBuilder().setSearch(Search.newBuilder().setCountWords(true)).build();
+        QueryRequest.newBuilder()
+            .setRank(RankQuestion.newBuilder().setSearch(Search.newBuilder().setCountWords(true)))
+            .build();
     return new Scatter(replicas, own, _ -> call.toBuilder(), /* partial= */ false)
         .ask(asked)
         .thenCompose(gathered -> {

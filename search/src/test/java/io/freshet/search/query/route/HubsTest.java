@@ -52,12 +52,12 @@ class HubsTest {
     long now = 0;
     for (int i = 0; i < 1000; i++) {
       now += 1_000_000;
-      count.searched(now, NODES, 16);
+      count.searched(now, NODES, NODES / 3, 16);
     }
     int asUsual = 0;
     for (int i = 0; i < 10_000; i++) {
       now += (long) (random.nextExponential() * 1e9 * NODES / searchesASecond);
-      asUsual += count.searched(now, NODES, 16) == usual ? 1 : 0;
+      asUsual += count.searched(now, NODES, NODES / 3, 16) == usual ? 1 : 0;
     }
     assertThat(asUsual).isGreaterThan(6000);
   }
