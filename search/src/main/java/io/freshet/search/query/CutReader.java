@@ -14,15 +14,15 @@ final class CutReader {
 
   /**
    * A batch costs its hub two round trips for each node that it asks, or about 0.27 ms. With so
-   * long between batches, packets take under half a core of it at any load.
+   * long between batches, packets take under half a core of it when it is busy.
    */
   private static final double PERIOD_NANOS_A_NODE = 600_000;
 
   private static final long LEAST_FULL_PERIOD_NANOS = Duration.ofMillis(10).toNanos();
   private static final long LONGEST_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
 
-  /** After a smaller batch the period is shorter, since waiting would gather few more. */
-  private static final int FULL_PERIOD_FROM = 4;
+  /** After a lone search the period is so many times shorter, since waiting gathered no other. */
+  private static final int HASTE = 4;
 
   private final Loop loop;
   private final Cuts cuts;
@@ -52,7 +52,7 @@ final class CutReader {
       long full =
           Math.clamp(
               (long) (nodes * PERIOD_NANOS_A_NODE), LEAST_FULL_PERIOD_NANOS, LONGEST_PERIOD_NANOS);
-      long period = full * Math.min(members, FULL_PERIOD_FROM) / FULL_PERIOD_FROM;
+      long period = members > 1 ? full : full / HASTE;
       members = 0;
       long left = Math.max(0, batchNanos + period - loop.nanoTime());
       nextBatch =
