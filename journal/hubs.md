@@ -1,5 +1,7 @@
 # Searches on a fleet: batches, hubs, and where the CPU went
 
+The hubs described here were later made fewer, and their batches single calls: see [batched-calls.md](batched-calls.md).
+
 ## The problem
 
 Every search visits every shard. On these machines the network is tunnelled through the same two cores, so a packet is dear. 0.2.0 on 48 machines

@@ -132,5 +132,5 @@ committed entries. Whatever it holds is then also on a majority of voters, one o
 
 ## Not done
 
-A new search copy still fills by a scan, not from a peer's files. The simulator still sends only reads by id. A release still
+A new search copy still fills by a scan, not from a peer's files. A release still
 goes to every keeper.
