@@ -89,9 +89,9 @@ public final class SearchAdmission {
         rest = (long) (took * (1 / limit.value() - 1));
       }
       if (rest > 0) {
-        loop.schedule(Duration.ofNanos(rest), SearchAdmission.this::turnEnded);
+        loop.schedule(Duration.ofNanos(rest), () -> turnEnded(rare));
       } else {
-        turnEnded();
+        turnEnded(rare);
       }
     }
 
@@ -119,6 +119,7 @@ public final class SearchAdmission {
   private final Deque<Ticket> rareLine = new ArrayDeque<>();
   private final RecentRate ended = new RecentRate();
   private int open;
+  private int openRare;
   private double turnNanos;
   private long overloadedUntilNanos;
 
@@ -171,9 +172,10 @@ public final class SearchAdmission {
     return flooded || now - line.element().arrivedNanos > WAIT_IN_A_FLOOD_NANOS;
   }
 
-  private void turnEnded() {
+  private void turnEnded(boolean rare) {
     synchronized (this) {
       open--;
+      openRare -= rare ? 1 : 0;
     }
     startNext();
   }
@@ -197,14 +199,21 @@ public final class SearchAdmission {
     return null;
   }
 
-  /** Rare kinds have a turn of their own beyond the limit. */
+  /**
+   * Rare kinds go first, and have a turn beyond the limit. Common ones always have one turn too,
+   * since only their answers can raise the limit while they wait.
+   */
   private synchronized @Nullable Ticket next() {
-    Deque<Ticket> from = firstWanted(rareLine) == null ? line : rareLine;
-    if (firstWanted(from) == null || open >= limit.value() + (from.element().rare ? 1 : 0)) {
-      return null;
+    if (firstWanted(rareLine) != null && open < limit.value() + 1) {
+      open++;
+      openRare++;
+      return rareLine.remove();
     }
-    open++;
-    return from.remove();
+    if (firstWanted(line) != null && (open < limit.value() || open == openRare)) {
+      open++;
+      return line.remove();
+    }
+    return null;
   }
 
   /** Drops those at the front whose clients have left. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,47 @@ class SearchAdmissionTest {
     offer(600, 10);
     offer(10_000, 5);
     assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100, 200, 400})
+  void rareSearchesDoNotKeepTheLimitDownOnceTheNodesAreIdle(int rare) {
+    start(1);
+    commonAnswered(rare, Duration.ZERO);
+    commonAnswered(rare, Duration.ofMillis(400));
+    commonAnswered(rare, Duration.ZERO);
+    commonAnswered(rare, Duration.ZERO);
+    assertThat(commonAnswered(rare, Duration.ZERO)).isGreaterThan(470);
+  }
+
+  /** Offers 500 common searches and some of ten other kinds, at random times within 10 s. */
+  private int commonAnswered(int rare, Duration wait) {
+    AtomicInteger answered = new AtomicInteger();
+    loop.execute(() -> {
+      for (int i = 0; i < 500 + rare; i++) {
+        JsonNode search = i < 500 ? COMMON : Json.MAPPER.createObjectNode().put("k" + i % 10, 1);
+        loop.schedule(
+            Duration.ofMillis(loop.random().nextInt(10_000)),
+            () -> arriveAt(wait, search, answered));
+      }
+    });
+    world.runFor(Duration.ofSeconds(10));
+    return answered.get();
+  }
+
+  private void arriveAt(Duration wait, JsonNode search, AtomicInteger commonAnswered) {
+    try {
+      SearchAdmission.Ticket ticket = gateways.getFirst().admit(search);
+      Runnable answer =
+          () -> {
+            ticket.answered(wait.toNanos());
+            ticket.end();
+            commonAnswered.addAndGet(search.equals(COMMON) ? 1 : 0);
+          };
+      ticket.awaitTurn().thenRun(() -> loop.schedule(wait.plusMillis(200), answer));
+    } catch (OverloadedException _) {
+      count(search);
+    }
   }
 
   @Test
