@@ -1,4 +1,5 @@
 package io.freshet.control.node;
+import io.freshet.runtime.Loop;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * still linearizable.
  */
 public final class Deputy {
-  private static final int BATCHES_A_PERIOD = 4;
+  private static final Duration LONGEST_HOLD = Duration.ofMillis(200);
   private static final int PERIODS_UNTIL_GONE = 3;
   private static final Duration FORWARD_LIMIT = Duration.ofSeconds(2);
   private static final Duration READ_GAP = Duration.ofMillis(100);
@@ -40,6 +41,7 @@ public final class Deputy {
   private final Map<Request, NextRead> reads = new HashMap<>();
 
   private Runnable beat = () -> {};
+  private Loop.Timer hold = () -> {};
   private long passedVersion;
 
   private static final class NextRead {
@@ -63,6 +65,7 @@ public final class Deputy {
   List<Heartbeat> takeUnsent() {
     List<Heartbeat> beats = List.copyOf(unsent.values());
     unsent.clear();
+    hold.cancel();
     return beats;
   }
 
@@ -83,17 +86,11 @@ public final class Deputy {
     if (Protocol.isUrgent(heartbeat)) {
       beat.run();
     } else if (unsent.isEmpty()) {
-      env.loop().schedule(period().dividedBy(BATCHES_A_PERIOD), this::sendUnsent);
+      hold = env.loop().schedule(LONGEST_HOLD, beat);
     }
     unsent.put(from, heartbeat);
     heardAtNanos.put(from, env.loop().nanoTime());
     return Reply.newBuilder().addAllDeltas(local.deltasAfter(heartbeat.getVersion())).build();
-  }
-
-  private void sendUnsent() {
-    if (!unsent.isEmpty()) {
-      beat.run();
-    }
   }
 
   private CompletableFuture<Reply> read(Request request) {
