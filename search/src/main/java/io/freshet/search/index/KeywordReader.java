@@ -18,7 +18,8 @@ import org.apache.lucene.util.BytesRef;
  * as small numbers, which hold for this reader only.
  */
 public final class KeywordReader {
-  private static final int MASKS_AT_ONCE = 4096;
+  /** As many as a byte can count. */
+  private static final int MASKS_AT_ONCE = 255;
 
   private final ColumnarView view;
   private final FieldRef field;
@@ -111,19 +112,29 @@ public final class KeywordReader {
         batch[count++] = next;
       }
       masks.get(batch, count, held);
-      for (int i = 0; i < count; i++) {
-        for (long mask = held[i] & ~KeywordIndex.HAS_RARE; mask != 0; mask &= mask - 1) {
-          counts[commonNumbers[Long.numberOfTrailingZeros(mask)]]++;
-        }
-      }
+      countCommon(held, count, counts);
     }
     return counts;
+  }
+
+  /** Each byte of a long counts one bit, so that no branch depends on a mask. */
+  private void countCommon(long[] held, int count, int[] counts) {
+    for (int shift = 0; shift < Byte.SIZE; shift++) {
+      long sums = 0;
+      for (int i = 0; i < count; i++) {
+        sums += (held[i] >>> shift) & 0x0101010101010101L;
+      }
+      for (int bit = shift; bit < commonNumbers.length; bit += Byte.SIZE, sums >>>= Byte.SIZE) {
+        counts[commonNumbers[bit]] += (int) sums & 0xFF;
+      }
+    }
   }
 
   /** Adds one window of a segment's docs to the counts, and returns those, which may have grown. */
   private int[] countRare(int leaf, int base, BitSet ordinals, int[] wanted, int[] before) {
     SegmentView segment = keywords.rare().get(leaf);
     KeywordTable.Lists own = lists[leaf];
+    own.learnAll(segment);
     int[] owners = segment.ordinals();
     int count = 0;
     for (int doc = base, end = Math.min(segment.maxDoc(), base + DocSet.WINDOW); doc < end; doc++) {

@@ -37,6 +37,7 @@ final class KeywordTable {
 
     private int used = 1;
     private int recordsRead;
+    private boolean isInverted;
 
     /**
      * Makes a doc's list known, from its record or, once that has become common, from the postings.
@@ -56,7 +57,15 @@ final class KeywordTable {
       numbers[used - 1] = ~numbers[used - 1];
     }
 
+    /** Makes every list known at once, if the segment is a stored one. */
+    void learnAll(SegmentView segment) {
+      if (!isInverted && segment.dictionary().identity() != null) {
+        invert(segment);
+      }
+    }
+
     private void invert(SegmentView segment) {
+      isInverted = true;
       IntsRefBuilder pairs = new IntsRefBuilder();
       int[] ends = new int[segment.maxDoc()];
       TermCursor terms = segment.dictionary().terms();
