@@ -82,12 +82,15 @@ final class ScoreCollector implements MatchCollector {
   @Override
   public void collect(int[] docs, int matches) {
     int count = keepHopeful(docs, matches);
+    if (takesWholeFields) {
+      words.addWholeFieldBounds(docs, count, batch.bounds());
+    }
     float[] factors = batch.scores();
     segment.ordinals(docs, count, batch.ordinals());
     boosts.read(segment.view(), batch.ordinals(), count, factors);
     float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
-      float bound = (batch.bounds()[i] + head) * factors[i];
+      float bound = batch.bounds()[i] * factors[i];
       if (bound >= bar && required.contains(docs[i])) {
         contenders.add(new Contenders.Contender(this, docs[i], factors[i], bound));
       }

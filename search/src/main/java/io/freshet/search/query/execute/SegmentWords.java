@@ -1,4 +1,5 @@
 package io.freshet.search.query.execute;
+import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -31,6 +32,10 @@ final class SegmentWords {
 
   private @Nullable DocSet marked;
   private @Nullable Postings marker;
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   SegmentWords(WordQuery query, Segment segment) {
     this.query = query;
@@ -125,6 +130,29 @@ final class SegmentWords {
     return query.whole == null
         ? 0
         : (float) (query.whole.factor() * query.fields.highestWholeWeight());
+  }
+
+  /**
+   * Adds to each doc's bound what its weightiest field of the query's length would earn as a whole.
+   * Short names that are common words are so many that their positions are too dear to read.
+   */
+  void addWholeFieldBounds(int[] docs, int count, float[] bounds) {
+    WordQuery.Form whole = requireNonNull(query.whole);
+    for (int reads = 1; reads <= 2; reads++) {
+      for (int i = 0; i < count; i++) {
+        touched += reader.layout.touch(docs[i], reads);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      float weight = 0;
+      Layout layout = reader.layout.at(docs[i]);
+      for (int place = 0; place < layout.fields(); place++) {
+        if (layout.length(place) == whole.terms().length) {
+          weight = Math.max(weight, query.fields.wholeWeight(layout.field(place)));
+        }
+      }
+      bounds[i] += (float) (whole.factor() * weight);
+    }
   }
 
   private boolean followEachOther(Term[] terms, int doc, int start) {
