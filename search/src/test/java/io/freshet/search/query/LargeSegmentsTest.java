@@ -130,7 +130,7 @@ class LargeSegmentsTest {
   }
 
   @Test
-  void repeatedSearchesGiveTheBestHitsAtEveryCut() {
+  void searchesGiveTheBestHitsAtEveryCut() {
     for (int i = 0; i < 14 * EFFORT; i++) {
       JsonNode request = request(i);
       BruteForce meaning = new BruteForce(request);
@@ -140,7 +140,7 @@ class LargeSegmentsTest {
               .collect(Collectors.toMap(ItemRecord::id, item -> item));
       @SuppressWarnings("IdentityHashMapUsage")
       Map<WordCounts, Map<ItemRecord, Double>> scores = new HashMap<>();
-      for (int round = 0; round < 5; round++) {
+      for (int round = 0; round < 3; round++) {
         JsonNode reply = cluster.search(cluster.gateway(), request);
         check(
             request,
@@ -151,7 +151,7 @@ class LargeSegmentsTest {
         // The hits fall or go, and others rise.
         List<ItemRecord> changes =
             Stream.concat(
-                    TestCluster.ids(reply).stream().limit(round == 3 ? 10 : round),
+                    TestCluster.ids(reply).stream().limit(3 * round),
                     Stream.generate(() -> "i" + RANDOM.nextInt(ITEMS)).limit(8))
                 .map(LargeSegmentsTest::changed)
                 .toList();

@@ -26,16 +26,11 @@ import tools.jackson.databind.JsonNode;
 /** All that a node does for a search, on the calling thread and without messages. */
 public final class LocalSearches {
   private final Configuration configuration;
-  private final SegmentCache cache;
+  private final SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
   private @Nullable WordTable table;
 
   public LocalSearches(Configuration configuration) {
-    this(configuration, /* remembersSearches= */ true);
-  }
-
-  LocalSearches(Configuration configuration, boolean remembersSearches) {
     this.configuration = configuration;
-    cache = new SegmentCache(Runtime.getRuntime().maxMemory(), remembersSearches);
   }
 
   /** Parses and ranks, and reads the hits' records. The first search counts the words too. */

@@ -87,9 +87,6 @@ public final class QueryBenchCommand implements Subcommand {
           "Times one of so many nodes that share a search: it ranks its few hits, and neither parses nor fetches. Default: 1.")
   private int nodes = 1;
 
-  @Option(names = "--forget", description = "Ranks a repeated search as if it were new.")
-  private boolean forgets;
-
   @Option(names = "--rate", description = "Searches a second. Default: as many as it can.")
   private int rate;
 
@@ -141,7 +138,7 @@ public final class QueryBenchCommand implements Subcommand {
 
   private void timeIndexes(Map<String, Supplier<ObjectNode>> kinds, QueryKinds draws)
       throws IOException {
-    LocalSearches node = new LocalSearches(ChangingIndexes.CONFIGURATION, !forgets);
+    LocalSearches node = new LocalSearches(ChangingIndexes.CONFIGURATION);
     try (ChangingIndexes indexes = new ChangingIndexes(subject.folder, seed, items, shards, text)) {
       print(
           "CPU microseconds",

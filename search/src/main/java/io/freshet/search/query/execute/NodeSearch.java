@@ -70,10 +70,11 @@ public final class NodeSearch {
   }
 
   private TopHits rank(Matcher matcher) throws IOException {
-    if (hasWords && search.getSortCount() == 0) {
-      return rankByWords(matcher);
-    }
     TopHits top = new TopHits(search.getDepth(), search.getAfter());
+    if (hasWords && search.getSortCount() == 0) {
+      new WordRanking(shards, words, matcher, boosts, new Contenders(top, search.getDepth())).run();
+      return top;
+    }
     TopHits quick = new Shortcuts(search, shards, matcher, cache, boosts, this::collector).rank();
     if (quick != null) {
       return quick;
@@ -94,29 +95,6 @@ public final class NodeSearch {
     return search.getSortCount() == 0
         ? new BoostCollector(segment, top, boosts, batch)
         : new SortCollector(segment, top, search.getSortList(), doc -> score(segment, doc), batch);
-  }
-
-  private TopHits rankByWords(Matcher matcher) throws IOException {
-    if (cache.bars == null) {
-      return rankByWords(matcher, Float.NEGATIVE_INFINITY);
-    }
-    RecentBars.Entry recent = cache.bars.new Entry(search, shards.views().keySet());
-    float guess = recent.guess();
-    TopHits top = rankByWords(matcher, guess);
-    if (top.last() == null && guess != Float.NEGATIVE_INFINITY) {
-      top = rankByWords(matcher, Float.NEGATIVE_INFINITY);
-    }
-    if (top.last() != null || guess != Float.NEGATIVE_INFINITY) {
-      recent.remember(top.worstScore());
-    }
-    return top;
-  }
-
-  private TopHits rankByWords(Matcher matcher, float leastScore) throws IOException {
-    TopHits top = new TopHits(search.getDepth(), search.getAfter());
-    top.require(leastScore);
-    new WordRanking(shards, words, matcher, boosts, new Contenders(top, search.getDepth())).run();
-    return top;
   }
 
   /** For a sort that has the score among its keys. */

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers what was costly to read from a segment, such as a prefix's completions. Any thread may
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentCache {
   private static final int BYTES_PER_ENTRY = 256;
-  private static final int HEAP_BYTES_PER_BAR = 1000 * Long.BYTES;
-  private static final int MOST_BARS = 1 << 18;
   private static final int MOST_EDGES = 256;
   private static final Duration LIFE_OF_AN_EDGE = Duration.ofMinutes(5);
 
@@ -35,22 +32,8 @@ public final class SegmentCache {
           .executor(Runnable::run)
           .build();
 
-  /** Null if repeated searches get no head start. */
-  final @Nullable RecentBars bars;
-
-  /** Takes at most a twenty-fifth of this heap, and a thousandth for {@link RecentBars}. */
+  /** Takes at most a twenty-fifth of this heap. */
   public SegmentCache(long heapBytes) {
-    this(heapBytes, /* remembersSearches= */ true);
-  }
-
-  /**
-   * @param remembersSearches false only to time searches without that
-   */
-  public SegmentCache(long heapBytes, boolean remembersSearches) {
-    bars =
-        remembersSearches
-            ? new RecentBars(Math.clamp(heapBytes / HEAP_BYTES_PER_BAR, 1, MOST_BARS))
-            : null;
     entries =
         Caffeine.newBuilder()
             .maximumWeight(HeapShare.SEARCH_CACHE.of(heapBytes))

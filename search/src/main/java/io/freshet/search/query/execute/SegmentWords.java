@@ -1,4 +1,5 @@
 package io.freshet.search.query.execute;
+
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.docs.DocSet;

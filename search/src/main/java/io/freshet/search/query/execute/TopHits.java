@@ -62,13 +62,6 @@ final class TopHits {
     return Long.compareUnsigned(lead, worstLead) <= 0;
   }
 
-  /**
-   * Makes this the {@link #worstScore} until there are enough hits. None that is offered is worse.
-   */
-  void require(float leastScore) {
-    worstScore = leastScore;
-  }
-
   /** The score of the last hit, once there are enough. */
   float worstScore() {
     return worstScore;
