@@ -151,7 +151,7 @@ class LargeSegmentsTest {
         // The hits fall or go, and others rise.
         List<ItemRecord> changes =
             Stream.concat(
-                    TestCluster.ids(reply).stream().limit(3 * round),
+                    TestCluster.ids(reply).stream().limit(3L * round),
                     Stream.generate(() -> "i" + RANDOM.nextInt(ITEMS)).limit(8))
                 .map(LargeSegmentsTest::changed)
                 .toList();

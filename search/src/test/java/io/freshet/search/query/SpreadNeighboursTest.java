@@ -1,4 +1,5 @@
 package io.freshet.search.query;
+import java.util.function.Predicate;
 
 import static io.freshet.search.query.TestCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,12 +51,40 @@ class SpreadNeighboursTest {
     }
   }
 
+  /** A node's floor is then above all that it may show, or far below. */
+  @Test
+  void pagesAreFullWhenTheFilterRejectsOrFavoursTheNearVectors(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(3, folder, NODES, NODES, 1, 64 << 20)) {
+      IntStream.range(0, ITEMS).forEach(item -> vectors.put("i" + item, near(new float[32], 1)));
+      Predicate<String> isLive = id -> vectors.get(id)[0] > 1;
+      cluster.commit(
+          vectors.keySet().stream()
+              .map(id -> cluster.record(id, Map.of("embedding.vector", vectors.get(id), "counts.live", isLive.test(id))))
+              .toList());
+
+      long recalled = 0;
+      for (int i = 0; i < 30; i++) {
+        float[] target = near(new float[32], 1);
+        target[0] = 8 * (i % 3 - 1);
+        recalled += recalled(cluster, target, "{'counts.live':true}", isLive);
+        // A filter becomes a bit set at the next change.
+        cluster.commit(List.of());
+      }
+
+      assertThat(recalled).isGreaterThanOrEqualTo(285);
+    }
+  }
+
   private long recalled(TestCluster cluster, float[] target) {
+    return recalled(cluster, target, "{}", _ -> true);
+  }
+
+  private long recalled(TestCluster cluster, float[] target, String filter, Predicate<String> passes) {
     JsonNode page =
         cluster.search(
-            "{'limit':10,'vector':{'field':'embedding.vector','values':%s}}"
-                .formatted(Arrays.toString(target)));
-    assertThat(ids(page)).hasSize(10);
+            "{'limit':10,'filter':%s,'vector':{'field':'embedding.vector','values':%s}}"
+                .formatted(filter, Arrays.toString(target)));
+    assertThat(ids(page)).hasSize(10).allMatch(passes);
     for (JsonNode hit : page.get("hits")) {
       assertThat(hit.get("score").floatValue())
           .isCloseTo(
@@ -63,6 +92,7 @@ class SpreadNeighboursTest {
     }
     List<String> shown = ids(page);
     return vectors.keySet().stream()
+        .filter(passes)
         .map(id -> Map.entry(id, VectorUtil.cosine(vectors.get(id), target)))
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .limit(10)

@@ -149,7 +149,7 @@ final class Shortcuts {
     if (!(share * LEAST_MATCHES_PER_SAMPLE < 1)) {
       return null;
     }
-    TopHits.Candidate last = rankAmong(segment -> first(share * segment.maxDoc())).last();
+    TopHits.Candidate last = rankAmong(segment -> sample(segment, share)).last();
     String keyword = last == null ? null : SortCollector.firstKeyword(last.key(), by);
     if (keyword == null) {
       return null;
@@ -163,12 +163,13 @@ final class Shortcuts {
                 : ItemFilter.keywordRange(field, null, bound)));
   }
 
-  private static DocSet first(double docs) {
-    DocBits.Builder first = new DocBits.Builder();
-    for (int doc = 0; doc < docs; doc += Long.SIZE) {
-      first.setWord(doc, -1);
+  /** It is spread over the segment, whose sections may differ in every way. */
+  private static DocSet sample(Segment segment, double share) {
+    DocBits.Builder sample = new DocBits.Builder();
+    for (double doc = 0; doc < segment.maxDoc(); doc += Long.SIZE / share) {
+      sample.setWord((int) doc, -1);
     }
-    return first.freeze();
+    return sample.freeze();
   }
 
   private Condition passing(ItemFilter filter) {
