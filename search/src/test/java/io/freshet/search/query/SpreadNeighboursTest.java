@@ -1,5 +1,4 @@
 package io.freshet.search.query;
-import java.util.function.Predicate;
 
 import static io.freshet.search.query.TestCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.VectorUtil;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,10 @@ class SpreadNeighboursTest {
       Predicate<String> isLive = id -> vectors.get(id)[0] > 1;
       cluster.commit(
           vectors.keySet().stream()
-              .map(id -> cluster.record(id, Map.of("embedding.vector", vectors.get(id), "counts.live", isLive.test(id))))
+              .map(id ->
+                  cluster.record(
+                      id,
+                      Map.of("embedding.vector", vectors.get(id), "counts.live", isLive.test(id))))
               .toList());
 
       long recalled = 0;
@@ -79,7 +82,8 @@ class SpreadNeighboursTest {
     return recalled(cluster, target, "{}", _ -> true);
   }
 
-  private long recalled(TestCluster cluster, float[] target, String filter, Predicate<String> passes) {
+  private long recalled(
+      TestCluster cluster, float[] target, String filter, Predicate<String> passes) {
     JsonNode page =
         cluster.search(
             "{'limit':10,'filter':%s,'vector':{'field':'embedding.vector','values':%s}}"

@@ -31,6 +31,7 @@ public final class DocOrder {
   final int[] ordinals;
 
   private int placed;
+  private boolean hasSections;
 
   /**
    * @param sectionOfItem is asked once for each ordinal
@@ -54,6 +55,7 @@ public final class DocOrder {
       }
       boolean counts = segment.docs().contains(doc);
       section = counts ? sectionOfItem.applyAsInt(segment.ordinals()[doc]) : section;
+      hasSections |= section != 0;
       own[doc] = section << DOC_BITS | (counts ? 0 : Integer.MIN_VALUE);
     }
     moves[source] = own;
@@ -81,7 +83,12 @@ public final class DocOrder {
     }
   }
 
-  private static int sectionOf(int move) {
+  /** Whether any doc is in another section than the first. */
+  boolean hasSections() {
+    return hasSections;
+  }
+
+  static int sectionOf(int move) {
     return (move >>> DOC_BITS) & (SECTIONS - 1);
   }
 

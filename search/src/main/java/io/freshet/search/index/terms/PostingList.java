@@ -39,6 +39,33 @@ final class PostingList extends NumberLists {
     return new PostingList(entries, new int[sliceOf(entries.length) + 1], 1, -1, new int[0]);
   }
 
+  /**
+   * The first so many postings of text by their docs' sections, for one who only reads them
+   * through. Taking each from its place in turn would miss the cache every time.
+   *
+   * @param moves by doc, as {@link DocOrder} has them
+   * @param room for two ints a posting; the result lies in it
+   */
+  PostingList bySection(int count, int[] moves, int[] room) {
+    int[] next = new int[DocOrder.SECTIONS];
+    for (int i = 0; i < count; i++) {
+      next[DocOrder.sectionOf(moves[entry(i) >>> Postings.CODE_BITS])] += stride;
+    }
+    for (int section = 0, start = 0; section < next.length; section++) {
+      int size = next[section];
+      next[section] = start;
+      start += size;
+    }
+    for (int i = 0; i < count; i++) {
+      int section = DocOrder.sectionOf(moves[entry(i) >>> Postings.CODE_BITS]);
+      int to = next[section];
+      next[section] = to + stride;
+      room[to] = entry(i);
+      room[to + 1] = pool[address(i) + 1];
+    }
+    return new PostingList(room, new int[origins.length], stride, -1, repeats);
+  }
+
   private static int sliceOf(int index) {
     return Integer.numberOfLeadingZeros(PostingPool.FIRST)
         - Integer.numberOfLeadingZeros(index + PostingPool.FIRST);

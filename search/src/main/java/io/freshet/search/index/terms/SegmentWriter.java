@@ -53,6 +53,7 @@ final class SegmentWriter {
   private int[] moves = {};
   private byte[] codes = {};
   private int taken;
+  private int[] sortingRoom = {};
   private final Stretches stretches = new Stretches();
 
   private final class Source {
@@ -205,12 +206,21 @@ final class SegmentWriter {
     }
   }
 
-  private void take(Source source, Postings postings, boolean isMarker) throws IOException {
+  private void take(Source source, Postings held, boolean isMarker) throws IOException {
+    int[] byDoc = order.moves[source.number];
+    Postings postings = held;
+    boolean isInOrder = !order.hasSections();
+    // Stored segments are mostly in sections already, and a drain has no other source.
+    if (!isInOrder && sources.size() == 1 && held.gaps instanceof PostingList list) {
+      sortingRoom = ArrayUtil.growNoCopy(sortingRoom, 2 * held.count);
+      PostingList sorted = list.bySection(held.count, byDoc, sortingRoom);
+      postings = new ListPostings(sorted, held.count, held.ceiling(), sorted);
+      isInOrder = true;
+    }
     moves = ArrayUtil.grow(moves, taken + postings.count);
     codes = ArrayUtil.grow(codes, taken + postings.count);
     source.gaps = postings.gaps;
     source.firstTaken = taken;
-    int[] byDoc = order.moves[source.number];
     for (int first = 0, previous = -1; first < postings.count; ) {
       int read = postings.read(first, previous, batch);
       previous = batch[read - 1] >>> CODE_BITS;
@@ -223,7 +233,11 @@ final class SegmentWriter {
       for (int i = 0; i < read; i++) {
         codes[taken + i] = (byte) batch[i];
       }
-      DocOrder.addStretches(moves, source.number, taken, taken + read, stretches);
+      if (isInOrder) {
+        stretches.add(0, source.number, taken, taken + read);
+      } else {
+        DocOrder.addStretches(moves, source.number, taken, taken + read, stretches);
+      }
       taken += read;
       first += read;
       if (read == BATCH) {
