@@ -4,17 +4,19 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.Page;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Lets searches for long pages begin a few at a time. A page's size is known only once it has been
  * ranked, so a crowd that began together would all be ranked before most were refused for want of
- * memory. On the loop.
+ * memory. It never bounds their rate: nobody waits long, nor does a search like one whose page was
+ * small. On the loop.
  */
 final class LongPages {
   private static final int MOST_HITS_OF_A_SHORT_PAGE = 200;
@@ -22,8 +24,13 @@ final class LongPages {
   /** A costly search goes on after it, and lets the next begin. */
   private static final Duration LONGEST_TURN = Duration.ofMillis(100);
 
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(600);
+  private static final int SMALL_PAGE_BYTES = 1 << 20;
+  private static final int SHAPES_KEPT = 256;
+
   private final Loop loop;
-  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private final SequencedSet<Object> smallShapes = new LinkedHashSet<>();
+  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
   private int freeTurns;
 
   LongPages(Loop loop, int cores) {
@@ -32,25 +39,50 @@ final class LongPages {
   }
 
   /** Runs a search in its turn, unless pages like its own are being refused. */
-  <T> CompletableFuture<T> run(
-      SearchRequest request, Reservation memory, Supplier<CompletableFuture<T>> search) {
+  CompletableFuture<Page> run(
+      SearchRequest request, Reservation memory, Supplier<CompletableFuture<Page>> search) {
+    Object shape = Arrays.asList(request.limit(), request.fetch());
     CompletableFuture<Boolean> turn = new CompletableFuture<>();
-    CompletableFuture<T> page =
+    CompletableFuture<Page> page =
         turn.thenCompose(_ -> {
-          memory.expectReply(Arrays.asList(request.limit(), request.fetch()));
+          memory.expectReply(shape);
           return search.get();
         });
-    if (request.limit() <= MOST_HITS_OF_A_SHORT_PAGE) {
-      turn.complete(true);
+    boolean isLong = request.limit() > MOST_HITS_OF_A_SHORT_PAGE;
+    if (isLong) {
+      page.thenAcceptAsync(found -> noteSize(shape, found), loop);
+    }
+    if (isLong && !smallShapes.contains(shape)) {
+      awaitTurn(turn, page);
     } else {
-      waiting.add(() -> {
-        turn.complete(true);
-        CompletableFuture.anyOf(page, Futures.delay(loop, LONGEST_TURN))
-            .whenCompleteAsync((_, _) -> turnEnded(), loop);
-      });
-      startNext();
+      turn.complete(true);
     }
     return page;
+  }
+
+  private void noteSize(Object shape, Page page) {
+    if (page.getSerializedSize() > SMALL_PAGE_BYTES) {
+      smallShapes.remove(shape);
+    } else if (smallShapes.add(shape) && smallShapes.size() > SHAPES_KEPT) {
+      smallShapes.removeFirst();
+    }
+  }
+
+  private void awaitTurn(CompletableFuture<Boolean> turn, CompletableFuture<Page> page) {
+    Runnable begin =
+        () -> {
+          turn.complete(true);
+          CompletableFuture.anyOf(page, Futures.delay(loop, LONGEST_TURN))
+              .whenCompleteAsync((_, _) -> turnEnded(), loop);
+        };
+    waiting.add(begin);
+    loop.schedule(
+        LONGEST_WAIT,
+        () -> {
+          waiting.remove(begin);
+          turn.complete(true);
+        });
+    startNext();
   }
 
   private void turnEnded() {
@@ -61,7 +93,7 @@ final class LongPages {
   private void startNext() {
     if (freeTurns > 0 && !waiting.isEmpty()) {
       freeTurns--;
-      waiting.remove().run();
+      waiting.removeFirst().run();
     }
   }
 }
