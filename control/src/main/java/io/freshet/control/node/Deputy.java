@@ -1,5 +1,4 @@
 package io.freshet.control.node;
-import io.freshet.runtime.Loop;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,6 +9,7 @@ import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
