@@ -250,8 +250,7 @@ A reused id does not fit floors and ceilings, since its groups may rightly vanis
 weakened them for all. So such an id has one writer and a fixed script, and the number of its last step says what must be served.
 The first script expected an item to vanish when its owner group is announced. It is pending then, as the docs say, and the script was corrected.
 
-These are still unchecked here: corrections, withdrawals by a sweep, a drain that outlasts a restart, and that a cold node gets no
-traffic. Each has tests of its own. Answers marked `provisional_scores` are not compared.
+Corrections, withdrawals by a sweep, a drain that outlasts a restart and answers marked `provisional_scores` were [added later](#closing-the-gaps).
 
 Two changes to the check itself loosen it, and another author reviewed them. `upgrade` stops all nodes at once, since releases no longer
 run together. And it accepts that a cursor which is ordered by score is refused across the upgrade, which the changelog states.
@@ -352,10 +351,62 @@ Unlike in the check of 0.2.0, some missed from the acknowledgement, which **brea
 
 With no fault the worst time was 2.1 s. `search-flood` passed at 4.4 s, and `large-replies` at 2.8 s. In that one a node answered no query for 1.5 s, where 1 s is the aim.
 
+## Closing the gaps
+
+The promises were listed once more against what the recorder sends. Existing runs keep their load, seeds and limits, so each addition is a fault, a workload or a layout of its own.
+
+| Gap | How it is now checked | With a bug planted in a copy of the product |
+|---|---|---|
+| Corrections | `--workload corrections`: 16 ids follow 11 steps, with the exact served version of each | A correction that ignores its fence: 309 findings |
+| Withdrawals by a sweep | `--workload sweeps`: a table owns the items, and half its rows vanish and return in 10 steps | A sweep that also takes the rows at the snapshot's version: 61,706 findings |
+| A drain across restarts | `restart-drained` | Drained addresses are not remembered: the run fails, since the node comes back undrained |
+| Provisional scores | They are recorded. Such an answer must have as many hits as others at its cut, and none may come once the cluster has settled | Made-up histories only |
+| Hubs, batches and second rounds, and the hub of the writes | `--wide`, with short pages; `freeze-each-staging` | Not planted. The nodes' counts of messages show that both kinds of hub are used |
+| A search replica that starts from a peer's files | `lost-index`, which first waits for 100,000 changes in a shard | Not planted. The run fails unless the node logs the copy |
+
+The fifth was the largest, and on nobody's list. On three nodes each holds every shard, and nearly every recorded search asked for 1,000 hits.
+So no earlier pass had sent a search through a hub, which is how a fleet answers nearly all of them.
+
+A table cannot own the main load's items, since their owner group is written over HTTP. So sweeps have a workload of their own, in place of the usual one.
+They share one rule with corrections and reused ids: an id has one writer, and must show what some step left.
+A mistyped row that got no answer may land after its correction and rightly win, so that id then stops.
+The first run on 11 nodes failed through the check's own fault: it took HTTP 409, the documented status of a `conflict`, for an error.
+
+### The broker that did not start
+
+Three runs in four passes had ended with "Timed out waiting for a node assignment". Each had taken 63 to 65 s, of which the timeout is 60, and a broker needs 3 s just to start.
+So something had answered the probe of its port too early. The probe had been connected to itself: those machines give outgoing connections ports from about 16,384,
+and the test servers drew theirs from 16,000 to 32,000. The closed connection then kept the port from the broker. With the outgoing range narrowed to 1,000 ports, that happened
+in 1 of 11 starts, with the same message. The servers now use 2,000 to 4,999. The first guesses, a cluster id with a leading dash and a broker that was fenced, were wrong.
+
+### What it found
+
+1. **A stray Kafka event could leave an old value under a new version** (fixed in 50d075b). This came from a second reading of the connectors' batches, and from
+   `BatchOrderTest`, which applies random logs to the real write rules in any order that the batches allow. 300,000 ordered logs with crashes ended right. But an amendment
+   took its unchanged values from a put in its own batch, even if an earlier batch had replaced that put. The seventh log with a stray copy showed it.
+2. **After an overload, a gateway could refuse its commonest kind of search for minutes** (fixed in 3f6a8e7). No promise failed in that run. The summary showed gaps of 27 to 69 s between answers through
+   nodes that were not struck. Rare searches held the only turn, and their answers could not raise the limit. The first model of it recovered, because its searches took 30 ms; at 200 ms it never did.
+3. Scores are also provisional on starved nodes while the control group is up: 115 answers in one run, at a load average of 70.
+
+The new ways of ranking act only on segments of 32,768 docs, which these runs never have. So a separate script compared 3,250 searches on 200,000 and 250,000 items with the same searches sorted
+exhaustively, and their matches with a model, across edits of the top hits and a restart. None differed.
+
+### Other tests' changes, reviewed
+
+| Change | Verdict |
+|---|---|
+| The load's `pick` avoids unready gateways, and its viewers try up to five gateways, where they tried two | The fault tests still name the node of each judged read and each first try. A benchmark's "none failed" now means after those tries |
+| The load's probes skipped a node on any error | **Looser.** Now only on a refusal that asks for a retry |
+| A test of bad stores writes 1,000 more entries, since a stop no longer frees the log | As strict |
+| Bulk rows slow to 1,400 a second while searches wait, and recover in 18 s, not 6 | The policy changed. Both bounds are asserted |
+| A stand-in is made for two slow copies, not one; a column's changes go to a watch; small nodes rehearse too | The rules changed. As strict |
+| A node's few nearest vectors must fill no page of their own | The gateway now asks again. Recall is still asserted at 0.95, over more neighbours |
+
 ## What it does not show
 
 - The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
   line that starts it, and may land just after its end.
+- No run has more than 11 nodes, so the control leader's deputies, which begin at 33, are left to the simulator.
 - Each client has at most 64 open requests, so the load falls somewhat while a node hangs.
 - Runs on several machines have no connectors, since the test servers listen only on loopback.
 - A stage of a split may be over before the blow that was aimed at it lands.
