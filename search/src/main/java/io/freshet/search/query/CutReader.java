@@ -4,6 +4,7 @@ import io.freshet.control.Cuts;
 import io.freshet.model.Fence;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.search.query.StepTimes.Step;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,19 +27,21 @@ final class CutReader {
 
   private final Loop loop;
   private final Cuts cuts;
+  private final StepTimes times;
   private @Nullable CompletableFuture<Fence> nextPoll;
   private @Nullable CompletableFuture<Fence> nextBatch;
   private long batchNanos;
   private int members;
 
-  CutReader(Loop loop, Cuts cuts) {
+  CutReader(Loop loop, Cuts cuts, StepTimes times) {
+    this.times = times;
     this.loop = loop;
     this.cuts = cuts;
     this.batchNanos = loop.nanoTime();
   }
 
   CompletableFuture<Fence> now() {
-    return cuts.read();
+    return times.time(Step.CUT, cuts.read());
   }
 
   /**
@@ -64,7 +67,7 @@ final class CutReader {
               });
     }
     members++;
-    return nextBatch;
+    return times.time(Step.CUT, nextBatch);
   }
 
   /** A read that begins after a short pause, and so after this call. */

@@ -6,6 +6,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
+import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.wire.QueryRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,9 +33,11 @@ final class HeldViews implements Views {
 
   private final Loop loop;
   private final Views current;
+  private final StepTimes times;
   private final Map<Key, Hold> held = new HashMap<>();
 
-  HeldViews(Loop loop, Views current) {
+  HeldViews(Loop loop, Views current, StepTimes times) {
+    this.times = times;
     this.loop = loop;
     this.current = current;
   }
@@ -59,7 +62,8 @@ final class HeldViews implements Views {
     CompletableFuture<Void> open = CompletableFuture.allOf(opening);
     Loop.Timer limit = loop.schedule(LONGEST_WAIT, () -> open.complete(null));
     // If the caller has cancelled the result by then, the answer is never begun.
-    CompletableFuture<CompletableFuture<T>> begun = open.thenApply(_ -> answer.get());
+    CompletableFuture<CompletableFuture<T>> begun =
+        times.time(Step.VIEW, open).thenApply(_ -> answer.get());
     open.thenRun(limit::cancel);
     CompletableFuture<T> result = Futures.cancelling(begun, begun.thenCompose(reply -> reply));
     begun.thenAccept(reply -> Futures.cancelling(reply, result));

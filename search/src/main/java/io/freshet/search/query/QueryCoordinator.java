@@ -22,6 +22,7 @@ import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.admission.SearchAdmission;
 import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import io.freshet.search.query.execute.RecordFetcher;
@@ -70,7 +71,7 @@ public final class QueryCoordinator {
   private final CutReader cuts;
   private final Tokens tokens;
   private final ReplicaChooser replicas;
-  private final ViewLeases leases;
+  private final SearchRun.Means means;
   private final SearchBatches batches;
   private final LongPages longPages;
   private final WordTables statistics;
@@ -95,15 +96,17 @@ public final class QueryCoordinator {
     this.budget = environment.memory();
     this.self = environment.self();
     this.cluster = cluster;
-    this.cuts = new CutReader(loop, cuts);
+    StepTimes times = new StepTimes(environment);
+    this.cuts = new CutReader(loop, cuts, times);
     this.replicas = new ReplicaChooser(environment);
-    this.leases = new ViewLeases(replicas);
+    ViewLeases leases = new ViewLeases(replicas);
+    this.means = new SearchRun.Means(replicas, leases, times);
     this.batches = new SearchBatches(replicas, leases);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
     this.admission = new SearchAdmission(environment);
     cluster.watch(admission::follow);
-    this.hub = new Hub(environment, replicas::spare);
+    this.hub = new Hub(environment, replicas::spare, call -> times.time(Step.HUB, call));
     environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);
   }
@@ -273,8 +276,7 @@ public final class QueryCoordinator {
                 request,
                 memory,
                 () ->
-                    new SearchRun(
-                            request.with(search), replicas, leases, shared, attempt, asked, memory)
+                    new SearchRun(request.with(search), means, shared, attempt, asked, memory)
                         .run()))
         .thenApply(page -> new Answer(request, page));
   }

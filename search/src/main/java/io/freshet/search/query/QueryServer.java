@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.freshet.runtime.Environment;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
+import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
@@ -26,6 +27,7 @@ public final class QueryServer {
   /** Each waiting call holds its views open, and past this many it would only wait too long. */
   private static final int MAX_OPEN_CALLS = 1024;
 
+  private final StepTimes times;
   private final HeldViews views;
   private final ServedCall.Workshop workshop;
   private final AtomicInteger open = new AtomicInteger();
@@ -34,7 +36,8 @@ public final class QueryServer {
 
   /** Starts to serve. */
   public QueryServer(Environment environment, Views views, Ranker ranker) {
-    this.views = new HeldViews(environment.loop(), views);
+    this.times = new StepTimes(environment);
+    this.views = new HeldViews(environment.loop(), views, times);
     LongSupplier clock = environment.loop()::nanoTime;
     CallQueue queue =
         new CallQueue(
@@ -99,6 +102,6 @@ public final class QueryServer {
     CompletableFuture<QueryReply> answer =
         new ServedCall(workshop, request, held, reply, whenEnded).start();
     answer.thenAccept(given -> refused.increment(given.getRefusal() == Refusal.NONE ? 0 : 1));
-    return answer;
+    return times.time(Step.SERVE, answer);
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Row;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
@@ -37,7 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class SearchRun {
   private static final ByteString NO_ROW = ByteString.copyFrom(Row.EMPTY.bytes());
 
+  /** What all searches of a gateway use. */
+  record Means(ReplicaChooser replicas, ViewLeases leases, StepTimes times) {}
+
   private final SearchRequest request;
+  private final StepTimes times;
   private final ReplicaChooser replicas;
   private final @Nullable SearchBatches batches;
   private final Attempt attempt;
@@ -50,19 +55,19 @@ final class SearchRun {
    */
   SearchRun(
       SearchRequest request,
-      ReplicaChooser replicas,
-      ViewLeases leases,
+      Means means,
       @Nullable SearchBatches batches,
       Attempt attempt,
       BitSet shards,
       Reservation memory) {
     this.request = request;
-    this.replicas = replicas;
+    this.replicas = means.replicas();
+    this.times = means.times();
     this.batches = batches;
     this.attempt = attempt;
     this.shards = shards;
     this.fetched = new PageFetch(replicas, batches, attempt, memory);
-    this.lease = leases.new Lease(attempt, shards);
+    this.lease = means.leases().new Lease(attempt, shards);
   }
 
   /** Of many nodes each is asked for a few hits, and only if that was too few, for all. */
@@ -71,15 +76,16 @@ final class SearchRun {
     boolean asksAll = shards.cardinality() == attempt.map().shards().size();
     double share = asksAll ? replicas.largestShare(attempt.map()) : 1;
     Search search = Shares.narrow(request.search(), share);
-    return (batches == null
-            ? scatter(search).askThroughRelays(shards)
-            : batches.rank(attempt, shards, search, depth, some -> callFor(search, some)))
-        .thenCompose(first ->
-            search.equals(request.search())
-                ? completedFuture(first)
-                : deepen(first, new BitSet(), search.getDepth()))
-        .whenComplete((_, _) -> lease.end())
-        .thenCompose(this::fetchPage);
+    CompletableFuture<Gathered> ranked =
+        (batches == null
+                ? scatter(search).askThroughRelays(shards)
+                : batches.rank(attempt, shards, search, depth, some -> callFor(search, some)))
+            .thenCompose(first ->
+                search.equals(request.search())
+                    ? completedFuture(first)
+                    : deepen(first, new BitSet(), search.getDepth()))
+            .whenComplete((_, _) -> lease.end());
+    return times.time(Step.RANK, ranked).thenCompose(all -> times.time(Step.FETCH, fetchPage(all)));
   }
 
   /**

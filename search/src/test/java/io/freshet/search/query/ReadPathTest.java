@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -170,6 +171,24 @@ class ReadPathTest {
     cluster.nodes.getFirst().queryTime = Duration.ofSeconds(1);
     assertThat(searchEvery(Duration.ofMillis(500), 6)).allMatch(time -> time.toMillis() < 100);
     assertThat(hedges()).isPositive();
+  }
+
+  @Test
+  void aSlowStepShowsInTheMetrics() {
+    start(1);
+    cluster.nodes.getFirst().queryTime = Duration.ofMillis(100);
+    cluster.search("{'fields':[]}");
+    assertThat(stepMillis(cluster.gateway(), "rank")).isBetween(100.0, 110.0);
+    assertThat(stepMillis(cluster.gateway(), "cut")).isBetween(1.0, 2.0);
+    assertThat(stepMillis(cluster.nodes.getFirst(), "serve")).isBetween(100.0, 101.0);
+  }
+
+  private static double stepMillis(Node node, String step) {
+    return node.process
+        .environment()
+        .meters()
+        .timer("freshet.query.step", "step", step)
+        .max(TimeUnit.MILLISECONDS);
   }
 
   private double hedges() {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class Hub {
   private final Environment environment;
   private final Loop loop;
   private final Consumer<Set<NodeId>> hubsInUse;
+  private final UnaryOperator<CompletableFuture<Page>> timed;
   private final HubCount count;
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
@@ -53,8 +55,13 @@ public final class Hub {
 
   /**
    * @param hubsInUse is told of each change
+   * @param timed wraps each call to a hub
    */
-  public Hub(Environment environment, Consumer<Set<NodeId>> hubsInUse) {
+  public Hub(
+      Environment environment,
+      Consumer<Set<NodeId>> hubsInUse,
+      UnaryOperator<CompletableFuture<Page>> timed) {
+    this.timed = timed;
     this.environment = environment;
     this.loop = environment.loop();
     this.hubsInUse = hubsInUse;
@@ -97,7 +104,7 @@ public final class Hub {
               ? search
               : search.toBuilder().setTimeoutMillis((int) left).setPersist(true).build();
       tried.add(hub);
-      CompletableFuture<Page> call = link(hub).call(handed);
+      CompletableFuture<Page> call = timed.apply(link(hub).call(handed));
       Futures.cancelling(call, page);
       call.whenComplete((answer, _) -> take(answer));
     }
