@@ -10,13 +10,13 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Lets searches for long pages begin a few at a time. A page's size is known only once it has been
  * ranked, so a crowd that began together would all be ranked before most were refused for want of
  * memory. It never bounds their rate: nobody waits long, nor does a search like one whose page was
- * small. On the loop.
+ * small. A search waits before it reads the cut, whose views would not last through the wait. On
+ * the loop.
  */
 final class LongPages {
   private static final int MOST_HITS_OF_A_SHORT_PAGE = 200;
@@ -38,26 +38,25 @@ final class LongPages {
     freeTurns = Math.max(2, cores / 2);
   }
 
-  /** Runs a search in its turn, unless pages like its own are being refused. */
-  CompletableFuture<Page> run(
-      SearchRequest request, Reservation memory, Supplier<CompletableFuture<Page>> search) {
+  /**
+   * Completes when the search may begin, or fails if pages like its own are being refused.
+   *
+   * @param page ends the turn
+   */
+  CompletableFuture<Void> awaitTurn(
+      SearchRequest request, Reservation memory, CompletableFuture<Page> page) {
     Object shape = Arrays.asList(request.limit(), request.fetch());
     CompletableFuture<Boolean> turn = new CompletableFuture<>();
-    CompletableFuture<Page> page =
-        turn.thenCompose(_ -> {
-          memory.expectReply(shape);
-          return search.get();
-        });
     boolean isLong = request.limit() > MOST_HITS_OF_A_SHORT_PAGE;
     if (isLong) {
       page.thenAcceptAsync(found -> noteSize(shape, found), loop);
     }
     if (isLong && !smallShapes.contains(shape)) {
-      awaitTurn(turn, page);
+      joinLine(turn, page);
     } else {
       turn.complete(true);
     }
-    return page;
+    return turn.thenRun(() -> memory.expectReply(shape));
   }
 
   private void noteSize(Object shape, Page page) {
@@ -68,7 +67,7 @@ final class LongPages {
     }
   }
 
-  private void awaitTurn(CompletableFuture<Boolean> turn, CompletableFuture<Page> page) {
+  private void joinLine(CompletableFuture<Boolean> turn, CompletableFuture<Page> page) {
     Runnable begin =
         () -> {
           turn.complete(true);

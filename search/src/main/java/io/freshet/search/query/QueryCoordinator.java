@@ -165,7 +165,11 @@ public final class QueryCoordinator {
               query,
               request.waitFor(),
               () ->
-                  awaitTurn(ticket, query).thenCompose(_ -> route(request, shards, query, memory)));
+                  awaitTurn(ticket, query)
+                      .thenCompose(_ ->
+                          longPages.awaitTurn(
+                              request, memory, query.result().thenApply(Answer::page)))
+                      .thenCompose(_ -> route(request, shards, query, memory)));
       return Futures.cancelling(
           answer, answer.thenApply(found -> SearchResult.of(found.request(), found.page())));
     } catch (InvalidInputException | OverloadedException e) {
@@ -272,12 +276,7 @@ public final class QueryCoordinator {
     return statistics
         .complete(request.search(), attempt)
         .thenCompose(search ->
-            longPages.run(
-                request,
-                memory,
-                () ->
-                    new SearchRun(request.with(search), means, shared, attempt, asked, memory)
-                        .run()))
+            new SearchRun(request.with(search), means, shared, attempt, asked, memory).run())
         .thenApply(page -> new Answer(request, page));
   }
 

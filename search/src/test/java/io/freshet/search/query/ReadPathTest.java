@@ -16,10 +16,13 @@ import io.freshet.search.query.TestCluster.Node;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Network;
 import io.freshet.simulation.SimulatedNode;
+import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +144,35 @@ class ReadPathTest {
   }
 
   @Test
+  void longPagesThatWaitTheirTurnReadTheCutOnlyThen() {
+    start(3);
+    List<Node> replicas = cluster.nodes.subList(0, 3);
+    replicas.forEach(node -> node.queryTime = Duration.ofMillis(40));
+    List<CompletableFuture<SearchResult>> pages = new ArrayList<>();
+    Deque<Fence> cuts = new ArrayDeque<>();
+    for (int step = 0; step < 100; step++) {
+      for (int i = 0; i < (step == 0 ? 80 : 1); i++) {
+        pages.add(cluster.gateway().queries.search(json("{'limit':500}")));
+      }
+      cuts.add(cluster.commit(List.of()));
+      if (cuts.size() > 8) {
+        Fence old = cuts.remove();
+        for (Node node : replicas) {
+          node.views
+              .keySet()
+              .forEach(shard -> node.dropViews(shard, at -> at < old.sequence(shard)));
+        }
+      }
+      cluster.world.runFor(Duration.ofMillis(50));
+    }
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(pages).allMatch(page -> page.isDone() && page.join().hits().size() == ITEMS);
+    assertThat(steps(cluster.gateway(), "cut").count())
+        .as("none started over")
+        .isEqualTo(pages.size());
+  }
+
+  @Test
   void aHitThatCannotBeFetchedAtItsCutIsNeverLeftOutInSilence() {
     start(1);
     Fence ranked = cluster.commit(List.of());
@@ -184,11 +216,11 @@ class ReadPathTest {
   }
 
   private static double stepMillis(Node node, String step) {
-    return node.process
-        .environment()
-        .meters()
-        .timer("freshet.query.step", "step", step)
-        .max(TimeUnit.MILLISECONDS);
+    return steps(node, step).max(TimeUnit.MILLISECONDS);
+  }
+
+  private static Timer steps(Node node, String step) {
+    return node.process.environment().meters().timer("freshet.query.step", "step", step);
   }
 
   private double hedges() {
