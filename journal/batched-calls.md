@@ -102,7 +102,7 @@ The 5 to 10 s and 4% measured earlier on 48 machines included the clients of the
 
 The index runs on threads and files of its own, so it cannot replay a seed. Only the ranking is replaced, behind `Ranker`, and everything from admission to the fetch is real. Each page is compared with the
 views at its cut, which are already checked against the writes. In `searches`, 140 seeds on 12 nodes and 4 on 48 kept every promise, and so did 96 seeds of `random`, `split` and `rebuild` on 5 to 20 nodes.
-It found no fault. It missed one that real fault tests found, since it asks for no long pages: those waited for their turn after reading the cut, lost their views in the line, and started over at its end.
+It found no fault, but caught two planted ones in both seeds tried: a hub that reuses its last cut, and a batch that loses one reply. It missed one that real fault tests found, since it asks for no long pages: those waited for their turn after reading the cut, lost their views in the line, and started over at its end.
 **Nothing may wait between a read of the cut and the calls that use it.**
 
 ## What is left
