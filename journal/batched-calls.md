@@ -50,6 +50,10 @@ On 24 two-core machines with 8 shards of 1.56 million items, beside 20,000 chang
 
 In the second run the searches added 17.6 busy cores, or 3.5 ms each, and half of that was on query threads. Each hub had 1,250 a second, since 24 gateways allow four, and used 1.3 cores.
 
+On 48 machines with 25 million items, 40,000 changes and 2,000 searches a second beside an import, one run of five minutes had a median of 47 ms and a p99 of 137. A search was 11 calls and replies
+to search nodes, and 2 with its hub. The four hubs were among the busiest machines, at 1.1 to 1.3 cores for 500 searches a second each, half of it outside the process. **So I had put a hub's packets too low:**
+they take about 0.4 ms a batch for each node, not 0.27. A tick of 1 ms a node would save a third of them, for 3 ms more of waiting. It was not tried.
+
 I began three alternated runs of both builds as 24 processes each on one shared machine, and gave up: the compilers alone took 12 cores, so the CPU figures meant nothing.
 
 ## How many hubs

@@ -14,8 +14,8 @@ final class CutReader {
   private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
   /**
-   * A batch costs its hub two round trips for each node that it asks, or about 0.27 ms. With so
-   * long between batches, packets take under half a core of it when it is busy.
+   * A batch costs its hub two round trips for each node that it asks, or about 0.4 ms. With so long
+   * between batches, packets take about two thirds of a core of a busy hub.
    */
   private static final double PERIOD_NANOS_A_NODE = 600_000;
 

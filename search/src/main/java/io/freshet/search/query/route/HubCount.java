@@ -8,7 +8,7 @@ package io.freshet.search.query.route;
  * than it has to, and those with less add little to the first ones.
  */
 final class HubCount {
-  /** Searches a second for one hub, which then take about half a core. */
+  /** Searches a second for one hub, which then has little more than half a core to spare. */
   private static final double TOO_MANY = 1000;
 
   /** Less than half of the above, so that noise does not move gateways to and fro. */
