@@ -15,14 +15,20 @@ final class SearchLimit {
   private static final int LONG_WAITS_OF_A_QUEUE = 3;
   private static final long TIME_OF_A_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /**
+   * Only a queue that lasts so long takes the limit below its rest. A node that is slow for a
+   * moment would otherwise leave gateways too few turns for their usual searches, long after it.
+   */
+  private static final long TIME_OF_AN_OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
+
   // At rest, all gateways together allow about what a fleet answers in a tenth of a second, so a
   // sudden flood builds no long queue on the nodes before the limits have come down.
-  private static final double AT_REST_IN_ALL = 384;
+  private static final double AT_REST_IN_ALL = 512;
   private static final double LEAST_AT_REST = 8;
   private static final double MOST_AT_REST = 32;
 
   /** A limit that no search waits for says nothing of the nodes any more. */
-  private static final double UNUSED_DECAY = 0.01;
+  private static final double UNUSED_DECAY = 0.002;
 
   private static final double LEAST = 0.125;
   private static final double MOST = 1024;
@@ -63,7 +69,9 @@ final class SearchLimit {
       }
       lastLongWaitNanos = nowNanos;
       if (isQueueing()) {
-        limit = Math.min(limit, limitThen * Math.sqrt((double) TARGET_NANOS / waitedNanos));
+        double cut = limitThen * Math.sqrt((double) TARGET_NANOS / waitedNanos);
+        boolean lasts = nowNanos - firstLongWaitNanos >= TIME_OF_AN_OVERLOAD_NANOS;
+        limit = Math.min(limit, lasts ? cut : Math.max(cut, atRest));
       }
     } else {
       longWaits = 0;
