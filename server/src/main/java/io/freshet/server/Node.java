@@ -18,11 +18,13 @@ import io.freshet.search.query.IndexRanker;
 import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.QueryServer;
 import io.freshet.search.query.Ranker;
+import io.freshet.search.query.RecentWaits;
 import io.freshet.search.replica.SearchReplicas;
 import io.freshet.server.routes.Backend;
 import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
+import io.freshet.staging.leader.Crowding;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -75,7 +77,14 @@ public final class Node {
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
-    shards.crowding().watch(new QueryServer(env, search, ranker).waits()::takeWereLong);
+    RecentWaits waits = new QueryServer(env, search, ranker).waits();
+    env.loop()
+        .repeat(
+            Crowding.PERIOD,
+            () -> {
+              RecentWaits.Period period = waits.take();
+              shards.crowding().report(period.calls(), period.waited());
+            });
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
   }
 

@@ -1,6 +1,6 @@
 package io.freshet.staging;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.BoolValue;
 import io.freshet.runtime.Rpc;
 import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.FetchReply;
@@ -37,9 +37,9 @@ public final class StagingMethods {
   public static final Rpc.Signal<Allowance> ALLOWANCE =
       new Rpc.Signal<>("staging.allowance", Allowance.parser());
 
-  /** Searches wait for a core on the sender. */
-  public static final Rpc.Signal<Empty> CROWDED =
-      new Rpc.Signal<>("staging.crowded", Empty.parser());
+  /** The sender has many searches, and says whether they wait for a core. */
+  public static final Rpc.Signal<BoolValue> CROWDED =
+      new Rpc.Signal<>("staging.crowded", BoolValue.parser());
 
   /** Any replica at or past the fence answers. */
   public static final Rpc.Method<FetchRequest, FetchReply> FETCH =

@@ -10,6 +10,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.staging.leader.Crowding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,7 +123,7 @@ class CommitTickTest {
   @Test
   void bulkRowsSlowDownWhileSearchesWaitAndComeBackByDegrees() {
     boolean[] searchesWait = {true};
-    cluster.service(1).crowding().watch(() -> searchesWait[0]);
+    reportSearches(20, () -> searchesWait[0]);
     startPeak();
     cluster.world.runFor(Duration.ofSeconds(2));
     int[] rows = {0};
@@ -135,7 +137,7 @@ class CommitTickTest {
 
     searchesWait[0] = false;
     assertThat(rowsASecond(rows, 2)).isBetween(1400, 2000);
-    cluster.world.runFor(Duration.ofSeconds(14));
+    cluster.world.runFor(Duration.ofSeconds(3));
     assertThat(rowsASecond(rows, 2)).isGreaterThan(7000);
   }
 
@@ -151,6 +153,30 @@ class CommitTickTest {
     assertThat(rowsASecond(rows, 1)).isBetween(2500, 6500);
     cluster.world.runFor(Duration.ofSeconds(2));
     assertThat(rowsASecond(rows, 1)).isGreaterThan(25_000);
+  }
+
+  @Test
+  void bulkRowsAreModestBesideManySearchesThatDoNotWait() {
+    reportSearches(500, () -> false);
+    startPeak();
+    cluster.world.runFor(Duration.ofSeconds(2));
+    int[] rows = {0};
+    for (int i = 0; i < 16; i++) {
+      importInTurn(rows);
+    }
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(rowsASecond(rows, 3)).isBetween(3500, 4200);
+  }
+
+  private void reportSearches(int calls, BooleanSupplier waited) {
+    cluster
+        .node(1)
+        .environment()
+        .loop()
+        .repeat(
+            Crowding.PERIOD,
+            () -> cluster.service(1).crowding().report(calls, waited.getAsBoolean()));
   }
 
   private int rowsASecond(int[] rows, int seconds) {

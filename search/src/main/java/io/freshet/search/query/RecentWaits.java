@@ -9,6 +9,9 @@ public final class RecentWaits {
   /** Fewer say nothing: one pause would decide their mean. */
   private static final int LEAST_CALLS = 20;
 
+  /** How many calls there were, and whether they waited long. */
+  public record Period(long calls, boolean waited) {}
+
   private long calls;
   private long nanos;
 
@@ -17,11 +20,12 @@ public final class RecentWaits {
     nanos += questions * Math.min(waitedNanos, 4 * LONG_ON_AVERAGE.toNanos());
   }
 
-  /** Whether the waits were long since this was last asked. */
-  public synchronized boolean takeWereLong() {
-    boolean wereLong = calls >= LEAST_CALLS && nanos > calls * LONG_ON_AVERAGE.toNanos();
+  /** What has happened since this was last asked. */
+  public synchronized Period take() {
+    Period period =
+        new Period(calls, calls >= LEAST_CALLS && nanos > calls * LONG_ON_AVERAGE.toNanos());
     calls = 0;
     nanos = 0;
-    return wereLong;
+    return period;
   }
 }

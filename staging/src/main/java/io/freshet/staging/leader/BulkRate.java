@@ -4,16 +4,22 @@ import java.time.Duration;
 
 /**
  * Makes a shard's bulk rows yield to searches, of which the delay to the cut says nothing. The rate
- * halves while searches wait for a core, and comes back slowly when they do not. Beside live writes
- * a job also starts slowly, since its first rows meet cold code and cold caches.
+ * is modest beside many searches. It falls while they wait for a core, and comes back the faster
+ * the longer they have not. Beside live writes a job also starts slowly, since its first rows meet
+ * cold code and cold caches.
  */
 final class BulkRate {
   /** Stopping would starve a job on a cluster that is always busy. */
   static final double LEAST_ROWS_A_SECOND = 1400;
 
-  // By how much the rate grows in each period.
-  private static final double START = 1.6;
-  private static final double RECOVERY = 1.06;
+  /** A search waits for the slowest of all shards, and a job gets this much from each of them. */
+  private static final double MOST_BESIDE_MANY_SEARCHES = 4000;
+
+  // What a period does to the rate. One report of waits may be a pause, so it counts for less.
+  private static final double FIRST_CUT = 0.75;
+  private static final double CUT = 0.5;
+  private static final double MOST_GROWTH = 1.6;
+  private static final double MORE_GROWTH = 0.04;
 
   /** After so long without rows, the next are a new job's. */
   private static final Duration IDLE = Duration.ofSeconds(5);
@@ -25,7 +31,8 @@ final class BulkRate {
   private static final Duration BURST = Duration.ofMillis(60);
 
   private double rowsASecond = Double.POSITIVE_INFINITY;
-  private double growth = RECOVERY;
+  private double growth = MOST_GROWTH;
+  private boolean searchesWaited;
   private long tookAtNanos;
   private double credit;
   private long creditedAtNanos;
@@ -39,24 +46,31 @@ final class BulkRate {
   }
 
   /** Call it often. */
-  void adjust(boolean searchesWait, boolean besideLive, long nowNanos) {
+  void adjust(Crowding.Searches searches, boolean besideLive, long nowNanos) {
     long elapsed = nowNanos - periodStartNanos;
     if (elapsed < Crowding.PERIOD.toNanos()) {
       return;
     }
     double taken = rowsInPeriod * 1e9 / elapsed;
     tookAtNanos = rowsInPeriod > 0 ? nowNanos : tookAtNanos;
+    boolean searchesWait = searches == Crowding.Searches.WAITING;
     if (besideLive && nowNanos - tookAtNanos > IDLE.toNanos()) {
       rowsASecond = 2 * LEAST_ROWS_A_SECOND;
-      growth = START;
+      growth = MOST_GROWTH;
     } else if (searchesWait) {
-      growth = RECOVERY;
-      rowsASecond = Math.max(LEAST_ROWS_A_SECOND, Math.min(rowsASecond, taken) / 2);
+      double cut = searchesWaited ? CUT : FIRST_CUT;
+      rowsASecond = Math.max(LEAST_ROWS_A_SECOND, Math.min(rowsASecond, taken) * cut);
+      growth = 1;
     } else if (rowsASecond > UNUSED * Math.max(taken, LEAST_ROWS_A_SECOND)) {
       rowsASecond = Double.POSITIVE_INFINITY;
     } else {
+      growth = Math.min(MOST_GROWTH, growth + MORE_GROWTH);
       rowsASecond *= growth;
     }
+    if (searches != Crowding.Searches.FEW) {
+      rowsASecond = Math.min(rowsASecond, MOST_BESIDE_MANY_SEARCHES);
+    }
+    searchesWaited = searchesWait;
     periodStartNanos = nowNanos;
     rowsInPeriod = 0;
   }

@@ -2,61 +2,88 @@ package io.freshet.staging.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.BoolValue;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.StagingMethods;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Objects;
 
 /**
- * Tells shards' leaders on which nodes searches wait for a core, so that bulk rows yield to them.
- * It sends nothing while none do. On the loop only.
+ * Tells shards' leaders which nodes have many searches, so that bulk rows yield to them. It sends
+ * nothing while none do. On the loop only.
  */
 public final class Crowding {
-  static final Duration PERIOD = Duration.ofMillis(500);
+  public static final Duration PERIOD = Duration.ofMillis(500);
 
   /** Until the next report is due, if there is one. */
   private static final Duration MEMORY = PERIOD.plusMillis(50);
 
+  /** For one period. A search makes a call to rank, and often another for its hits. */
+  private static final int MANY_CALLS = 250;
+
+  /** The weight of one period in the mean of the calls, so that a burst is not a crowd. */
+  private static final double WEIGHT = 0.25;
+
+  /** How a node's searches fare, from the best to the worst. */
+  enum Searches {
+    FEW,
+    MANY,
+    WAITING
+  }
+
+  private record Heard(Searches searches, long atNanos) {}
+
   private final Environment env;
   private final ClusterView cluster;
-  private final Map<NodeId, Long> heardAtNanos = new HashMap<>();
+  private final Map<NodeId, Heard> heard = new HashMap<>();
+  private double meanCalls;
 
   public Crowding(Environment env, ClusterView cluster) {
     this.env = env;
     this.cluster = cluster;
     env.rpc()
-        .listen(StagingMethods.CROWDED, (from, _) -> heardAtNanos.put(from, env.loop().nanoTime()));
+        .listen(
+            StagingMethods.CROWDED,
+            (from, waiting) ->
+                heard.put(
+                    from,
+                    new Heard(
+                        waiting.getValue() ? Searches.WAITING : Searches.MANY,
+                        env.loop().nanoTime())));
   }
 
   /**
-   * @param searchesWaited whether they have on this node, since it was last asked
+   * Call it once in each {@link #PERIOD}.
+   *
+   * @param calls how many this node's search replicas have answered since
+   * @param waited whether those waited for a core
    */
-  public void watch(BooleanSupplier searchesWaited) {
-    env.loop()
-        .repeat(
-            PERIOD,
-            () -> {
-              ClusterMap map = cluster.map();
-              if (searchesWaited.getAsBoolean() && map != null) {
-                Allowances.stagingNodesOf(Allowances.searchedOn(env.self(), map))
-                    .forEach(node ->
-                        env.rpc().send(node, StagingMethods.CROWDED, Empty.getDefaultInstance()));
-              }
-            });
+  public void report(long calls, boolean waited) {
+    meanCalls += WEIGHT * (calls - meanCalls);
+    ClusterMap map = cluster.map();
+    if ((waited || meanCalls > MANY_CALLS) && map != null) {
+      Allowances.stagingNodesOf(Allowances.searchedOn(env.self(), map))
+          .forEach(node -> env.rpc().send(node, StagingMethods.CROWDED, BoolValue.of(waited)));
+    }
   }
 
-  boolean isCrowded(int shard) {
-    if (heardAtNanos.isEmpty()) {
-      return false;
+  /** The worst of the shard's search nodes. */
+  Searches of(int shard) {
+    if (heard.isEmpty()) {
+      return Searches.FEW;
     }
-    heardAtNanos.values().removeIf(at -> env.loop().nanoTime() - at > MEMORY.toNanos());
+    heard.values().removeIf(last -> env.loop().nanoTime() - last.atNanos() > MEMORY.toNanos());
     return requireNonNull(cluster.map()).placement(shard).search().stream()
-        .anyMatch(heardAtNanos::containsKey);
+        .map(heard::get)
+        .filter(Objects::nonNull)
+        .map(Heard::searches)
+        .max(Comparator.naturalOrder())
+        .orElse(Searches.FEW);
   }
 }

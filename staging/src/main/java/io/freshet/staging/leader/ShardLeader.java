@@ -153,7 +153,7 @@ public final class ShardLeader {
   public void tick() {
     long now = env.loop().nanoTime();
     admission.expire(now);
-    bulkRate.adjust(crowding.isCrowded(number), pacer.isBesideLive(now), now);
+    bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
     links.step();
     proposeNext();
     // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
