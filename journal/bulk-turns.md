@@ -3,7 +3,7 @@
 ## The problem
 
 On 96 machines a flood of 640 connections gave up twice, because one shard refused some batch for 120 s. All ten load processes named the same shard, so
-[the first guess](hubs.md#what-failed-on-96-machines), a lottery, was dropped as too irregular to explain that. It was right all the same.
+[the first guess](hubs.md#what-failed-on-96-machines), a lottery, was dropped because chance seemed unable to explain that. It was right all the same.
 
 Every batch has 62 rows for each of 32 shards, and is not done until the slowest has taken them. So all 640 connections end up waiting at that one shard. At 1,000 rows a
 second its queue is 40 s long, and a request was thrown out after 3 s and came back at the end. One try in 13 gets through, and a batch has 38 tries in 120 s.
@@ -46,4 +46,7 @@ A client that keeps 40 s of rows open still uploads a row about four times, sinc
   gateway also opened a second connection to every leader. Beside live writes a job now starts at 2,800 rows a second a shard, and parts of up to 4 KiB use the open connection.
   The two were not timed apart.
 - **Searches.** A shard whose searches waited fell to 6,400 rows a second, which is six times what a fleet's import needs, and after 5 s it ran free again. Now the rate halves down to 1,400,
-  and comes back slowly. One node that is always short of cores holds a whole job to that rate: 10 million rows on 32 shards then take 223 s.
+  and comes back by degrees. One node that is always short of cores holds a whole job to that rate: 10 million rows on 32 shards then take 223 s.
+
+With all of this, the same flood of 2.5 million rows on 24 machines, beside 20,000 changes and 2,000 searches a second, took 23 s where it had taken 48. Freshness p99 over the minute was 389 ms, down from 1,186, and
+the worst was 849 ms, down from 1,730. That is one run each, and the later build had other changes too.

@@ -47,6 +47,16 @@ only the counts say much.
 | Acknowledgement, median, ms | 52; 46; 49 | 57; 46; 41 |
 | The nodes' CPU a change, µs | 662; 630; 652 | 637; 634; 613 |
 
+On 24 machines with eight shards, at 20,000 changes a second, one run each. The later build also has the two changes below and a cheaper index, and the earlier was building a further copy, which cost about 30 µs.
+
+| | `e48828a` | Later |
+|---|---|---|
+| Messages for writes, a second | 2,990 | 1,134 |
+| For the cut's keepers | 1,949 | 1,255 |
+| The nodes' CPU a change, µs | 354 | 252 |
+| The machines' | 555 | **429**, against a must of 300 |
+| Acknowledgement, median; freshness p99, ms | 70; 232 | 61; 196 |
+
 The simulator's random clusters seldom have four shards, so 160 seeds were also run with every small write sent through a hub. All kept every promise.
 
 ## Releases
