@@ -10,30 +10,47 @@ import org.apache.lucene.util.IntsRefBuilder;
 
 /** The docs that hold any of several terms, each with the highest of its codes. */
 public final class BestOfTerms extends WeightedDocs {
-  /** With fewer postings than one for so many docs, a list is smaller than a byte a doc. */
+  /** With fewer postings than one for so many docs, a list is smaller than bits. */
   private static final int DOCS_PER_LISTED_POSTING = 32;
 
+  private static final int BYTES_PER_BLOCK = Long.BYTES + Integer.BYTES + 1;
+
   private final DocBits docs;
+
+  /** Of its own docs only, in order, and one spare. All letters' completions must fit the cache. */
   private final byte[] codes;
+
+  // For each 64 docs: how many of its own come before them, and their highest code.
+  private final int[] ranks;
   private final byte[] highest;
+
   private final int ceiling;
 
-  private BestOfTerms(byte[] codes, int ceiling) {
-    this.codes = codes;
+  /**
+   * @param byDoc 0 for a doc that it lacks; it is spoilt
+   */
+  private BestOfTerms(byte[] byDoc, int ceiling) {
     this.ceiling = ceiling;
-    highest = new byte[codes.length / Long.SIZE];
+    highest = new byte[byDoc.length / Long.SIZE];
+    ranks = new int[highest.length];
     DocBits.Builder bits = new DocBits.Builder();
-    for (int base = 0; base < codes.length; base += Long.SIZE) {
+    int count = 0;
+    for (int base = 0; base < byDoc.length; base += Long.SIZE) {
+      ranks[base / Long.SIZE] = count;
       long word = 0;
       int most = 0;
       for (int i = 0; i < Long.SIZE; i++) {
-        int code = codes[base + i] & CODE_MASK;
-        word |= (long) (-code >>> (Integer.SIZE - 1)) << i;
+        int code = byDoc[base + i] & CODE_MASK;
+        int isThere = -code >>> (Integer.SIZE - 1);
+        byDoc[count] = (byte) code;
+        count += isThere;
+        word |= (long) isThere << i;
         most = Math.max(most, code);
       }
       bits.setWord(base, word);
       highest[base / Long.SIZE] = (byte) most;
     }
+    codes = Arrays.copyOf(byDoc, count + 1);
     docs = bits.freeze();
   }
 
@@ -96,7 +113,7 @@ public final class BestOfTerms extends WeightedDocs {
   /** About how much heap the result of {@link #of} takes. */
   public static long bytes(WeightedDocs merged) {
     return merged instanceof BestOfTerms table
-        ? table.codes.length + table.codes.length / 4
+        ? table.codes.length + (long) BYTES_PER_BLOCK * table.ranks.length
         : Integer.BYTES * merged.walkCost();
   }
 
@@ -121,9 +138,17 @@ public final class BestOfTerms extends WeightedDocs {
   }
 
   @Override
+  public int retain(int[] batch, int from, int to) {
+    return docs.retain(batch, from, to);
+  }
+
+  @Override
   public void codes(int[] batch, int count, int[] into) {
     for (int i = 0; i < count; i++) {
-      into[i] = codes[batch[i]] & CODE_MASK;
+      int doc = batch[i];
+      long word = docs.word(doc);
+      int rank = ranks[doc / Long.SIZE] + Long.bitCount(word & ((1L << doc) - 1));
+      into[i] = codes[rank] & CODE_MASK & -((int) (word >>> doc) & 1);
     }
   }
 
