@@ -25,6 +25,7 @@ public final class BestOfTerms extends WeightedDocs {
   private final byte[] highest;
 
   private final int ceiling;
+  private final List<Tier> tiers;
 
   /**
    * @param byDoc 0 for a doc that it lacks; it is spoilt
@@ -52,6 +53,23 @@ public final class BestOfTerms extends WeightedDocs {
     }
     codes = Arrays.copyOf(byDoc, count + 1);
     docs = bits.freeze();
+    tiers = count < Tier.LEAST_POSTINGS ? List.of() : Tier.of(entries(), byDoc.length, ceiling);
+  }
+
+  private int[] entries() {
+    int[] entries = new int[(int) docs.size()];
+    for (int base = 0, next = 0; next < entries.length; base += Long.SIZE) {
+      for (long word = docs.word(base); word != 0; word &= word - 1, next++) {
+        entries[next] =
+            (base + Long.numberOfTrailingZeros(word)) << CODE_BITS | (codes[next] & CODE_MASK);
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public List<Tier> tiers() {
+    return tiers;
   }
 
   /**
@@ -113,7 +131,9 @@ public final class BestOfTerms extends WeightedDocs {
   /** About how much heap the result of {@link #of} takes. */
   public static long bytes(WeightedDocs merged) {
     return merged instanceof BestOfTerms table
-        ? table.codes.length + (long) BYTES_PER_BLOCK * table.ranks.length
+        ? table.codes.length
+            + (long) BYTES_PER_BLOCK * table.ranks.length
+            + Integer.BYTES * table.tiers.stream().mapToLong(tier -> tier.docs().size()).sum()
         : Integer.BYTES * merged.walkCost();
   }
 

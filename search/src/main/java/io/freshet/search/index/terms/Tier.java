@@ -7,7 +7,9 @@ import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -33,6 +35,35 @@ public record Tier(ListPostings docs, int ceilingAfter) {
 
   /** Only for a term that has {@link #LEAST_POSTINGS}. */
   static void write(int[] entries, int count, int maxDoc, IndexOutput out) throws IOException {
+    IntsRefBuilder heads = new IntsRefBuilder();
+    int[] tiered = select(entries, count, maxDoc, heads);
+    out.writeInt(heads.length());
+    for (int i = 0; i < heads.length(); i++) {
+      out.writeInt(heads.intAt(i));
+    }
+    for (int entry : tiered) {
+      out.writeInt(entry);
+    }
+  }
+
+  /** The tiers of some entries, on the heap. */
+  static List<Tier> of(int[] entries, int maxDoc, int ceiling) {
+    IntsRefBuilder heads = new IntsRefBuilder();
+    int[] tiered = select(entries, entries.length, maxDoc, heads);
+    return cut(
+        heads.length(),
+        heads::intAt,
+        ceiling,
+        (start, end, highest) ->
+            new ListPostings(
+                PostingList.ofEntries(Arrays.copyOfRange(tiered, start, end)),
+                end - start,
+                highest,
+                NumberLists.NONE));
+  }
+
+  /** Returns the tiers' entries, and adds each tier's end and ceiling to the heads. */
+  private static int[] select(int[] entries, int count, int maxDoc, IntsRefBuilder heads) {
     int[] byCode = new int[CODE_MASK + 1];
     for (int i = 0; i < count; i++) {
       byCode[entries[i] & CODE_MASK]++;
@@ -40,7 +71,6 @@ public record Tier(ListPostings docs, int ceilingAfter) {
     int room = Math.min(count / POSTINGS_PER_ENTRY, maxDoc / DOCS_PER_ENTRY);
     int[] tierOfCode = new int[byCode.length];
     IntsRefBuilder starts = new IntsRefBuilder();
-    IntsRefBuilder heads = new IntsRefBuilder();
     int taken = 0;
     int code = CODE_MASK;
     while (taken + byCode[code] <= room) {
@@ -60,28 +90,35 @@ public record Tier(ListPostings docs, int ceilingAfter) {
         tiered[next[tierOfCode[entries[i] & CODE_MASK]]++] = entries[i];
       }
     }
-    out.writeInt(heads.length());
-    for (int i = 0; i < heads.length(); i++) {
-      out.writeInt(heads.intAt(i));
-    }
-    for (int entry : tiered) {
-      out.writeInt(entry);
-    }
+    return tiered;
   }
 
   static List<Tier> read(MemorySegment file, long offset, int ceiling) {
     int count = file.get(INT, offset);
     long entries = offset + Integer.BYTES * (1L + count);
+    return cut(
+        count,
+        tier -> file.get(INT, offset + Integer.BYTES * (1L + tier)),
+        ceiling,
+        (start, end, highest) ->
+            new ListPostings(
+                file,
+                entries + (long) Integer.BYTES * start,
+                end - start,
+                highest,
+                NumberLists.NONE));
+  }
+
+  private interface Entries {
+    ListPostings between(int start, int end, int ceiling);
+  }
+
+  private static List<Tier> cut(int count, IntUnaryOperator heads, int ceiling, Entries entries) {
     List<Tier> tiers = new ArrayList<>(count);
     for (int i = 0, start = 0, highest = ceiling; i < count; i++) {
-      int head = file.get(INT, offset + Integer.BYTES * (1L + i));
-      int end = head >>> CODE_BITS;
-      long first = entries + (long) Integer.BYTES * start;
-      tiers.add(
-          new Tier(
-              new ListPostings(file, first, end - start, highest, NumberLists.NONE),
-              head & CODE_MASK));
-      start = end;
+      int head = heads.applyAsInt(i);
+      tiers.add(new Tier(entries.between(start, head >>> CODE_BITS, highest), head & CODE_MASK));
+      start = head >>> CODE_BITS;
       highest = head & CODE_MASK;
     }
     return tiers;
