@@ -65,3 +65,68 @@ sent in full stayed on the heap. The handler now lets go when the search ends.
 
 Cancelling had a side effect that an existing test caught. Unanswered calls to a frozen node used to pile up, and that count
 steered searches away from it. Cancelled, they no longer did. A call that is given up now counts as having taken at least that long.
+
+## Other clients' time
+
+The memory was bounded, but a bystander still waited 1.0 to 1.5 s. Each thread's time on a core and in the run queue, from
+`/proc/PID/task/*/schedstat`, showed where.
+
+| Cause | Change | Gain, on four busy cores, one run each |
+|---|---|---|
+| Of 384 large pages, 360 were ranked and then refused | For a second after a refusal, a search of the same shape must reserve that much first. The number of hits is part of a search's kind | At 1,280 clients the query threads' CPU fell from 5.0 to 1.4 s. None at 128 |
+| The nine pages that were let in took every core, and a write crosses a dozen threads | After each piece a reply rests eight times as long as that piece waited for a core. On an idle machine that is nothing. Hits are decoded as they are rendered, off the loop | A write was shown in 0.3 s, against 1.1 s, in the second flood |
+| In the first flood no size is known, and 32 cold searches began at once on each gateway | Long pages begin a few at a time | Not separable from the noise |
+| 2,000 uploads stood in one line with everything else on the HTTP event loop | Connections are accepted 64 a turn. Large uploads begin three a turn, the newest first, and are not read until then. The search for stalled clients rests after it finds none | Together: 1.1 to 1.4 s became 0.3 to 0.5 s (quiet) |
+| At 10,000 connections, stalled clients locked out new ones | The longest unused connection is closed instead | |
+| A connector kept every batch that it had ever staged | See below | 55 full collections became none |
+
+What went wrong on the way:
+- Accepting 8 connections a turn made a new client wait 3.4 s on a busy machine. Each turn wakes two threads, and I take that for the cause.
+- A reply's rests were charged to its client, and two honest readers were cut off as stalled. A reader's clock now runs only while a write is pending.
+- Uploads in turns stretch a crowd out in time, so there were always 500 fresh ones with their second of patience, and they held all the memory
+  for writes. Among over 256 waiting clients, patience is 0.1 s.
+- The turns for long pages first came after the read of the cut, in a line without an end. While a node was frozen, the waiting searches' views
+  expired, and the fault tests saw gateways answer nothing for 10 to 22 s. The turn now comes first, nobody waits over 0.6 s, and shapes whose
+  pages were small do not wait.
+
+**The connector's leak.** The PostgreSQL load had been judged only by its count of items. With a bystander it showed 989 MB live in a heap of 1 GB, and 800,000
+staged changes in a histogram. Each batch's virtual thread held the list of batches before it, and an ended virtual thread keeps its task. So the chain
+grew for as long as two batches always overlapped, which is any sustained load.
+
+## All ten loads, at two sizes
+
+Every load ran on real processes, with heaps of 1 GB. *Quiet* is a machine that ran only five such clusters, each on six cores, with
+three runs alternated with e48828a. *Busy* is one run on four cores of a machine whose load was 24 to 96. The bystander's worst is in
+seconds: a search; a write's answer; a write until a get shows it. Answers over 1 s are bold.
+
+| Load | Size | Result | Search; answer; shown | Where |
+|---|---|---|---|---|
+| 24 MB pages | 128 clients | 27 whole, the rest 429 | 0.68; 0.46; 0.81 (before: 1.20; 1.21; 1.92) | Quiet |
+| | 1,280 clients | About 100 whole, the rest 429, naming the 85 MiB or too many searches | 0.96; 0.94; 1.67 (before: 2.24; 1.95; 3.58) | Quiet |
+| Stalled uploads | 2,000 | Another client's 1,000 lines are applied | 0.50; under 0.44; 0.44 (before: 1.36; 1.29; 1.30) | Quiet |
+| | 16,000, since the client may open only 20,000 files | The same, in a later busy run. In the quiet runs they were throttled | 0.56; under 0.59; 0.59 (before: 3.41; 4.65; 6.49) | Quiet |
+| Readers that never read | 300 | A reading client gets the page in 0.1 s | 0.37; **1.01** once, else 0.41; 1.02 | Quiet |
+| | 3,000 | The same | 0.57; 0.86; 0.86 | Quiet |
+| Texts of distinct words | 30 of 900 KB a request | Throttled. **One node ran out of heap** in one of three runs | **1.84**; **1.17**; 2.07 | Quiet |
+| | 300 a request; 9 MB a text | 413; `invalid`. Both name the limit | 0.31; under 0.34; 0.34 | Busy |
+| 256 numbers for a few of a million items | 250 items | Applied, and the live heap does not grow | 0.65; 0.85; 1.16 | Busy |
+| | 2,500 items | The same | 0.79; 0.87; 1.61 | Busy |
+| 2,000 fields | 300,000 items | They fit in 204 MB | 0.65; 0.47; 1.12 | Busy |
+| | 3 million offered | 760,000 in the load's 60 s, in 341 MB | 0.32; 0.25; 1.00 | Busy |
+| The feed over items of 500 KB | 1,000 | 114 pages of 4 MB | 0.44; 0.46; 0.61 | Busy |
+| | 10,000 | 1,114 pages | **1.07**, in the first second; 0.79; 1.01 | Busy |
+| Costly searches, abandoned | 8 | No error, and the cores are idle in 2 s | 0.32; under 0.05; 0.05 | Busy |
+| | 80; 80 that stay | The same; each fails at its 5 s | 0.02; 0.96 beside those that stay; shown in 0.64 | Busy |
+| Ids created and deleted | 5,000 at a time | 9 million in 330 s, none refused, 263 MB live | 0.84; 0.85; 1.96 | Busy |
+| | 50,000 at a time | 4.1 million in 120 s, 264 MB live | 0.25; 0.25; 0.76 | Busy |
+| One PostgreSQL transaction | 1 million rows | No item is ever hidden | 0.20; 0.31; 1.03 (before: 4.12; not timed; 11.0) | Busy |
+| | 10 million rows | The node lives. The load's waits ended with about 5 million items in, so neither transaction was seen to its end | 0.53; 0.57; 1.04 | Busy |
+
+Worse runs:
+- With only 2.5 of its four cores, at a load of 64 to 80, the last build missed: 1.4 to 1.9 s for a search, on large pages and on
+  stalled uploads. The turns for long pages were changed after the quiet runs, and have not been timed on a quiet machine since.
+- Ids created and deleted in a heap of 256 MB shared their cores with 42 starting nodes. The node lived, and a search took 4.7 s.
+- To find the death by distinct words, that load ran 25 more times, five clusters at once on one disk. No node died, and none had a full
+  collection. But a write's answer took 3 to 9 s in the first 15, and searches timed out in the last 10. The runs left their data behind, and
+  a last round did not start, so I suspect the disk; that was not checked. Heaps of 640 MB and pausing a node did not bring it back either.
+  **The cause is not known.** My best guess is drained overlays that views keep alive, which no budget counts.
