@@ -73,6 +73,16 @@ class LivenessTest {
   }
 
   @Test
+  void aFrozenLeadersSilenceCountsFromBeforeTheElection() {
+    String leader = cluster.controlLeader();
+    Set<String> accused = accused();
+    world.node(leader).pause();
+    world.runUntil(() -> nobodyThinksAlive(leader), Duration.ofMillis(1700));
+
+    assertThat(accused).containsExactly(leader);
+  }
+
+  @Test
   void aLeaderThatWakesFromAPauseAccusesNobody() {
     TestCluster alone = new TestCluster(new World(1), ClusterSettings.of(2), "boss");
     alone.add("boss", "", EnumSet.of(Role.CONTROL));

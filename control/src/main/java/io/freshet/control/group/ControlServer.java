@@ -57,6 +57,7 @@ public final class ControlServer {
   private final ClusterSettings settings;
   private final Supplier<CompletableFuture<Fence>> heads;
   private @Nullable Controller controller;
+  private @Nullable NodeId formerLeader;
 
   public ControlServer(
       Environment env,
@@ -78,6 +79,9 @@ public final class ControlServer {
 
   private void followReplica() {
     Replica<ControlMachine, Reply> replica = seat.replica();
+    if (replica != null && replica.leader() != null && !env.self().equals(replica.leader())) {
+      formerLeader = replica.leader();
+    }
     ControlMachine machine = replica != null && replica.isLeader() ? replica.machine() : null;
     if (controller != null && !controller.machine().equals(machine)) {
       controller.stop();
@@ -85,7 +89,8 @@ public final class ControlServer {
     }
     if (controller == null && replica != null && machine != null) {
       if (machine.layout().exists()) {
-        controller = new Controller(env, replica, machine, seat.seeds(), heads);
+        controller = new Controller(env, replica, machine, seat.seeds(), heads, formerLeader);
+        formerLeader = null;
       } else {
         found(replica);
       }

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,13 +68,17 @@ final class Controller {
       Replica<ControlMachine, Reply> replica,
       ControlMachine machine,
       List<NodeId> seeds,
-      Supplier<CompletableFuture<Fence>> heads) {
+      Supplier<CompletableFuture<Fence>> heads,
+      @Nullable NodeId formerLeader) {
     this.env = env;
     this.replica = replica;
     this.machine = machine;
     this.seeds = seeds.stream().map(NodeId::address).toList();
     planner = env.workers().serial("planner");
     roster = new Roster(machine.layout());
+    if (formerLeader != null) {
+      roster.suspect(formerLeader.address());
+    }
     epochEnder = new EpochEnder(env, heads, this::plan);
     ticker = env.loop().repeat(Roster.TICK, this::tick);
     LOG.info("{} leads the control group of cluster {}", env.self(), machine.layout().cluster());

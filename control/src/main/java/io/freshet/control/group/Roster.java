@@ -33,6 +33,7 @@ final class Roster {
   static final Duration TICK = Duration.ofMillis(100);
   private static final int MISSED_BEATS = 3;
   private static final long SLACK_TICKS = ticks(Duration.ofMillis(400));
+  private static final long ELECTION_TICKS = ticks(Duration.ofMillis(500));
   private static final long STEADY_TICKS = ticks(Duration.ofSeconds(5));
   private static final long FALSE_ALARM_TICKS = ticks(Duration.ofSeconds(1));
   private static final long LENIENT_TICKS = ticks(Duration.ofSeconds(30));
@@ -69,6 +70,11 @@ final class Roster {
       contacts.forEach((node, contact) ->
           contact.via = Deputies.goesDirect(layout, node) ? null : unknownDeputy);
     }
+  }
+
+  /** The leader before this one was silent for an election's timeout already, or else it left. */
+  void suspect(String formerLeader) {
+    contact(formerLeader).heardAt = now - ELECTION_TICKS;
   }
 
   /**
