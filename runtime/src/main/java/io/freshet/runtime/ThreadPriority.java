@@ -14,10 +14,13 @@ import java.util.stream.Stream;
  */
 public enum ThreadPriority {
   /**
-   * About nine times a usual thread's share. Every step of every change passes the loop, so with a
-   * usual share among a dozen busy threads it makes commits take seconds (journal/cold-start.md).
+   * About nine times a usual thread's share, for the loop and for a connector that starts. Every
+   * step of every change passes the loop, so with a usual share among a dozen busy threads it makes
+   * commits take seconds (journal/cold-start.md).
    */
-  LOOP(-10),
+  URGENT(-10),
+
+  USUAL(0),
 
   /** About a fourteenth of a usual thread's share, so upkeep never stops altogether. */
   UPKEEP(12);
@@ -43,7 +46,7 @@ public enum ThreadPriority {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment noRealTime = arena.allocate(ValueLayout.JAVA_INT);
       // In both calls, 0 names the calling thread alone.
-      return (niceness > 0 || call("sched_setscheduler", 0, SCHED_RESET_ON_FORK, noRealTime))
+      return (niceness >= 0 || call("sched_setscheduler", 0, SCHED_RESET_ON_FORK, noRealTime))
           && call("setpriority", 0, 0, niceness);
     }
   }

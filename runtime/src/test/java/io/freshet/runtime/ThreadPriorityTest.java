@@ -19,7 +19,7 @@ class ThreadPriorityTest {
 
   @Test
   void threadsThatTheLoopStartsHaveTheUsualPriority() throws Exception {
-    List<Integer> own = ownAndChilds(ThreadPriority.LOOP);
+    List<Integer> own = ownAndChilds(ThreadPriority.URGENT);
     assumeTrue(!own.isEmpty(), "this process may not raise priorities");
     assertThat(own).containsExactly(-10, 0);
   }

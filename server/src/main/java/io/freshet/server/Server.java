@@ -120,7 +120,7 @@ public final class Server implements AutoCloseable {
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
     warmUp.start(
-        Warming.Plan.of(settings.rehearsal(), settings.data(), credentials),
+        new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials),
         node.control()::publish);
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());
   }
@@ -160,7 +160,7 @@ public final class Server implements AutoCloseable {
   }
 
   private static void favourThisThread() {
-    if (!ThreadPriority.LOOP.take()) {
+    if (!ThreadPriority.URGENT.take()) {
       LOG.info(
           "This node may not raise its loop's priority, so changes will take longer while its cores"
               + " are busy. On Linux, allow it with LimitNICE=-10 or `ulimit -e 30`");

@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  * What the cluster map gives one node to do.
  *
  * @param shards those whose debts it resolves
+ * @param standsBy whether it is among the next to get a connector whose node fails
  */
-record Assignment(Set<String> connectors, Set<Integer> shards) {
+record Assignment(Set<String> connectors, Set<Integer> shards, boolean standsBy) {
+  /** A connector goes to the first node that has the fewest, so these follow the busy ones. */
+  private static final int SPARE_NODES = 2;
+
   static Assignment of(ClusterMap map, NodeId node) {
     return new Assignment(
         map.connectors().keySet().stream()
@@ -25,7 +29,10 @@ record Assignment(Set<String> connectors, Set<Integer> shards) {
         IntStream.range(0, map.shards().size())
             .filter(shard -> node.equals(resolverOf(map, shard)))
             .boxed()
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        sourceNodes(map).stream()
+            .limit(map.connectors().size() + (long) SPARE_NODES)
+            .anyMatch(node::equals));
   }
 
   /**

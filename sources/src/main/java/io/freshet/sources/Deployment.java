@@ -2,6 +2,7 @@ package io.freshet.sources;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
@@ -17,8 +18,10 @@ import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Secrets;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +50,8 @@ final class Deployment implements Running {
   private final Map<Integer, Deriver> derivers = new TreeMap<>();
   private final Map<String, Connector> connectors = new ConcurrentHashMap<>();
   private final Map<Integer, List<Running>> workByShard = new ConcurrentHashMap<>();
+
+  private final Map<String, Thread> practices = new HashMap<>();
 
   Deployment(Environment environment, Context context) {
     this.context = context;
@@ -91,6 +96,11 @@ final class Deployment implements Running {
     for (String name : assignment.connectors()) {
       if (blocks.sources.containsKey(name)) {
         connectors.computeIfAbsent(name, this::startConnector);
+      }
+    }
+    if (assignment.standsBy()) {
+      for (String name : Sets.difference(blocks.sources.keySet(), assignment.connectors())) {
+        practices.computeIfAbsent(name, this::startPractice);
       }
     }
   }
@@ -143,6 +153,22 @@ final class Deployment implements Running {
     return new Connector(activity, source.start(context, activity));
   }
 
+  /** It is tried once, and a failure costs only speed. The connector reports the same troubles. */
+  private Thread startPractice(String name) {
+    return Thread.ofPlatform()
+        .name("practice-" + name)
+        .daemon()
+        .start(() -> {
+          Secrets secrets = new Secrets();
+          try {
+            blocks.source(name).practise(context, secrets);
+          } catch (Exception e) {
+            LOG.debug(
+                "source {} could not be tried: {}", name, secrets.redact(Activity.describe(e)));
+          }
+        });
+  }
+
   private List<Running> startResolvers(int shard) {
     List<Running> work = new ArrayList<>(audits.startFor(shard));
     lookups.forEach((group, lookup) ->
@@ -164,7 +190,8 @@ final class Deployment implements Running {
 
   @Override
   public void close() {
-    assign(new Assignment(Set.of(), Set.of()));
+    assign(new Assignment(Set.of(), Set.of(), false));
+    practices.values().forEach(Thread::interrupt);
     audits.close();
     lookups.values().forEach(Lookup::close);
     derivers.values().forEach(Deriver::close);

@@ -183,6 +183,34 @@ public final class KafkaSource implements Source {
     }
   }
 
+  /** Reads the group's offsets and one event. It neither joins the group nor commits. */
+  @Override
+  public void practise(Context context, Secrets secrets) throws InterruptedException {
+    KafkaConsumer<byte[], byte[]> consumer =
+        connect(secrets, Map.of("group.id", groupId(context), "max.poll.records", "1"));
+    try {
+      Admin admin = admin(secrets);
+      try {
+        Task.await(admin.describeTopics(topics).allTopicNames());
+        Task.await(admin.listConsumerGroupOffsets(consumer.groupMetadata().groupId()).all());
+      } finally {
+        admin.close(Duration.ZERO);
+      }
+      List<TopicPartition> first = partitions(consumer).stream().limit(1).toList();
+      consumer.assign(first);
+      consumer.committed(Set.copyOf(first), BROKER_PATIENCE);
+      consumer.seekToBeginning(first);
+      consumer.poll(Duration.ofSeconds(1));
+    } finally {
+      close(consumer);
+    }
+  }
+
+  /** Unless the user's properties name another. */
+  String groupId(Context context) {
+    return "freshet-" + context.clusterId() + "-" + name;
+  }
+
   @Override
   public List<Change> reread(Context context, JsonNode event) throws InterruptedException {
     Reading reading = reader.read(KafkaEvent.of(event));

@@ -10,6 +10,7 @@ import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Hurry;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.time.Duration;
@@ -36,6 +37,7 @@ final class TopicReader {
   private static final Duration POLL = Duration.ofMillis(250);
   private static final long COMMIT_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
+  private final Hurry hurry = new Hurry();
   private final KafkaSource source;
   private final Context context;
   private final Activity activity;
@@ -63,7 +65,7 @@ final class TopicReader {
     this.activity = activity;
     this.checkpoint = checkpoint;
     sink = new Sink(context, Origin.live(activity.name()), activity);
-    groupId = "freshet-" + context.clusterId() + "-" + activity.name();
+    groupId = source.groupId(context);
     gaps = new Sink(context, Origin.live(activity.name()), activity);
     // As a static member, a successor replaces a dead node at once, not after its session ends.
     consumer =
@@ -99,6 +101,9 @@ final class TopicReader {
         commitNowAndThen(stage(poll(topics)));
         var _ = sink.send().thenRun(ends.onceStaged(consumer));
         checkpoint.saveNowAndThen(consumer);
+        if (!consumer.assignment().isEmpty()) {
+          hurry.end();
+        }
         if (sweep.isOwed()) {
           activity.enter("snapshot", "looking for deletes that were compacted away unread");
         } else if (!consumer.assignment().isEmpty()) {

@@ -4,6 +4,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Hurry;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
 import java.io.IOException;
@@ -66,12 +67,14 @@ final class Connector implements Running {
 
   private void run() throws SQLException, IOException, InterruptedException {
     while (!closed) {
+      Hurry hurry = new Hurry();
       try {
         Catalog catalog = prepare();
         FoldedFields.of(context.metadata(), activity.name())
             .update(_ -> FoldedFields.in(catalog.tables()));
         Connection replication = own(source.database.connectForReplication(activity.secrets()));
         Slots.Opened slot = slots.open(replication, catalog.fingerprint(), activity);
+        hurry.end();
         read(new Session(this, catalog, slot), replication);
       } finally {
         abortConnections();

@@ -9,6 +9,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +32,14 @@ public interface Source {
    * @param planned what the fixes for earlier sources would create; this adds its own
    */
   List<Problem> check(Secrets secrets, Set<String> planned);
+
+  /**
+   * Runs what it can of the connector's code, so that this node would take over quickly. It changes
+   * nothing on the server, stages nothing, and does not disturb the running connector.
+   */
+  default void practise(Context context, Secrets secrets) throws Exception {
+    var _ = check(secrets, new HashSet<>());
+  }
 
   /**
    * Reads a dead letter's event again, under the present settings.
