@@ -138,10 +138,10 @@ public class NodeCommand implements Subcommand {
   @Option(
       names = "--rehearse",
       paramLabel = "SECONDS",
-      defaultValue = "${env:FRESHET_REHEARSE:-" + Warming.Plan.USUAL_EFFORT_SECONDS + "}",
+      defaultValue = "${env:FRESHET_REHEARSE:-" + Warming.Plan.USUAL_SECONDS + "}",
       description =
-          "The processor time that it may spend on warming up before it is ready; 0 for none (default: FRESHET_REHEARSE, or "
-              + Warming.Plan.USUAL_EFFORT_SECONDS
+          "How long it may warm up before it is ready; 0 for none (default: FRESHET_REHEARSE, or "
+              + Warming.Plan.USUAL_SECONDS
               + ").")
   private int rehearse;
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerBind where it listens for peers
  * @param httpBind where it listens for clients
  * @param credentials null only for a node that listens on loopback alone
- * @param rehearsal the processor time that it may spend on warming up
+ * @param rehearsal how long it may warm up
  */
 public record ServerSettings(
     Path data,

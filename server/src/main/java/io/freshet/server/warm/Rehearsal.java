@@ -1,7 +1,7 @@
 package io.freshet.server.warm;
 
+import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
-import io.freshet.search.query.QueryCoordinator;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.NodeCredentials;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -22,8 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs made-up traffic until the compiler has little left to do. Changes and searches go to an
- * {@link Understudy}. More searches go to the node's own shards, which also fills their caches.
- * Nothing is written to the real cluster.
+ * {@link Understudy}. More searches go to the node's own shards, which also fills their caches. A
+ * few searches and reads go to the whole real cluster, so that the connections to peers and hubs
+ * are open before clients need them. Nothing is written to it.
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -41,20 +43,23 @@ final class Rehearsal {
   /** One write sets off a dozen commits, and a search only itself. */
   private static final int SEARCHERS = 4;
 
+  /** If all nodes rehearse at once, the real cluster gets 200 searches a second at most. */
+  private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(5);
+
   /** The requests that succeeded. */
-  record Tally(long writes, long searches, long reads, long ownSearches) {}
+  record Tally(long writes, long searches, long reads, long realSearches) {}
 
   private final Sample sample;
-  private final QueryCoordinator own;
+  private final Backend real;
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
-  private final AtomicLong ownSearches = new AtomicLong();
+  private final AtomicLong realSearches = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
 
   Rehearsal(Sample sample, Backend real) {
     this.sample = sample;
-    own = real.queries();
+    this.real = real;
   }
 
   /** Returns when the code is warm, or when told to. */
@@ -74,7 +79,7 @@ final class Rehearsal {
         over = true;
       }
     }
-    return new Tally(writes.get(), searches.get(), reads.get(), ownSearches.get());
+    return new Tally(writes.get(), searches.get(), reads.get(), realSearches.get());
   }
 
   private void startWrites(ExecutorService actors, StageDoor door, StandIn services) {
@@ -102,7 +107,26 @@ final class Rehearsal {
       return;
     }
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
-    repeat(actors, ownSearches, () -> own.searchOwnShards(forOwn.next()).get());
+    repeat(actors, realSearches, () -> real.queries().searchOwnShards(forOwn.next()).get());
+    SampleSearches forAll = new SampleSearches(sample, new SplittableRandom());
+    repeat(
+        actors,
+        realSearches,
+        () -> {
+          pauseForFleet();
+          real.staging()
+              .read(ItemId.of(SampleChanges.id(ThreadLocalRandom.current().nextInt())))
+              .get();
+          return real.queries().search(forAll.next()).get();
+        });
+  }
+
+  /** In short steps, since the rehearsal's end waits for it. */
+  private void pauseForFleet() throws InterruptedException {
+    long until = System.nanoTime() + real.map().nodes().size() * PAUSE_FOR_EACH_NODE.toNanos();
+    while (!over && System.nanoTime() - until < 0) {
+      Thread.sleep(PAUSE_FOR_EACH_NODE);
+    }
   }
 
   /**

@@ -38,19 +38,19 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
 
   /**
-   * How long a node rehearses, and with what. Compiling takes a certain amount of work, so a node
-   * that gets less of the processor goes on for longer.
+   * A small cluster is restarted by people who wait for it, and gains less. Its nodes also stop
+   * when they have had half of their time on a processor.
+   */
+  private static final long ITEMS_OF_A_LARGE_CLUSTER = 100_000;
+
+  /**
+   * How long a node rehearses, and with what.
    *
-   * @param effort the processor time that it may spend; zero for no rehearsal
+   * @param longest zero for no rehearsal
    * @param folder for the files of the rehearsal, which it removes
    */
-  public record Plan(
-      Duration effort, Duration longest, Path folder, @Nullable NodeCredentials credentials) {
-    public static final int USUAL_EFFORT_SECONDS = 30;
-
-    public static Plan of(Duration effort, Path data, @Nullable NodeCredentials credentials) {
-      return new Plan(effort, effort.multipliedBy(2), data.resolve("rehearsal"), credentials);
-    }
+  public record Plan(Duration longest, Path folder, @Nullable NodeCredentials credentials) {
+    public static final int USUAL_SECONDS = 60;
   }
 
   private final Backend backend;
@@ -131,7 +131,7 @@ public final class Warming implements WarmUp, AutoCloseable {
     try {
       removeLeftovers(plan);
       whole = Connecting.await(backend);
-      if (plan.effort().isPositive()) {
+      if (plan.longest().isPositive()) {
         enter.accept(Warmth.WARMING);
         rehearse(plan);
       }
@@ -161,7 +161,7 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** A rehearsal that fails costs only speed. */
   private void tryToRehearse(Plan plan) {
-    long mostCpuNanos = cpuNanos() + plan.effort().toNanos();
+    long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + plan.longest().toNanos() / 2;
     long started = System.nanoTime();
     try {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
@@ -178,15 +178,27 @@ public final class Warming implements WarmUp, AutoCloseable {
                           || cpuNanos() > mostCpuNanos
                           || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
       LOG.info(
-          "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of its own shards",
+          "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of the real cluster",
           Duration.ofNanos(System.nanoTime() - started).toSeconds(),
           tally.writes(),
           tally.searches(),
           tally.reads(),
-          tally.ownSearches());
+          tally.realSearches());
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("This node could not rehearse, so it will be slow at first: {}", e.toString());
     }
+  }
+
+  /** A cluster that cannot say is taken to be large. */
+  private boolean isLarge() {
+    ClusterMap map = backend.view().map();
+    return map == null
+        || map.shards().isEmpty()
+        || backend
+            .attempt(backend.staging().status(anyShard(map)))
+            .join()
+            .map(shard -> shard.items() * map.shards().size() >= ITEMS_OF_A_LARGE_CLUSTER)
+            .orElse(true);
   }
 
   private static long cpuNanos() {
@@ -196,7 +208,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   /** A node rehearses even if its cluster cannot give it rows or a configuration. */
   private Sample sample() {
     ClusterMap map = backend.view().map();
-    if (map == null || map.configuration() == null) {
+    if (map == null || map.configuration() == null || map.shards().isEmpty()) {
       return Sample.usual();
     }
     List<Row> rows =

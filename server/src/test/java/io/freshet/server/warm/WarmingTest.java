@@ -147,9 +147,7 @@ class WarmingTest {
     Path files = folder.resolve("large");
     try (Warming warming = new Warming(backend)) {
       assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
-      warming.start(
-          new Warming.Plan(Duration.ofHours(1), Duration.ofSeconds(3), files, null),
-          published::add);
+      warming.start(new Warming.Plan(Duration.ofSeconds(3), files, null), published::add);
 
       assertThat(next()).isEqualTo(Warmth.WARMING);
       // The other gateways are ready.
@@ -166,8 +164,7 @@ class WarmingTest {
   void withoutRehearsalNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
     Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
     try (Warming warming = new Warming(backend)) {
-      warming.start(
-          new Warming.Plan(Duration.ZERO, Duration.ofHours(1), files, null), published::add);
+      warming.start(new Warming.Plan(Duration.ZERO, files, null), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();
     }
