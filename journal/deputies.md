@@ -43,7 +43,7 @@ be direct. It now holds heartbeats for up to 0.2 s, and its own regular heartbea
 | Most peers of any idle node | 999 | 45 |
 | Most control messages a second on a node, sent and received | 1,998 | 290 |
 | From the first start until all is whole | 2.4 s | 12.8 s, since the seeds pace the crowd |
-| A third lost, until every copy is back, with 20 s of waiting | 21.2 s | 21.8 s, before the batches were held longer |
+| A third lost, until every copy is back, with 20 s of waiting | 21.2 s | 22.2 s |
 
 In that mass start one node still met 861 others. The seeds start at random among the rest there, so I take it for the first that was up. With the
 seeds up first, a test of 400 nodes finds none that meets 220.
