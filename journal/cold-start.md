@@ -126,3 +126,76 @@ A change that must follow another of its id, such as an update just after the in
   a hold needs a dead letter, which a lookup does not have. So the content that hides wins, as a correction.
 - **`ALTER COLUMN ... USING` to the same type.** The table's file changes, but so it does for `VACUUM FULL` and `TRUNCATE`. The column's row in the catalog changes, but so it does for
   `SET DEFAULT`. Either in the fingerprint would cost needless snapshots, so the epoch remembers both, and ends when both have changed between two looks.
+
+## Every node rehearses, and the loop goes first
+
+The sections above describe the first rehearsal, which nodes under 100,000 items skipped. The fault tests still broke the 5 s in their first
+seconds of load: up to 9.1 s from an acknowledgement, and 12.7 s from a connector's commit. There were three causes, and cold code was only one.
+
+### The loop waited for a core
+
+I logged each entry's wait, commit time and lag to the cut, beside each thread's CPU and its time in the run queue. On four busy cores a node's loop
+ran for 17% of the time and stood in the queue for 70%. It held a third of the node's work, and had the same share as each of some 25 busy threads.
+A commit passes three loops, so it took 0.6 to 2.2 s, and whatever needs two commits took twice that.
+
+The first 13 s of `faults --fault none --seed 41` on four cores of a machine with a load of 40 to 65. Each figure is one run. All but the row that says so had a rehearsal.
+
+| Variant | Entries | Worst commit, ms | Worst lag to the cut, ms |
+|---|---|---|---|
+| Usual priorities | 57, 53, 101 | 2,244; 1,345; 994 | 2,603; 2,399; 2,031 |
+| A short time slice for the loop, which needs no permission | 48 | 1,331 | 2,876 |
+| Loop at niceness -5 | 279 | 446 | 703 |
+| **Loop at -10** | 461, 710, 679 | 474, 416, 281 | 707, 522, 588 |
+| Loop at -10, no rehearsal | 392 | 594 | 1,073 |
+| Loop and workers at -10 | 469 | 427 | 664 |
+| Loop at -10; HTTP, workers and virtual threads at -5 | 230 | 714 | 1,035 |
+
+[Priorities had failed before](stalls.md#priorities-on-a-starved-core), but that attempt lowered the other threads, so they also lost to every other program.
+Raising one thread needs permission, and leaves the rest as they were. Threads that the loop starts do not inherit it.
+
+**It has a price on a starved machine.** The wait moves in front of the acknowledgement, to the HTTP thread, and to searches. On those four cores the test's clients
+got about half as many live changes through, more bulk rows passed, and the longest gap between answered queries rose from 1.4 s to 2.7 s. The worst freshness still
+fell from 6.1 s to 3.6 s. Bulk rows should give way to a busy gateway, and do not yet. One run with a kill, in which other work took a third of the cores, failed at 12.4 s.
+On machines of 8 slow cores the clients kept their rate. There the priority's own gain is not shown: runs without it passed too, with worst times of 1.9 and 3.4 s.
+
+### A small fan-out was charged as a large one
+
+Each round counted as 1,024 bulk rows, though the test's creators have 67 items in a shard. With a slow cut the pacer let about one round through for each cut,
+and three home shards took turns. Now a change's first 128 items in each shard go as a live write, for eight parents at a time. A large creator is paced as before.
+With one link cut, the slowest creator fell from 5.9 s to 1.0 s, together with the other changes.
+
+### A connector's takeover was class loading
+
+Most misses "from a connector's commit" were takeovers, since the struck node happened to run a connector. On machines of 8 slow cores, from the new map to reading:
+
+| | Before, s | After, s |
+|---|---|---|
+| Kafka | 0.9, 0.9, 1.0 | 0.17, 0.66 with the practice; 0.17, 0.6 with the priority too |
+| PostgreSQL | 0.3, 0.8, 1.4, 2.0 | 0.5, 0.9 with the practice; 0.5, 0.6, 0.8 with the priority too |
+
+- The first nodes in the planner's order now practise each start once. Having every node do so would open a thousand connections to one database.
+- The connector's thread has the loop's priority until it reads. Its gain does not show in these figures.
+- A new control leader gave the old one the full time to be heard, although it had been silent through the election. From the election to the verdict now takes 0.7 s, where it took 1.2 to 1.3.
+- A restarted node took connectors and resolvers back while it was still warming. Only ready nodes get them now, unless there is none.
+- Reading Kafka without joining the group would save the join, which is the part that cannot be practised. It was not built: a stale member would refuse its commits, and nothing would fence an old reader.
+- A node that wakes from a freeze may begin a new reader before it has the new map. That was seen once, and the reader was closed before it joined.
+
+### The rehearsal
+
+It now runs on every node, with made-up values where there are no rows, and covers links, lookups, derivations, the feed and reads.
+
+- **It buys less than I expected.** In 30 s of CPU a slow node makes only 60 to 140 writes and 250 to 950 searches, since one write sets off a dozen commits in the interpreter.
+  The optimizing compiler then needs about half a core a node for another minute. What it does buy is the loading and linking of classes, and the quick compiler's first pass.
+- **Lower thresholds for the quick compiler did nothing** (`Tier3InvocationThreshold=40`): worst lags of 804, 492, 603 and 457 ms, against 386, 627, 343 and 380 on the same machines.
+- **A small node's bound is processor time,** so that eleven nodes on one machine go on for 40 s, and three for 13 s.
+- **The size was once read too early.** In a restart of 24 machines one leader had opened no index yet and could not ask its shard. So it took itself to be small, said ready, and then
+  rehearsed for 51 s beside the full load. Now a node that cannot learn the size takes its cluster to be large, and nothing rehearses after ready.
+- **A large cluster gets up to 60 s,** and a few searches and reads of the real cluster, 200 a second for all nodes together. While no gateway is ready there are no hubs, so each node connects
+  to the search nodes itself. A hub's own code is still not rehearsed, and the row cache is still empty.
+- An ahead-of-time cache was not tried again.
+
+### A wrong turn
+
+The first runs on other machines had gateways that answered no query for 10 to 22 s, and I suspected the cut's reads and the word tables. A log of missed views showed
+cuts that were 0.5 to 3 s old, in order. Long pages had begun to queue after their cut was read, so each turn came too late and went to the back. That was mended in `23c5fc9`, and
+a second cause, in admission, in `3f6a8e7`. At least five runs with such gaps failed, at 5.1 to 21 s.
