@@ -55,7 +55,11 @@ public final class Column {
    */
   public long touch(int ordinal) {
     long[] page = pages[ordinal >>> PAGE_BITS];
-    return page[((ordinal & PAGE_MASK) * page.length) >>> PAGE_BITS];
+    int index = ordinal & PAGE_MASK;
+    int ifSparse = ((page.length >>> PAGE_BITS) | (page.length & 1)) - 1;
+    return page[
+        (SparsePage.firstPlaceOf(page, index) & ifSparse)
+            | (((index * page.length) >>> PAGE_BITS) & ~ifSparse)];
   }
 
   /** Whether every item's latest value is 0, for the writer. */

@@ -26,11 +26,15 @@ final class SparsePage {
   /** Where the item's pair is, or else the free pair that it would take. */
   private static int placeOf(long[] page, int index) {
     int mask = page.length - 2;
-    int at = ((index * SPREAD) >>> 19) & mask;
+    int at = firstPlaceOf(page, index);
     while (page[at] != 0 && page[at] != index + 1) {
       at = (at + 2) & mask;
     }
     return at;
+  }
+
+  static int firstPlaceOf(long[] page, int index) {
+    return ((index * SPREAD) >>> 19) & (page.length - 2);
   }
 
   static void put(long[] page, int index, long value) {
