@@ -1,5 +1,7 @@
 # More items in a GiB: packed records, narrow pages and cold tables
 
+Whole records are no longer compressed: [numbered words](numbered-words.md) replaced that.
+
 ## The problem
 
 A search copy took 2.0 KB an item on the disk and a staging copy 1.5 KB. A record lay in up to seven places, so a hit could cost seven
