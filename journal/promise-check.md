@@ -388,8 +388,8 @@ in 1 of 11 starts, with the same message. The servers now use 2,000 to 4,999. Th
    nodes that were not struck. Rare searches held the only turn, and their answers could not raise the limit. The first model of it recovered, because its searches took 30 ms; at 200 ms it never did.
 3. Scores are also provisional on starved nodes while the control group is up: 115 answers in one run, at a load average of 70.
 
-The new ways of ranking act only on segments of 32,768 docs, which these runs never have. So a separate script compared 3,250 searches on 200,000 and 250,000 items with the same searches sorted
-exhaustively, and their matches with a model, across edits of the top hits and a restart. None differed.
+The new ways of ranking act only on segments of 32,768 docs, which these runs never have. So a separate script compared 6,250 searches on 120,000 to 250,000 items with the same searches sorted
+exhaustively, and their hits with a model, across edits of the top hits, restarts and kills. None differed.
 
 ### Other tests' changes, reviewed
 
@@ -401,6 +401,21 @@ exhaustively, and their matches with a model, across edits of the top hits and a
 | Bulk rows slow to 1,400 a second while searches wait, and recover in 18 s, not 6 | The policy changed. Both bounds are asserted |
 | A stand-in is made for two slow copies, not one; a column's changes go to a watch; small nodes rehearse too | The rules changed. As strict |
 | A node's few nearest vectors must fill no page of their own | The gateway now asks again. Recall is still asserted at 0.95, over more neighbours |
+| Bulk rows then recover in 3 s again; a new test's bound on the deputies' reads rose from 30 to 33 before it was committed | Stricter; and 33 is what the design gives |
+
+### Passes
+
+The list now has 82 runs, with seed 41, on virtual machines of 8 cores. Every node rehearses before it is ready, which is the product's new default, so the load no longer meets cold nodes.
+No run had a wrong answer or a lost write.
+
+| Commit | Passed | Applied changes; answered reads | Failed, with the worst time |
+|---|---|---|---|
+| 3f6a8e7 | **77** | 22.6 million; 896,000 | `search-flood` 14.5 s, and `kill-` and `freeze-assembler --separate-roles` 13.7 and 9.7 s, all **from the acknowledgement**. No node answered the watchers for 8 to 15 s. `freeze-control-leader --wide` 7.5 s and `freeze-each-staging --wide` 5.5 s, for Kafka |
+| a89740e | **80** | 21.8 million; 1,027,000 | `search-flood` 5.3 s, **from the acknowledgement**. `freeze-each-staging --wide` 10.1 s, for Kafka |
+
+The silences of the first pass were put down to long pages that waited for a turn after they had read the cut, and they were gone after 23c5fc9. In the second pass's Kafka failure,
+no event arrived until the connector's frozen node woke, though it had been declared dead after 1.7 s. The logs do not show where its successor waited.
+That pass's other 29 timed runs took at most 3.0 s from an acknowledgement, and 3.7 s from a connector's commit.
 
 ## What it does not show
 
