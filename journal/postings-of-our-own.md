@@ -17,6 +17,8 @@ was starved, and each run's last round is its best or near it.
 | One static Lucene segment, with a ready weight as the frequency. An earlier trial, not a product, and not run again | 3.6 times, in 115 bytes an item |
 | Our own format (`c782f55`) | 4.5 to 6.1 times, with changes, parsing and ten records |
 
+Later the second row was run again at 1.56 million items, in turn with the bound, which is the same search on bits and bytes. Lucene's postings took 423, 462 and 457 µs, and the bound 107, 141 and 141.
+
 The second row leaves out what a product adds: some twenty segments, overlays, and exact scores under weights that a request may change. By estimate,
 opening Lucene's postings for those would alone have cost twice the bound. So only the first and the third were built.
 
@@ -79,6 +81,5 @@ weights. No benchmark had such a search until one was added.
 
 ## What is left
 
-The profile at 2 million items is flat: a seventh each in reading codes, in the windows' bits and in records, and a tenth each in exact scores and dictionaries. Tiers of
-each word's best postings were not built. Typos cost 3 to 4 ms and a one-letter prefix 8 to 16, against 5 and 4 before, mostly in walking each segment's dictionary. A facet of
-many keywords takes 57 ms, against 39. A cache of repeated searches was not tried.
+The profile at 2 million items is flat: a seventh each in reading codes, in the windows' bits and in records, and a tenth each in exact scores and dictionaries. Typos cost 3 to 4 ms
+against 5 before, mostly in walking each segment's dictionary. Prefixes and facets of many keywords had become slower. [A later entry](sections-and-tiers.md) mends those, adds tiers, and tries a cache of repeated searches.

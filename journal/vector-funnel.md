@@ -68,7 +68,7 @@ The next three took it from 2,005 to 1,404 µs, in a run that began with a force
 
 On a fleet:
 
-7. **A node of a fleet ranks few neighbours.** Of 24 nodes, each was asked for five or six, and read a record for each and for its near ties. Now it ranks three,
+7. **A node of a fleet ranks few neighbours** ([a floor](sections-and-tiers.md#a-floor-for-vectors) has replaced this). Of 24 nodes, each was asked for five or six, and read a record for each and for its near ties. Now it ranks three,
    and adds a fourth with its code's score. If any node's extra one reaches the page, the gateway asks all again in full, which by arithmetic happens
    in one to five searches in a hundred. So every score that is shown is exact. This was tested on simulated nodes, and not timed.
 
