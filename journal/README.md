@@ -20,12 +20,15 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Each row lives once in pages of bytes, beside a log of notices. |
 | [Staging's packages](staging-packages.md) | Where can fifty files be cut apart? Around the state machine, so that what changes rows stays private. |
 | [Bulk pacing](bulk-pacing.md) | How many bulk rows may enter beside live edits? A window that adapts to their delay. |
+| [Bulk turns](bulk-turns.md) | Why did a flood starve batches at one shard? Refusal was a lottery. Requests now take turns at the gateway. |
+| [Write hubs](write-hubs.md) | What is left of a change's cost on a fleet? Gathered writes, fewer releases, and compression that was thrown away. |
 | [Linked groups](linked-groups.md) | How does one ban reach 150,000 items? One home row, and paced rounds. |
 | [The gateway](the-gateway.md) | How is JSON read strictly and cheaply, within a bounded heap? Streamed, with no tree. |
 | [Memory for clients](memory-for-clients.md) | What stops requests within the limits from filling the heap? One budget for all that clients make a node hold. |
 | **Replication and the cluster** | |
 | [The Raft library](raft-library.md) | Ratis, SOFAJRaft or MicroRaft? MicroRaft, which a simulator can drive. |
 | [A true majority](true-majority.md) | How did an ordinary move make two leaders, and why did no seed show it? Half of four could commit, and faults never hit the millisecond. |
+| [A stop that cost three copies](restart-without-copies.md) | Why was a restarted fleet slow for minutes? A stop freed the one entry that a peer lacked. |
 | [The log's hash](log-hash.md) | How is a fork noticed at any sequence? A running hash, remembered wherever the leader changes. |
 | [The shared log](shared-log.md) | One log for each group, or for the node? One for the node, with numbered frames. |
 | [Empty and old disks](disk-check.md) | How is a restored disk kept from voting? Peers witness a rising count. |
@@ -34,6 +37,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Splitting shards](splitting-shards.md) | How do three shards become a hundred while serving? A new shard imports its half as a bulk job, and one delta switches the map with the cut. |
 | [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. And what broke on 96 machines? |
 | [Laying a fleet out](fleet-layout.md) | How many shards, on which machines, and when do further copies pay? One copy a machine, and two wrong guesses about speed. |
+| [Deputies](deputies.md) | How does the control leader stay out of touch with most of a fleet, and what still grows? |
+| [Copies from files](copies-from-files.md) | How does a new search copy start, and when is a stand-in worth it? From a crash image of a peer, and seldom. |
 | [Messages](messages.md) | What does a round cost between nodes? Four messages a commit, native TLS, and shared reads of the cut. |
 | **Reads** | |
 | [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |
@@ -41,7 +46,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Replicas and hedging](choosing-replicas-and-hedging.md) | Is a silent node frozen or busy? A probe tells them apart. |
 | [An overload that fed itself](query-overload.md) | Why did searches fail after a load? Slow ones started over for ever. |
 | [Search admission](search-admission.md) | Who refuses a search that cannot be answered in time? The gateway, by the wait that the nodes report. |
-| [Hubs](hubs.md) | Why did a search cost 44 ms on a fleet? Packets. Six gateways now batch through one. |
+| [Hubs](hubs.md) | Why did a search cost 44 ms on a fleet? Packets. Gateways now batch through a few of them. |
+| [Batched calls](batched-calls.md) | Why did hubs save so few packets? There were too many. One call a batch, hubs by load, and losing one. |
 | [A search's budget](search-budget.md) | Where do the microseconds go outside ranking? And how is Solr compared? |
 | [The same scores through every node](scores-at-the-cut.md) | Where do rarities come from? From a stored table, which the sum of the cut picks. |
 | [Matching and pruning](matching-and-boost-pruning.md) | How is a boosted query ranked without scoring every match, and alike on every replica? |
@@ -51,8 +57,11 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Text by term ids](text-by-term-ids.md) | How does a change of text cost half? One lookup a word, and no rewriting of what is about to be replaced. |
 | [The record log](record-log.md) | What must a change read, and how tight are the files kept? Nothing for a number; tighter the quieter it is. |
 | [Packed records](packed-records.md) | How do more items fit in a GiB? One compressed entry a record, at a price in CPU. |
+| [Numbered words](numbered-words.md) | How did changes get cheap again? Text is stored as the numbers of its words. |
+| [Polite upkeep](polite-upkeep.md) | Why did a replica stall on a busy machine? Its drains had a low priority. They now rest instead. |
 | [Memory follows values](memory-follows-values.md) | What does a sparse field cost? What it holds, and heap is reserved before a write. |
 | [Postings of our own](postings-of-our-own.md) | Lucene's postings, or bits and bytes? Our own: a third of the CPU, in nearly three times the disk. |
+| [Sections and tiers](sections-and-tiers.md) | How does a replica of a fleet rank in a third of the time, and why is a repeated search ranked again? |
 | [Words as people write them](words-as-written.md) | How does `wifi` find `Wi-Fi`? Other forms at the same position, found once for each distinct run. |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
@@ -72,6 +81,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The runtime](runtime.md) | How many threads does a message cross? Logic and sockets share one. |
 | [The JVM on two cores](jvm-on-two-cores.md) | Which compiler and collector flags pay? Less inlining, G1, and huge pages. |
 | [A cold start](cold-start.md) | How is a node fast from its first request? It rehearses on a throwaway cluster. |
+| [Getting past a gateway](gateway-rotation.md) | How do the client and the load avoid a failed gateway, and which delays were the load's own? |
 | [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
 | [Analyzers](analyzers.md) | How do fields of different languages share one query? The same words everywhere, and a marked stem beside each. |
