@@ -69,4 +69,5 @@ so a read on a busy cluster needs all three answers or a write-back. It mostly d
 Compressing cold tables took 4 of 25 busy cores after a load. A busy shard writes back about every six minutes, and after eight of those a compaction rewrites its tables plain. So the
 73 s of CPU that a shard's compression takes bought less than an hour. A busy store now stays plain while the disk has room for three times as much, and a quiet one is compressed as
 [before](packed-records.md#staging). The price: **under steady writes on a roomy disk, staging takes 1.4 KB an item, not 0.9.** Flushes and compactions together were 1% of a core on
-24 machines, so nothing else in RocksDB's options was changed.
+24 machines, so nothing else in RocksDB's options was changed. They come in bursts, though. In 40 s after a flood on 48 machines, compactions took 2.4 of 20 busy cores, and a change cost 500 µs.
+A higher trigger for level 0 is the thing to try.
