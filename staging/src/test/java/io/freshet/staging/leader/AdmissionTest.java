@@ -93,7 +93,7 @@ class AdmissionTest {
         lag = (sequence - start) * nanosPerRow;
         pacer.released(sequence, true, lag);
       }
-      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(30), Duration.ofMillis(45));
+      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(50), Duration.ofMillis(55));
     }
   }
 }
