@@ -62,6 +62,6 @@ final class MadeUpValues {
 
   /** A few words are common, and most are rare. */
   private static String word(int choices, RandomGenerator random) {
-    return "w" + Integer.toString((int) Math.pow(choices, random.nextDouble()), 36);
+    return "word" + Integer.toString((int) Math.pow(choices, random.nextDouble()), 36);
   }
 }

@@ -21,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Makes up searches of the usual kinds from the values of a sample. */
 final class SampleSearches {
   private static final int MOST_WORDS = 3;
+  private static final int LONGEST_PAGE = 50;
 
   private static final int TIMES_SHARED = 4;
 
@@ -70,6 +71,7 @@ final class SampleSearches {
     any(FieldType.LONG)
         .filter(_ -> oneIn(3))
         .ifPresent(number -> filter.putObject(number.field()).set("lte", json(number)));
+    addOptions(search);
     Optional<Value> vector = any(FieldType.VECTOR).filter(_ -> oneIn(8));
     if (vector.isPresent()) {
       search
@@ -78,7 +80,7 @@ final class SampleSearches {
           .set("values", json(vector.get()));
       return search;
     }
-    any(FieldType.TEXT).ifPresent(text -> search.put("q", someWords(text)));
+    any(FieldType.TEXT).ifPresent(text -> addWords(search, text));
     if (oneIn(8)) {
       any(FieldType.LONG)
           .ifPresent(number -> search.putArray("sort").add(number.field() + ":desc"));
@@ -88,6 +90,22 @@ final class SampleSearches {
               search.putObject("boost").putObject(number.field()).put("weight", 1).put("max", 1));
     }
     return search;
+  }
+
+  private void addOptions(ObjectNode search) {
+    if (oneIn(4)) {
+      search.put("count", true).put("limit", random.nextInt(LONGEST_PAGE));
+    }
+  }
+
+  private void addWords(ObjectNode search, Value text) {
+    search.put("q", someWords(text));
+    if (oneIn(6)) {
+      search.put("match", "any").put("prefix", true).put("typos", true);
+    }
+    if (oneIn(6)) {
+      keyword().ifPresent(keyword -> search.putArray("facets").add(keyword.field()));
+    }
   }
 
   private String someWords(Value text) {

@@ -109,7 +109,10 @@ class WarmingTest {
             Json.readTree(door.post("/v1/search", Json.MAPPER.writeValueAsBytes(search)));
         withHits += page.get("hits").isEmpty() ? 0 : 1;
       }
-      assertThat(keys).containsExactly("boost", "fields", "filter", "q", "sort", "vector");
+      assertThat(keys)
+          .containsExactly(
+              "boost", "count", "facets", "fields", "filter", "limit", "match", "prefix", "q",
+              "sort", "typos", "vector");
       assertThat(withHits).isGreaterThan(50);
     }
   }

@@ -18,7 +18,20 @@ final class Kinds {
   /** So many always count as rare, where a gateway takes too few searches for shares. */
   private static final int FEW = 4;
 
-  private final int[] arrived = new int[1024];
+  // A kind is slight if the commonest comes so many times as often, and takes so many times as
+  // long.
+  private static final int TIMES_AS_OFTEN = 4;
+  private static final int TIMES_AS_LONG = 3;
+
+  private static final double SLOWEST_RISE = 1.05;
+  private static final int SLOTS = 1024;
+
+  private final int[] arrived = new int[SLOTS];
+
+  /** The quickest recent answer, so that a queue hardly counts; 0 while none is known. */
+  private final long[] quickestNanos = new long[SLOTS];
+
+  private int commonest;
   private int admitted;
   private int admittedAsRare;
   private long halvedNanos;
@@ -29,7 +42,8 @@ final class Kinds {
 
   static int of(JsonNode search) {
     int digitsOfLimit = (int) Math.log10(Math.max(1, search.path("limit").asInt(0)));
-    return 31 * (31 * hashOfKeys(search) + digitsOfLimit) + hashOfKeys(search.path("filter"));
+    int hash = 31 * (31 * hashOfKeys(search) + digitsOfLimit) + hashOfKeys(search.path("filter"));
+    return Math.floorMod(hash ^ (hash >>> 16), SLOTS);
   }
 
   private static int hashOfKeys(JsonNode object) {
@@ -51,9 +65,32 @@ final class Kinds {
         arrived[i] >>= halvings;
       }
     }
-    int recent = ++arrived[Math.floorMod(kind ^ (kind >>> 16), arrived.length)];
+    int recent = ++arrived[kind];
+    commonest = recent > arrived[commonest] ? kind : commonest;
     return recent <= FEW + RARE_SHARE * admitted
         && admittedAsRare <= 2 * FEW + SHARE_FOR_ALL_RARE * admitted;
+  }
+
+  /**
+   * Whether it asks for next to nothing beside a flood of costly searches. So few of those are let
+   * in that it would never count as rare.
+   */
+  boolean isSlight(int kind) {
+    return arrived[kind] * TIMES_AS_OFTEN <= arrived[commonest]
+        && quickestNanos[kind] > 0
+        && quickestNanos[kind] * TIMES_AS_LONG <= quickestNanos[commonest];
+  }
+
+  void took(int kind, long nanos) {
+    long before = quickestNanos[kind];
+    quickestNanos[kind] = before == 0 ? nanos : Math.min(nanos, (long) (before * SLOWEST_RISE));
+  }
+
+  /** A flood's first answers may be seconds away, and its kind must be known as costly before. */
+  void isStillOpenAfter(int kind, long nanos) {
+    if (kind == commonest) {
+      quickestNanos[kind] = Math.max(quickestNanos[kind], nanos);
+    }
   }
 
   void admitted(boolean asRare) {

@@ -24,6 +24,7 @@ public final class SearchAdmission {
   private static final long WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long WAIT_IN_A_FLOOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int FEW = 32;
+  private static final int TURNS_OF_THE_SLIGHT = 8;
   private static final long OVERLOAD_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
@@ -36,14 +37,18 @@ public final class SearchAdmission {
 
   /** One search, from its arrival until it has ended. */
   public final class Ticket {
+    private final int kind;
     private final boolean rare;
+    private final boolean slight;
     private final long arrivedNanos = loop.nanoTime();
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private Loop.@Nullable Timer longestTurn;
     private long startedNanos;
     private double limitAtStart;
 
-    private Ticket(boolean rare) {
+    private Ticket(int kind, boolean rare, boolean slight) {
+      this.kind = kind;
+      this.slight = slight;
       this.rare = rare;
     }
 
@@ -61,6 +66,7 @@ public final class SearchAdmission {
      */
     public void answered(long waitedNanos) {
       synchronized (SearchAdmission.this) {
+        kinds.took(kind, loop.nanoTime() - startedNanos);
         // A rare search that passes a line of costly ones says nothing of their wait.
         if (!rare || line.isEmpty()) {
           limit.answered(waitedNanos, limitAtStart, !line.isEmpty(), loop.nanoTime());
@@ -86,7 +92,7 @@ public final class SearchAdmission {
       synchronized (SearchAdmission.this) {
         turnNanos += RECENCY * (took - turnNanos);
         ended.add(loop.nanoTime());
-        rest = (long) (took * (1 / limit.value() - 1));
+        rest = slight ? 0 : (long) (took * (1 / limit.value() - 1));
       }
       if (rest > 0) {
         loop.schedule(Duration.ofNanos(rest), () -> turnEnded(rare));
@@ -103,6 +109,9 @@ public final class SearchAdmission {
     }
 
     private void endUnlessQueueing() {
+      synchronized (SearchAdmission.this) {
+        kinds.isStillOpenAfter(kind, loop.nanoTime() - startedNanos);
+      }
       if (limit.isQueueing() && !rare) {
         longestTurn = loop.schedule(LONGEST_TURN, this::endUnlessQueueing);
       } else {
@@ -149,12 +158,15 @@ public final class SearchAdmission {
     synchronized (this) {
       long now = loop.nanoTime();
       boolean rare = kinds.arrives(kind, now);
+      if (!rare && kinds.isSlight(kind) && rareLine.size() < FEW) {
+        return new Ticket(kind, /* rare= */ true, /* slight= */ true);
+      }
       if (!rare && isFull(now)) {
         overloadedUntilNanos = now + OVERLOAD_LASTS_NANOS;
         throw refusal();
       }
       kinds.admitted(rare);
-      return new Ticket(rare);
+      return new Ticket(kind, rare, kinds.isSlight(kind));
     }
   }
 
@@ -200,11 +212,14 @@ public final class SearchAdmission {
   }
 
   /**
-   * Rare kinds go first, and have a turn beyond the limit. Common ones always have one turn too,
-   * since only their answers can raise the limit while they wait.
+   * Rare kinds go first, and have a turn beyond the limit. Slight ones have a few however many
+   * others are open, since the limit can fall faster than costly searches end. Common ones always
+   * have one turn too, since only their answers can raise the limit while they wait.
    */
   private synchronized @Nullable Ticket next() {
-    if (firstWanted(rareLine) != null && open < limit.value() + 1) {
+    Ticket rare = firstWanted(rareLine);
+    if (rare != null
+        && (open < limit.value() + 1 || openRare < (rare.slight ? TURNS_OF_THE_SLIGHT : 1))) {
       open++;
       openRare++;
       return rareLine.remove();

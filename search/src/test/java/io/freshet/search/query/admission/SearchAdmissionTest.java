@@ -82,14 +82,15 @@ class SearchAdmissionTest {
         JsonNode search = i < 500 ? COMMON : Json.MAPPER.createObjectNode().put("k" + i % 10, 1);
         loop.schedule(
             Duration.ofMillis(loop.random().nextInt(10_000)),
-            () -> arriveAt(wait, search, answered));
+            () -> arriveAt(wait, 200, search, answered));
       }
     });
     world.runFor(Duration.ofSeconds(10));
     return answered.get();
   }
 
-  private void arriveAt(Duration wait, JsonNode search, AtomicInteger commonAnswered) {
+  private void arriveAt(
+      Duration wait, int workMillis, JsonNode search, AtomicInteger commonAnswered) {
     try {
       SearchAdmission.Ticket ticket = gateways.getFirst().admit(search);
       Runnable answer =
@@ -98,10 +99,30 @@ class SearchAdmissionTest {
             ticket.end();
             commonAnswered.addAndGet(search.equals(COMMON) ? 1 : 0);
           };
-      ticket.awaitTurn().thenRun(() -> loop.schedule(wait.plusMillis(200), answer));
+      ticket.awaitTurn().thenRun(() -> loop.schedule(wait.plusMillis(workMillis), answer));
     } catch (OverloadedException _) {
       count(search);
     }
+  }
+
+  @Test
+  void quickSearchesGoOnFromTheStartOfAFloodOfCostlyOnes() {
+    start(1);
+    JsonNode costly = Json.MAPPER.createObjectNode().put("typos", true);
+    AtomicInteger answered = new AtomicInteger();
+    loop.execute(() -> {
+      for (int i = 0; i < 250; i++) {
+        loop.schedule(
+            Duration.ofMillis(40L * i), () -> arriveAt(Duration.ZERO, 40, COMMON, answered));
+      }
+      for (int i = 0; i < 4000; i++) {
+        loop.schedule(
+            Duration.ofMillis(2000 + 2L * i),
+            () -> arriveAt(Duration.ofSeconds(3), 200, costly, answered));
+      }
+    });
+    world.runFor(Duration.ofSeconds(11));
+    assertThat(answered.get()).as("of 250").isGreaterThan(200);
   }
 
   @Test
