@@ -68,12 +68,15 @@ final class Understudy implements Closeable {
   static Understudy start(Path folder, Configuration real, @Nullable NodeCredentials credentials)
       throws IOException {
     Understudy understudy = new Understudy();
+    Offstage.enter();
     try {
       understudy.startNodes(folder, understudy.services.replaceSources(real), credentials);
       return understudy;
     } catch (IOException | RuntimeException failure) {
       understudy.close();
       throw failure;
+    } finally {
+      Offstage.leave();
     }
   }
 
@@ -113,8 +116,6 @@ final class Understudy implements Closeable {
       environments.add(startRuntime(folder.resolve("node-" + node), credentials));
     }
     List<NodeId> seeds = environments.stream().map(Environment::self).toList();
-    LOG.info(
-        "This node rehearses on a throwaway cluster of its own. Lines that name {} are its", seeds);
     NodeSettings settings = new NodeSettings(EnumSet.allOf(Role.class), "", "", seeds);
     ClusterSettings cluster =
         ClusterSettings.of(NODES)
@@ -152,7 +153,10 @@ final class Understudy implements Closeable {
                 id, address, folder, credentials == null ? null : credentials.peerTls()),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             EnumSet.allOf(Defence.class),
-            failure -> LOG.warn("The throwaway node {} has stopped: {}", id, failure.toString()));
+            failure -> {
+              Offstage.leave();
+              LOG.warn("A node of the rehearsal has stopped: {}", failure.toString());
+            });
     parts.register(runtime::close);
     Environment whole = runtime.environment();
     return new Environment(

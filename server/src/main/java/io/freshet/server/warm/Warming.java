@@ -162,6 +162,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   /** A rehearsal that fails costs only speed. */
   private void tryToRehearse(Plan plan) {
     long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + plan.longest().toNanos() / 2;
+    LOG.info("This node begins to rehearse, for up to {} s", plan.longest().toSeconds());
     long started = System.nanoTime();
     try {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
