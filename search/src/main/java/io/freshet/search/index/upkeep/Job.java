@@ -2,6 +2,7 @@ package io.freshet.search.index.upkeep;
 
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,25 @@ public final class Job<T> {
   private volatile boolean done;
   private volatile boolean hurried;
 
+  /**
+   * All that the executor's queue holds, and empty once the job has begun. A job that was done out
+   * of turn may stay queued for as long as a merge takes, and a drain's result holds its overlay.
+   */
+  private final AtomicReference<@Nullable Job<T>> queued = new AtomicReference<>(this);
+
   private Job(IOSupplier<T> work) {
     this.work = work;
   }
 
   public static <T> Job<T> start(Executor executor, IOSupplier<T> work) {
     Job<T> job = new Job<>(work);
-    executor.execute(job::run);
+    AtomicReference<@Nullable Job<T>> queued = job.queued;
+    executor.execute(() -> {
+      Job<T> due = queued.get();
+      if (due != null) {
+        due.run();
+      }
+    });
     return job;
   }
 
@@ -65,6 +78,7 @@ public final class Job<T> {
   private synchronized void run() {
     IOSupplier<T> task = work;
     work = null;
+    queued.set(null);
     try {
       if (task != null) {
         PoliteThread.begin(this);
