@@ -199,3 +199,32 @@ It now runs on every node, with made-up values where there are no rows, and cove
 The first runs on other machines had gateways that answered no query for 10 to 22 s, and I suspected the cut's reads and the word tables. A log of missed views showed
 cuts that were 0.5 to 3 s old, in order. Long pages had begun to queue after their cut was read, so each turn came too late and went to the back. That was mended in `23c5fc9`, and
 a second cause, in admission, in `3f6a8e7`. At least five runs with such gaps failed, at 5.1 to 21 s.
+
+### A flood of searches
+
+`search-flood` still took 2.5 to 5.3 s. Commits and the cut were prompt; it was the watchers' own searches that were refused or waited. From reading the admission, there were two causes.
+A kind counts as rare by its share of the searches that are let in, and so few costly ones are let in that a kind with 25 searches a second was not rare. And at the flood's start the limit fell
+below the turns that were still open, which left none for rare kinds either.
+
+Now a kind also goes first if the commonest comes four times as often and takes three times as long, and it has eight turns of its own. In an ordinary overload all kinds wait in the same queues and
+take about as long, so this should not apply; that was checked only in simulated time. The rehearsal gained typos, prefixes, counts and facets in the same step, so the two gains are not known apart.
+
+Six runs, two on each of three machines of 8 slow cores, had worst times of 1.1 to 1.6 s. The same machines had given 2.7, 4.7, 4.4 and 4.0 s just before. One run on four cores of a machine with a load of 72
+failed at 5.2 s, and its clients had no batch acknowledged for 21 to 30 s. That stall was not traced; the starved HTTP thread above is the likely cause.
+
+### Where it stands
+
+| Fault, seed 41, on 8 slow cores | Worst before, s | Worst now, s |
+|---|---|---|
+| `freeze-control-leader --separate-roles` | 12.7 | 2.1 |
+| `kill-control-leader --separate-roles` | 7.0 | 2.0 |
+| `kill-assembler` (now with `--tls`) | 5.9 | 1.2 |
+| `cut-one-link` | 5.9 | 1.0 |
+| `search-flood` | 7.2 | 1.1 to 1.6 |
+| `freeze-each-staging --wide --workload corrections` | 5.5, 10.1 | 4.6, 2.9, 4.0 |
+
+The last row is Kafka's takeover with a dozen cold nodes on one machine, and has the least margin. Of its 4.0 s, 1.5 s passed from the new map to the first events, and over 1 s before the map.
+The 10.1 s was not traced, and came before the practice. The successor had joined, and the events came 0.1 s after the old node woke, so it was probably a slow start that the old reader overtook.
+
+On 48 machines of two cores, full load from the moment of ready after a restart of all gave a worst freshness of 9.0 s with a rehearsal of 17 s, and 2.2 s with up to 60 s and the real searches.
+In the second run 8% of the searches of the first 45 s were refused. Each is one run.
