@@ -40,13 +40,15 @@ public final class SearchAdmission {
     private final int kind;
     private final boolean rare;
     private final boolean slight;
+    private final boolean awaitsAWrite;
     private final long arrivedNanos = loop.nanoTime();
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private Loop.@Nullable Timer longestTurn;
     private long startedNanos;
     private double limitAtStart;
 
-    private Ticket(int kind, boolean rare, boolean slight) {
+    private Ticket(int kind, boolean rare, boolean slight, boolean awaitsAWrite) {
+      this.awaitsAWrite = awaitsAWrite;
       this.kind = kind;
       this.slight = slight;
       this.rare = rare;
@@ -67,6 +69,9 @@ public final class SearchAdmission {
     public void answered(long waitedNanos) {
       synchronized (SearchAdmission.this) {
         kinds.took(kind, loop.nanoTime() - startedNanos);
+        if (!rare && loop.nanoTime() - startedNanos < LONGEST_TURN.toNanos()) {
+          quickAnswerNanos = loop.nanoTime();
+        }
         // A rare search that passes a line of costly ones says nothing of their wait.
         if (!rare || line.isEmpty()) {
           limit.answered(waitedNanos, limitAtStart, !line.isEmpty(), loop.nanoTime());
@@ -109,10 +114,22 @@ public final class SearchAdmission {
     }
 
     private void endUnlessQueueing() {
+      boolean stalled;
       synchronized (SearchAdmission.this) {
-        kinds.isStillOpenAfter(kind, loop.nanoTime() - startedNanos);
+        long now = loop.nanoTime();
+        kinds.isStillOpenAfter(kind, now - startedNanos);
+        // Cold nodes are slow to answer at all, and so to report a queue. If each of many gateways
+        // freed its turns meanwhile, together they would set no limit.
+        stalled =
+            limit.isOneOfMany()
+                && !rare
+                && !awaitsAWrite
+                && now - quickAnswerNanos >= LONGEST_TURN.toNanos();
+        if (stalled) {
+          limit.answered(now - startedNanos, limitAtStart, !line.isEmpty(), now);
+        }
       }
-      if (limit.isQueueing() && !rare) {
+      if (stalled || (limit.isQueueing() && !rare)) {
         longestTurn = loop.schedule(LONGEST_TURN, this::endUnlessQueueing);
       } else {
         end();
@@ -130,12 +147,14 @@ public final class SearchAdmission {
   private int open;
   private int openRare;
   private double turnNanos;
+  private long quickAnswerNanos;
   private long overloadedUntilNanos;
 
   public SearchAdmission(Environment environment) {
     loop = environment.loop();
     kinds = new Kinds(loop.nanoTime());
     overloadedUntilNanos = loop.nanoTime();
+    quickAnswerNanos = loop.nanoTime();
     refusals = environment.meters().counter("freshet.query.throttled");
     environment.meters().gauge("freshet.query.limit", limit, SearchLimit::value);
   }
@@ -155,18 +174,19 @@ public final class SearchAdmission {
    */
   public Ticket admit(JsonNode search) {
     int kind = Kinds.of(search);
+    boolean awaitsAWrite = search.has("wait_for");
     synchronized (this) {
       long now = loop.nanoTime();
       boolean rare = kinds.arrives(kind, now);
       if (!rare && kinds.isSlight(kind) && rareLine.size() < FEW) {
-        return new Ticket(kind, /* rare= */ true, /* slight= */ true);
+        return new Ticket(kind, /* rare= */ true, /* slight= */ true, awaitsAWrite);
       }
       if (!rare && isFull(now)) {
         overloadedUntilNanos = now + OVERLOAD_LASTS_NANOS;
         throw refusal();
       }
       kinds.admitted(rare);
-      return new Ticket(kind, rare, kinds.isSlight(kind));
+      return new Ticket(kind, rare, kinds.isSlight(kind), awaitsAWrite);
     }
   }
 

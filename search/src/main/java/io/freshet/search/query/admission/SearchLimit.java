@@ -50,6 +50,11 @@ final class SearchLimit {
     limit = limit == before ? atRest : limit;
   }
 
+  /** Whether it shares the nodes with so many gateways that it rests lower than a lone one. */
+  boolean isOneOfMany() {
+    return atRest < MOST_AT_REST;
+  }
+
   /** Whether the nodes seem to have a queue. */
   boolean isQueueing() {
     return longWaits >= LONG_WAITS_OF_A_QUEUE

@@ -126,6 +126,20 @@ class SearchAdmissionTest {
   }
 
   @Test
+  void nodesThatAnswerNothingYetGetNoMoreThanTheGatewaysFirstTurns() {
+    start(96);
+    long stalledUntil = loop.nanoTime() + Duration.ofSeconds(4).toNanos();
+    busyUntilNanos = stalledUntil;
+    offer(2000, 3);
+    assertThat((busyUntilNanos - stalledUntil) / WORK_NANOS).isLessThan(1200);
+
+    offer(600, 15);
+    refused = 0;
+    offer(600, 5);
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void aPauseOfTheNodesRefusesNobody() {
     start(3);
     offer(600, 2);
