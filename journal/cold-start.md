@@ -221,9 +221,11 @@ failed at 5.2 s, and its clients had no batch acknowledged for 21 to 30 s. That 
 | `kill-assembler` (now with `--tls`) | 5.9 | 1.2 |
 | `cut-one-link` | 5.9 | 1.0 |
 | `search-flood` | 7.2 | 1.1 to 1.6 |
-| `freeze-each-staging --wide --workload corrections` | 5.5, 10.1 | 4.6, 2.9, 4.0 |
+| `freeze-each-staging --wide --workload corrections` | 5.5, 10.1 | 1.6, 2.6, 3.0, 3.4, 3.7, 4.2 on six machines |
 
-The last row is Kafka's takeover with a dozen cold nodes on one machine, and has the least margin. Of its 4.0 s, 1.5 s passed from the new map to the first events, and over 1 s before the map.
+The last row is Kafka's takeover with a dozen cold nodes on one machine, and has the least margin. From the new map to the first events takes 0.4 to 1.2 s, and over 1 s passes before the map.
+The reader first gave its priority up when it had its partitions, and the first fetch then took 0.5 to 0.75 s. Keeping it until the first events made that 0.1 to 0.25 s. On three machines the worst
+time went from 4.2, 4.0 and 3.4 s to 2.6, 3.0 and 3.7 s.
 The 10.1 s was not traced, and came before the practice. The successor had joined, and the events came 0.1 s after the old node woke, so it was probably a slow start that the old reader overtook.
 
 On 48 machines of two cores, full load from the moment of ready after a restart of all gave a worst freshness of 9.0 s with a rehearsal of 17 s, and 2.2 s with up to 60 s and the real searches.

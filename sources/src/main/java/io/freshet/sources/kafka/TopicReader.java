@@ -98,12 +98,13 @@ final class TopicReader {
                 progress.put(partition, new Progress(partition, start, topics, sweep));
               }));
       while (!topics.isAnyReplaced()) {
-        commitNowAndThen(stage(poll(topics)));
-        var _ = sink.send().thenRun(ends.onceStaged(consumer));
-        checkpoint.saveNowAndThen(consumer);
-        if (!consumer.assignment().isEmpty()) {
+        List<Reading> readings = poll(topics);
+        commitNowAndThen(stage(readings));
+        if (!readings.isEmpty()) {
           hurry.end();
         }
+        var _ = sink.send().thenRun(ends.onceStaged(consumer));
+        checkpoint.saveNowAndThen(consumer);
         if (sweep.isOwed()) {
           activity.enter("snapshot", "looking for deletes that were compacted away unread");
         } else if (!consumer.assignment().isEmpty()) {
