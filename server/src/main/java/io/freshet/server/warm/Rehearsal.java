@@ -46,6 +46,13 @@ final class Rehearsal {
   /** If all nodes rehearse at once, the real cluster gets 200 searches a second at most. */
   private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(5);
 
+  /** So that searches take a tenth of a core at most. */
+  private static final int RESTS_BESIDE_A_LOAD = 9;
+
+  interface Wanted {
+    void awaitEnd() throws InterruptedException;
+  }
+
   /** The requests that succeeded. */
   record Tally(long writes, long searches, long reads, long realSearches) {}
 
@@ -56,6 +63,7 @@ final class Rehearsal {
   private final AtomicLong realSearches = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
+  private volatile int restsForEachRequest = 1;
 
   Rehearsal(Sample sample, Backend real) {
     this.sample = sample;
@@ -67,19 +75,41 @@ final class Rehearsal {
       throws IOException, InterruptedException {
     try (Understudy understudy = Understudy.start(folder, sample.configuration(), credentials);
         StageDoor door = new StageDoor(understudy.gateway(), credentials);
-        ExecutorService actors =
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("freshet-rehearsal").daemon().factory())) {
+        ExecutorService actors = newActors()) {
       try {
         startWrites(actors, door, understudy.services());
         repeat(actors, reads, new SampleReads(door, new SplittableRandom())::next);
         startSearches(actors, door);
+        startRealSearches(actors);
         awaitQuietCompiler(mustEnd);
       } finally {
         over = true;
       }
     }
     return new Tally(writes.get(), searches.get(), reads.get(), realSearches.get());
+  }
+
+  /**
+   * Only searches the real cluster, gently, for as long as it is wanted.
+   *
+   * @return how many searches succeeded
+   */
+  long searchWhile(Wanted wanted) throws InterruptedException {
+    restsForEachRequest = RESTS_BESIDE_A_LOAD;
+    try (ExecutorService actors = newActors()) {
+      try {
+        startRealSearches(actors);
+        wanted.awaitEnd();
+      } finally {
+        over = true;
+      }
+    }
+    return realSearches.get();
+  }
+
+  private static ExecutorService newActors() {
+    return Executors.newCachedThreadPool(
+        Thread.ofPlatform().name("freshet-rehearsal").daemon().factory());
   }
 
   private void startWrites(ExecutorService actors, StageDoor door, StandIn services) {
@@ -103,6 +133,9 @@ final class Rehearsal {
           searches,
           () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
     }
+  }
+
+  private void startRealSearches(ExecutorService actors) {
     if (sample.rows().isEmpty()) {
       return;
     }
@@ -142,7 +175,8 @@ final class Rehearsal {
               request.call();
               successes.incrementAndGet();
               TimeUnit.NANOSECONDS.sleep(
-                  Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
+                  Math.min(
+                      restsForEachRequest * (System.nanoTime() - sent), LONGEST_REST.toNanos()));
             } catch (Exception e) {
               LOG.debug("A made-up request failed", e);
               Thread.sleep(AFTER_FAILURE);

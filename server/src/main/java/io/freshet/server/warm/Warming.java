@@ -15,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable Thread thread;
   private volatile @Nullable Thread rehearsal;
+  private volatile @Nullable Thread practice;
 
   public Warming(Backend backend) {
     this.backend = backend;
@@ -120,6 +122,10 @@ public final class Warming implements WarmUp, AutoCloseable {
       running.interrupt();
       running.join();
     }
+    Thread practising = practice;
+    if (practising != null) {
+      practising.interrupt();
+    }
     Thread rehearsing = rehearsal;
     if (rehearsing != null) {
       var _ = rehearsing.join(CLEARING_UP);
@@ -128,11 +134,13 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private void run(Plan plan, Consumer<Warmth> enter) throws InterruptedException {
     boolean whole;
+    boolean hadFewItems = false;
     try {
       removeLeftovers(plan);
       whole = Connecting.await(backend);
       if (plan.longest().isPositive()) {
         enter.accept(Warmth.WARMING);
+        hadFewItems = items().orElse(0L) < ITEMS_OF_A_LARGE_CLUSTER;
         rehearse(plan);
       }
     } finally {
@@ -141,6 +149,25 @@ public final class Warming implements WarmUp, AutoCloseable {
     LOG.info(
         "This node takes requests now, {}",
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
+    if (hadFewItems) {
+      practice =
+          Thread.ofPlatform().name("freshet-practice").daemon().start(this::searchDuringFirstLoad);
+    }
+  }
+
+  /**
+   * A large index is searched by other code than a small one, and through hubs. A node that has
+   * rehearsed without one would meet the first viewers cold.
+   */
+  private void searchDuringFirstLoad() {
+    FirstLoad load = new FirstLoad(this::items, () -> Thread.sleep(FirstLoad.PERIOD));
+    try {
+      load.awaitItems(ITEMS_OF_A_LARGE_CLUSTER);
+      long searches = new Rehearsal(sample(), backend).searchWhile(load::awaitEnd);
+      LOG.info("This node has made up {} searches while the cluster was being filled", searches);
+    } catch (InterruptedException | RuntimeException e) {
+      LOG.debug("The made-up searches of a first load have ended early", e);
+    }
   }
 
   private static void removeLeftovers(Plan plan) {
@@ -192,14 +219,18 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** A cluster that cannot say is taken to be large. */
   private boolean isLarge() {
+    return items().orElse(Long.MAX_VALUE) >= ITEMS_OF_A_LARGE_CLUSTER;
+  }
+
+  /** About how many the cluster holds, going by one shard. */
+  private Optional<Long> items() {
     ClusterMap map = backend.view().map();
-    return map == null
-        || map.shards().isEmpty()
-        || backend
+    return map == null || map.shards().isEmpty()
+        ? Optional.empty()
+        : backend
             .attempt(backend.staging().status(anyShard(map)))
             .join()
-            .map(shard -> shard.items() * map.shards().size() >= ITEMS_OF_A_LARGE_CLUSTER)
-            .orElse(true);
+            .map(shard -> shard.items() * map.shards().size());
   }
 
   private static long cpuNanos() {
