@@ -55,3 +55,17 @@ A warm-up used to end after two slices of 6 s that did not beat the best. Solr t
 measured turns. The likely cause is that 32 busy threads on two cores starve its compiler, which catches up while Solr waits for Freshet's
 turn. `Plateau` now rests after each slice until the process is idle, and wants four slices in a row that leave no such work and set no
 record. Solr then took 17 slices, and its turns gave 3,900, 4,070 and 4,100.
+
+## An earlier run of the comparison
+
+`b327763` ran once in the way that [the performance page](../docs/performance.md#against-opensearch-and-release-020) describes, at 60 s a figure, to prove the commands.
+
+| A second | `b327763` | 0.2.0 | OpenSearch |
+|---|---|---|---|
+| Changes within the limits | 91,800 | 96,100 | 10,800 |
+| Text-only changes | 40,200 | 29,700 | 10,400 |
+| Bulk rows | 69,000 | 209,600 | 8,690 |
+| Queries | 10,040 | 5,130 | 1,220 |
+
+Its bulk rows kept only 2.5 of six cores busy, which pointed at the pacer. Its rate of changes is above all three of `2ecc3f4`'s, although that
+build is faster flat out. Runs of one build differ as much, so this may be noise, or a new stall.
