@@ -4,7 +4,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.StagingMethods;
-import io.freshet.staging.leader.CommitTick;
+import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;

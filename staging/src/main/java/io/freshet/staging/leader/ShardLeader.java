@@ -24,6 +24,7 @@ import io.freshet.staging.shard.LinkIndex;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.shard.ShardFormat;
 import io.freshet.staging.shard.SplitState;
+import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.Noticed;

@@ -1,4 +1,4 @@
-package io.freshet.staging.leader;
+package io.freshet.staging.tick;
 
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import java.time.Duration;
  * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it.
  */
 public final class CommitTick {
-  static final Duration TICK = Duration.ofMillis(40);
+  public static final Duration TICK = Duration.ofMillis(40);
 
   /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
   private static final Duration URGENT_TICK = TICK.dividedBy(2);
@@ -86,7 +86,7 @@ public final class CommitTick {
    *
    * @param isFanOut whether they carry a live change of a parent
    */
-  void mayTakePaced(long rows, boolean isFanOut, long nowNanos) {
+  public void mayTakePaced(long rows, boolean isFanOut, long nowNanos) {
     boolean ridesAlong =
         rows < PACED_ROWS_WORTH_A_ROUND && nowNanos - arrivedAtNanos < 2 * TICK.toNanos();
     dueAtNext(!ridesAlong ? Duration.ofNanos(1) : isFanOut ? AWAITED_TICK : TICK, nowNanos);
