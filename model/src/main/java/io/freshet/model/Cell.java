@@ -97,6 +97,10 @@ public record Cell(
     return new Cell(group, changedAt, version, debt, bulk, precedence, fields, marks);
   }
 
+  public Cell withPrecedence(long other) {
+    return new Cell(group, changedAt, version, owed, bulk, other, fields, marks);
+  }
+
   public Cell withMarks(Marks other) {
     return new Cell(group, changedAt, version, owed, bulk, precedence, fields, other);
   }

@@ -75,6 +75,31 @@ class SplitTest {
   }
 
   @Test
+  void correctionUnderAFenceFromBeforeASplitReplacesOnlyWhatIsOlderThanTheFence() {
+    List<ItemId> ids = IntStream.range(0, 60).mapToObj(i -> ItemId.of("item" + i)).toList();
+    cluster.write(ids.stream().map(id -> put(id, 1, "wrong")).toList());
+    Fence fence = cluster.world.await(cluster.staging().fence());
+    cluster.write(
+        ids.stream().map(id -> new Change.Put(id, 2, Version.of(2), Fields.of("later"))).toList());
+
+    cluster.splitInto(6);
+
+    for (int group = 1; group <= 2; group++) {
+      List<Change> corrections = new ArrayList<>();
+      for (ItemId id : ids) {
+        long before = cluster.map().sharding().sequenceOf(fence, cluster.map().shardOf(id));
+        corrections.add(
+            new Change.Correct(id, group, Version.of(1), Fields.of("right"), before, null));
+      }
+      cluster.write(corrections);
+    }
+    assertThat(cluster.world.await(cluster.staging().rows(ids)).values())
+        .hasSameSizeAs(ids)
+        .allMatch(row -> Fields.of("right").equals(row.cell(1).fields()))
+        .allMatch(row -> Fields.of("later").equals(row.cell(2).fields()));
+  }
+
+  @Test
   void idsThatAreDeletedAndUsedAgainThroughoutASplitKeepTheirFloorsAndNothingElse() {
     List<ItemId> ids = IntStream.range(0, 60).mapToObj(i -> ItemId.of("item" + i)).toList();
     Fields old = Fields.of("old".repeat(30));

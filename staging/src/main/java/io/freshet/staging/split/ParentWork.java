@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.shard.ChangeLog;
@@ -74,7 +75,15 @@ final class ParentWork {
         .thenApply(fill ->
             shard.isClosed()
                 ? ReadReply.getDefaultInstance()
-                : ReadReply.newBuilder().setFill(finish(pull, fill)).build());
+                : ReadReply.newBuilder().setFill(withWriteTimes(finish(pull, fill))).build());
+  }
+
+  private Fill.Builder withWriteTimes(Fill.Builder fill) {
+    Configuration configuration = shard.configuration();
+    if (configuration != null) {
+      fill.getRowsBuilderList().forEach(rows -> WriteTimes.noteIn(rows, configuration));
+    }
+    return fill;
   }
 
   private CompletableFuture<Boolean> seal(Pull pull) {
