@@ -12,8 +12,10 @@ import io.freshet.model.Outcome;
 import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.shard.MovingKeys;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Pull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +123,31 @@ class SplitTest {
     assertThat(cluster.world.await(cluster.staging().rows(ids)).values())
         .allMatch(row -> Fields.of("new").equals(row.cell(0).fields()))
         .allMatch(row -> row.cell(1).version() == null);
+  }
+
+  @Test
+  void parentFillsNoSecondChildUntilItHasDroppedTheRowsOfTheFirst() {
+    List<ItemId> ids = IntStream.range(0, 30_000).mapToObj(i -> ItemId.of("item" + i)).toList();
+    cluster.write(ids.stream().map(id -> put(id, 0, "title")).toList());
+    cluster.requestShards(4);
+    cluster.world.runUntil(() -> cluster.map().shards().size() == 4);
+    int parent =
+        IntStream.range(0, 3)
+            .filter(shard -> cluster.map().sharding().splitsOf(shard) > 0)
+            .findFirst()
+            .orElseThrow();
+    Pull second =
+        Pull.newBuilder()
+            .setChild(4)
+            .setFirstHash(cluster.map().placement(3).firstHash() - (1 << 20))
+            .build();
+    StagingClient client = (StagingClient) cluster.staging();
+
+    assertThat(cluster.world.await(client.pull(parent, second)).hasFill()).isFalse();
+    assertThat(cluster.machine(parent).splits().lineage().hasLeftoverItems()).isTrue();
+
+    cluster.splitInto(4);
+    assertThat(cluster.world.await(client.pull(parent, second)).hasFill()).isTrue();
   }
 
   @Test

@@ -65,7 +65,13 @@ final class ParentWork {
   CompletableFuture<ReadReply> answer(Pull pull) {
     Handover last = shard.splits().last();
     boolean outdated = last != null && pull.getChild() <= last.getChild() && !isSealedFor(pull);
-    if (outdated || shard.sequence() < pull.getAt().getThrough() || shard.splits().isFilling()) {
+    // A child takes every row from its first hash upwards, so an earlier child's must be gone. The
+    // control group may have begun this split on a report from before that child's seal.
+    boolean early = shard.splits().lineage().hasLeftoverItems() && !isSealedFor(pull);
+    if (outdated
+        || early
+        || shard.sequence() < pull.getAt().getThrough()
+        || shard.splits().isFilling()) {
       return completedFuture(ReadReply.getDefaultInstance());
     }
     CompletableFuture<?> sealed =
