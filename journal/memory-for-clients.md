@@ -129,4 +129,47 @@ Worse runs:
 - To find the death by distinct words, that load ran 25 more times, five clusters at once on one disk. No node died, and none had a full
   collection. But a write's answer took 3 to 9 s in the first 15, and searches timed out in the last 10. The runs left their data behind, and
   a last round did not start, so I suspect the disk; that was not checked. Heaps of 640 MB and pausing a node did not bring it back either.
-  **The cause is not known.** My best guess is drained overlays that views keep alive, which no budget counts.
+  The likely cause was found later, and is below.
+
+## The death by distinct words
+
+A drain's job kept its result, the result kept its order of documents, and the order kept the whole overlay. When both urgent threads
+were in long merges, drains queued behind them, and the writer did those drains itself. But each finished job stayed in the
+queue, and no budget counted it. The longer the load ran, the longer the merges took, so runs of 60 s seldom died.
+
+The first guess, overlays that views keep alive, was wrong: a node held at most 14 views. A class histogram of each node about every 4 s showed the live heap
+following the count of `Rewrite.Written`, at about 11 MB each. The queue now holds only a slot, which is emptied when the job begins.
+
+| Build | Run | Texts applied | Most results held | Peak live heap, of 1 GB |
+|---|---|---|---|---|
+| Before | 75 s, six cores | 256 | 23 | 465 MB |
+| Before | 180 s, four cores | 413 | 46 | 711 MB, and rising |
+| After | 120 s, six cores | 462 | 8 | 406 MB |
+
+The death itself was not reproduced, and the dead node's logs were gone, so this is its likely cause and not a proved one.
+
+## Timed again
+
+These are the stated sizes, after that fix, on nodes that had not rehearsed. Each cluster had six cores, which unpinned builds and tests also used; the
+machine's load was 8 to 41. Each row is one run unless it says otherwise. Every node lived, and no bystander had an error.
+
+| Load | Result | Search; answer; shown |
+|---|---|---|
+| 24 MB pages | 27 whole, 357 refused with 429 | 0.81; 0.35; 1.26 |
+| Stalled uploads, and readers that never read | 1,000 lines applied; the page in 0.1 s | 0.48; 0.27; 0.66 |
+| Distinct words, three runs | About 240 applied, the rest throttled | 0.76, 0.56, **1.38**; 0.64, 0.68, 0.55; at most 2.48 |
+| The same, sharing its cores with a second cluster by mistake | 120 applied | **1.67**; 0.93; 5.70 |
+| 256 numbers | Applied; 226 MB live | 0.81; 0.46; 0.78 |
+| 2,000 fields | 300,000 items in 156 MB | 0.29; 0.27; 0.32 |
+| The feed | 113 pages of 4 MB | 0.53; 0.29; 0.44 |
+| Eight costly searches, abandoned | No error. The cores were idle after 11 s, just after an import, and within 1 s when 80 were abandoned later | 0.77; at most 0.36; 0.36 |
+| Ids created and deleted | Over 9 million, at about 280 MB live | 0.24; 0.37; 0.37 |
+| PostgreSQL, 1 million rows | No item hidden | 0.23; 0.28; 0.82 |
+| 10 million rows, 1 GB, four cores | The snapshot stops at 3.8 million: "there is no room for new bulk rows", naming the node and its heap | 0.31; 0.30; 0.39 |
+| 10 million rows, 4 GB, four cores | Snapshot 128 s, update 189 s, delete and insert 455 s. The count never fell, but it **rose to 11.9 million** through [a fault in splitting](splitting-shards.md#two-splits-in-a-row) | **1.06** once in 895 s; 0.54; 2.44 |
+
+The slow search beside distinct words was one of 498, in the fifth second of a cold cluster. Its cause was not found.
+When a split ends, the PostgreSQL connector starts again, and reads a large transaction from its beginning.
+
+**Pacing does not slow a snapshot.** On three idle nodes with six shared cores, a million rows took 29, 26 and 25 s, against 52 and 44 s at e48828a. An import of a million
+took 17 s against 29 s. Both builds kept about five cores busy, and the new one used half the processor time. One node alone took 7 s.

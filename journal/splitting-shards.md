@@ -121,3 +121,16 @@ and every answer right. It was throttling writes before the growth began, and it
 - Merging. A cluster that shrinks keeps its shards.
 - Giving up a split. One that has begun ends when its nodes are back or replaced.
 - Balancing by size or traffic. A shard counts as one, however wide it is.
+
+## Two splits in a row
+
+A load of 10 million rows on one node ended with 11.9 million hits. Searches showed some items twice, and one of the two had the values of long ago.
+The log had each split beginning about 35 ms after the last one served. The parent was still oversized, and its last report, from before its seal, still said that it
+could be split. A child copies every row from its first hash upwards, so the second child also took the rows that the parent had handed to the first and not
+yet dropped. Nothing ever updates or drops those. Importing 1.3 million rows into one node of 1 GB shows it too, with 466 extra hits.
+
+The simulator's and the unit tests' shards are too small to be oversized, and a split on request takes the widest shard, which is not the one just split.
+
+A report can always be late, so the check belongs to the parent: it answers no pull of a new child while it has leftovers, and the child asks again.
+This does not repair a shard that already holds such rows.
+Release 0.2.0 has the same code. With the check, imports of 1.3 and 2.2 million rows began three such early splits between them, and the count stayed exact.
