@@ -406,16 +406,25 @@ exhaustively, and their hits with a model, across edits of the top hits, restart
 ### Passes
 
 The list now has 82 runs, with seed 41, on virtual machines of 8 cores. Every node rehearses before it is ready, which is the product's new default, so the load no longer meets cold nodes.
-No run had a wrong answer or a lost write.
+No run lost a write, or served a value that nobody had acknowledged. One refused a correction wrongly.
 
 | Commit | Passed | Applied changes; answered reads | Failed, with the worst time |
 |---|---|---|---|
 | 3f6a8e7 | **77** | 22.6 million; 896,000 | `search-flood` 14.5 s, and `kill-` and `freeze-assembler --separate-roles` 13.7 and 9.7 s, all **from the acknowledgement**. No node answered the watchers for 8 to 15 s. `freeze-control-leader --wide` 7.5 s and `freeze-each-staging --wide` 5.5 s, for Kafka |
 | a89740e | **80** | 21.8 million; 1,027,000 | `search-flood` 5.3 s, **from the acknowledgement**. `freeze-each-staging --wide` 10.1 s, for Kafka |
+| d1bf6f5c | **80** | 21.3 million; 1,071,000 | `split --wide`: **a wrong answer**, below. `kill-search --wide` 6.3 s, **from the acknowledgement**, for three changes of a group that is looked up |
 
 The silences of the first pass were put down to long pages that waited for a turn after they had read the cut, and they were gone after 23c5fc9. In the second pass's Kafka failure,
 no event arrived until the connector's frozen node woke, though it had been declared dead after 1.7 s. The logs do not show where its successor waited.
-That pass's other 29 timed runs took at most 3.0 s from an acknowledgement, and 3.7 s from a connector's commit.
+That pass's other 29 timed runs took at most 3.0 s from an acknowledgement, and 3.7 s from a connector's commit. One further run, of `freeze-each-staging --wide` on
+25b8bcf, failed at 6.3 s on shared cores with a load average of 50.
+
+**A correction did not cross a split** (fixed in 41070c3d). Under a fence from before the split it was answered `conflict` for every item that had moved, and the wrong value stayed.
+A moved cell took the child's sequence as the time of its write. The bug was as old as corrections, and four earlier runs of corrections during splits had passed: only one id was between its fence and
+its write at a switch. By hand it takes 15 s to show: 23 of 40 corrections were refused, and none after the fix. A live correction of a group that is owed or withdrawn still needs a fence from after the split.
+
+**The check missed a worse one** (fixed in cda4a0ef). A shard that was split twice in quick succession could give its second child the first one's rows too, so that searches showed them twice, once stale.
+It takes a shard that is split by itself for its size, a million items at the least. These runs only ask for splits.
 
 ## What it does not show
 
