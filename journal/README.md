@@ -36,6 +36,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Placement and healing](placement-and-healing.md) | Who decides where replicas run? One planner, run again and again. |
 | [Splitting shards](splitting-shards.md) | How do three shards become a hundred while serving? A new shard imports its half as a bulk job, and one delta switches the map with the cut. |
 | [The fleet](fleet.md) | What grows with the number of nodes? Not a node's idle traffic, but the layout and the cut. And what broke on 96 machines? |
+| [The fleet, run by run](fleet-runs.md) | What took 96 machines from giving up to 5,000 searches a second? Every run, the wrong guesses, and what is left. |
 | [Laying a fleet out](fleet-layout.md) | How many shards, on which machines, and when do further copies pay? One copy a machine, and two wrong guesses about speed. |
 | [Deputies](deputies.md) | How does the control leader stay out of touch with most of a fleet, and what still grows? |
 | [Copies from files](copies-from-files.md) | How does a new search copy start, and when is a stand-in worth it? From a crash image of a peer, and seldom. |
