@@ -181,7 +181,10 @@ final class LinkResolver {
             .link(number, batch.build(), pass.bulk ? count : 0)
             .thenApply(reply -> {
               lastAnswer = shard.sequence();
-              if (reply.isEmpty() || answered.stream().anyMatch(this::isStillOwed)) {
+              // The replica may have been given up while the answer was on its way.
+              if (reply.isEmpty()
+                  || shard.isClosed()
+                  || answered.stream().anyMatch(this::isStillOwed)) {
                 pass.turnFrom = 0;
               }
               return reply.isPresent();
