@@ -8,7 +8,7 @@ stopped starving it, and two others were starved instead. Each got a stand-in of
 
 ## The bound
 
-A replica of 1.56 million items is 2.2 GB of files. Moving them costs about a second of CPU a gigabyte at each end, and some more for TLS and the tunnel.
+A replica of 1.56 million items is 2.2 GB of files. By a rough estimate, moving them costs a second of CPU a gigabyte at each end, and some more for TLS and the tunnel.
 A scan reads, encodes and indexes every row, which took about 100 s of CPU at each end.
 
 ## How the files are held still
@@ -24,6 +24,12 @@ So the receiver needs no new logic: it opens a crash image, checks it as it does
 Asking the peers whenever a replica opens empty would have delayed every new cluster and split by a call, or by a timeout. So the first publication decides:
 an empty replica that hears of a cut past 100,000 changes asks. It asks once. Files that fail their checks, and a rebuild that an audit asked for, go to staging,
 so one peer's fault cannot go round the copies.
+
+## Measured
+
+On 48 machines, beside 40,000 changes and 2,000 searches a second, one node was restarted without its index (one run). It had 2,212 MiB of a peer's files 97 s after its start,
+and it rehearsed for the first 60 of those. No search failed. But soon after the copy was opened, one search took 1.6 s and freshness reached 1.2 s, so the run's search p99 was 332 ms.
+That node was also its shard's leader again by then, and had to scan for what its own copy had missed. A node should probably not lead while its copy catches up. We did not time until it served.
 
 ## Fewer stand-ins
 
