@@ -29,7 +29,7 @@ so one peer's fault cannot go round the copies.
 
 On 48 machines, beside 40,000 changes and 2,000 searches a second, one node was restarted without its index (one run). It had 2,212 MiB of a peer's files 97 s after its start,
 and it rehearsed for the first 60 of those. No search failed. But soon after the copy was opened, one search took 1.6 s and freshness reached 1.2 s, so the run's search p99 was 332 ms.
-That node was also its shard's leader again by then, and had to scan for what its own copy had missed. A node should probably not lead while its copy catches up. We did not time until it served.
+That node was also its shard's leader again by then, and probably scanned for what its own copy had missed. A node should probably not lead while its copy catches up. We did not time until it served.
 
 ## Fewer stand-ins
 
