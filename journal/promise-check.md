@@ -413,6 +413,7 @@ No run lost a write, or served a value that nobody had acknowledged. One refused
 | 3f6a8e7 | **77** | 22.6 million; 896,000 | `search-flood` 14.5 s, and `kill-` and `freeze-assembler --separate-roles` 13.7 and 9.7 s, all **from the acknowledgement**. No node answered the watchers for 8 to 15 s. `freeze-control-leader --wide` 7.5 s and `freeze-each-staging --wide` 5.5 s, for Kafka |
 | a89740e | **80** | 21.8 million; 1,027,000 | `search-flood` 5.3 s, **from the acknowledgement**. `freeze-each-staging --wide` 10.1 s, for Kafka |
 | d1bf6f5c | **80** | 21.3 million; 1,071,000 | `split --wide`: **a wrong answer**, below. `kill-search --wide` 6.3 s, **from the acknowledgement**, for three changes of a group that is looked up |
+| 834171c0 | **82** | 22.5 million; 1,017,000 | None. The worst times were 3.6 s from an acknowledgement, and 3.7 s from a commit |
 
 The silences of the first pass were put down to long pages that waited for a turn after they had read the cut, and they were gone after 23c5fc9. In the second pass's Kafka failure,
 no event arrived until the connector's frozen node woke, though it had been declared dead after 1.7 s. The logs do not show where its successor waited.
@@ -425,6 +426,12 @@ its write at a switch. By hand it takes 15 s to show: 23 of 40 corrections were 
 
 **The check missed a worse one** (fixed in cda4a0ef). A shard that was split twice in quick succession could give its second child the first one's rows too, so that searches showed them twice, once stale.
 It takes a shard that is split by itself for its size, a million items at the least. These runs only ask for splits.
+
+Nothing was changed between the third pass and the fourth for the miss of `kill-search --wide`, which then took 3.6 s. So the fourth's pass is no proof of a cure: with 11 nodes, a database
+and a broker on 8 cores, the margin depends on the machine.
+
+The simulator passed 2,052 of 2,052 seeds on d1bf6f5c, and **2,320 of 2,322** others on 834171c0. Seed 800520 (`ambush`, 7 nodes) stopped a node that read a closed store, which 100cc25f mends.
+In seed 801309 (`random`, 5 nodes) one node still lacked the newest map 90 s after the faults had ended. **That is not mended.**
 
 ## What it does not show
 
