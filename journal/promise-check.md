@@ -431,7 +431,8 @@ Nothing was changed between the third pass and the fourth for the miss of `kill-
 and a broker on 8 cores, the margin depends on the machine.
 
 The simulator passed 2,052 of 2,052 seeds on d1bf6f5c, and **2,320 of 2,322** others on 834171c0. Seed 800520 (`ambush`, 7 nodes) stopped a node that read a closed store, which 100cc25f mends.
-In seed 801309 (`random`, 5 nodes) one node still lacked the newest map 90 s after the faults had ended. **That is not mended.**
+In seed 801309 (`random`, 5 nodes) one node still lacked the newest map 90 s after the faults had ended. One node's control store was damaged, and the only peer that could have given it a copy was behind it.
+The two nodes that could have brought that peer up to date were waiting for the damaged one to witness their disks. So with every node up, only `vouch` ends it. **That is not mended.**
 
 ## What it does not show
 
