@@ -414,6 +414,7 @@ No run lost a write, or served a value that nobody had acknowledged. One refused
 | a89740e | **80** | 21.8 million; 1,027,000 | `search-flood` 5.3 s, **from the acknowledgement**. `freeze-each-staging --wide` 10.1 s, for Kafka |
 | d1bf6f5c | **80** | 21.3 million; 1,071,000 | `split --wide`: **a wrong answer**, below. `kill-search --wide` 6.3 s, **from the acknowledgement**, for three changes of a group that is looked up |
 | 834171c0 | **82** | 22.5 million; 1,017,000 | None. The worst times were 3.6 s from an acknowledgement, and 3.7 s from a commit |
+| 100cc25f, the final code | **81** | 21.9 million; 1,046,000 | None, but `kill-shard-leader --separate-roles` had not ended when the logs were taken. The worst times were 4.0 s from an acknowledgement, and 4.1 s from a commit |
 
 The silences of the first pass were put down to long pages that waited for a turn after they had read the cut, and they were gone after 23c5fc9. In the second pass's Kafka failure,
 no event arrived until the connector's frozen node woke, though it had been declared dead after 1.7 s. The logs do not show where its successor waited.
@@ -430,7 +431,7 @@ It takes a shard that is split by itself for its size, a million items at the le
 Nothing was changed between the third pass and the fourth for the miss of `kill-search --wide`, which then took 3.6 s. So the fourth's pass is no proof of a cure: with 11 nodes, a database
 and a broker on 8 cores, the margin depends on the machine.
 
-The simulator passed 2,052 of 2,052 seeds on d1bf6f5c, and **2,320 of 2,322** others on 834171c0. Seed 800520 (`ambush`, 7 nodes) stopped a node that read a closed store, which 100cc25f mends.
+The simulator passed 2,052 of 2,052 seeds on d1bf6f5c, and **2,320 of 2,322** others on 834171c0. On 100cc25f it passed 2,000 of 2,000, which did not include seed 801309. Seed 800520 (`ambush`, 7 nodes) stopped a node that read a closed store, which 100cc25f mends.
 In seed 801309 (`random`, 5 nodes) one node still lacked the newest map 90 s after the faults had ended. One node's control store was damaged, and the only peer that could have given it a copy was behind it.
 The two nodes that could have brought that peer up to date were waiting for the damaged one to witness their disks. So with every node up, only `vouch` ends it. **That is not mended.**
 
