@@ -20,7 +20,8 @@ class DeadLetterTest extends KafkaFixture {
     send(0, null, "not json");
     send(0, "b", "{'version':1,'fields':{'title':'not blocked'}}");
     rig.expect("b", "catalog", "{'title':'not blocked'}");
-    Rig.eventually(() -> assertThat(rig.status("events").deadLetters()).isEqualTo(2));
+    awaitCommit(4);
+    assertThat(rig.status("events").deadLetters()).isEqualTo(2);
     assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
     DeadLetter letter = rig.letters("events").getFirst();
     assertThat(letter.item()).isEqualTo("a");
@@ -50,12 +51,14 @@ class DeadLetterTest extends KafkaFixture {
     send(0, "b", "{'version':1,'fields':{'title':'old'}}");
     send(0, "b", "{broken");
     start("group: catalog");
-    rig.expect("b", "catalog", "pending");
+    // Items have no order among each other, so only the offset shows that every event has landed.
+    awaitCommit(5);
+    assertThat(rig.shown("b", "catalog")).isEqualTo("pending");
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
 
     // Another consumer group reads the topic from its start, as after a lost commit.
     rig.node.apply(yaml("group: catalog, properties: {group.id: again-" + topic + "}"));
-    Rig.eventually(() -> assertThat(rig.status("events").changes()).isGreaterThanOrEqualTo(9));
+    awaitCommit("again-" + topic, 5);
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
     assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(2);
     assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'old'}");
@@ -69,8 +72,8 @@ class DeadLetterTest extends KafkaFixture {
       send(0, id, "{'rev':2,'fields':{'title':'older'}}");
     }
     send(0, "a", "{broken");
-    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(3));
-    catchUp();
+    awaitCommit(5);
+    assertThat(rig.letters("events")).hasSize(3);
 
     rig.node.apply(yaml("group: catalog, paths: {version: rev}"));
     Rig.eventually(
@@ -89,7 +92,7 @@ class DeadLetterTest extends KafkaFixture {
     send(0, "a", "{broken again");
     producer.flush();
     start("group: catalog");
-    rig.expect("a", "catalog", "pending");
+    awaitCommit(3);
 
     discard(rig.letters("events").getFirst());
     assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
@@ -102,7 +105,7 @@ class DeadLetterTest extends KafkaFixture {
     start("group: catalog");
     send(0, "a", "{'version':2,'data':{'title':'new'}}");
     send(0, "a", "{broken");
-    catchUp();
+    awaitCommit(2);
     discard(rig.letters("events").getLast());
     assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
 
@@ -161,7 +164,8 @@ class DeadLetterTest extends KafkaFixture {
 
     rig.expect("left out", "verdict", "{'reason':'none'}");
     rig.expect("null", "verdict", "{}");
-    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(2));
+    awaitCommit(5);
+    assertThat(rig.letters("events")).hasSize(2);
     assertThat(rig.letters("events").getFirst().reason())
         .contains("verdict.state is missing", "'fields.status'");
     assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
@@ -182,6 +186,7 @@ class DeadLetterTest extends KafkaFixture {
     }
     send(0, "b", "{'version':7,'fields':{'state':'cleared'}}");
     rig.expect("b", "verdict", "{'state':'cleared'}");
+    awaitCommit(5);
 
     assertThat(rig.sources.replay("events", ALL).join())
         .isEqualTo(new DeadLetter.Replay(2, 0, null));
