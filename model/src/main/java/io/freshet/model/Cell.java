@@ -78,6 +78,11 @@ public record Cell(
     return marks.withdrawnAt() != 0;
   }
 
+  /** Whether the cell has a value, of a row that its source still has. */
+  public boolean hasRow() {
+    return version != null && !marks.gone() && !isWithdrawn();
+  }
+
   /**
    * @param largeValues gives, by group, a value that was left out
    */

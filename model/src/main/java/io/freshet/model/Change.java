@@ -14,11 +14,56 @@ public sealed interface Change {
     return this instanceof Delete || this instanceof DeleteLatest;
   }
 
+  /** The change without its place, if it has one. */
+  default Change unplaced() {
+    return this;
+  }
+
   /** Names one write of one writer, so that a resend is applied once. */
   record WriterSeq(String writer, long seq) {}
 
   /** An event's offset in an ordered stream, such as one partition of a topic. */
-  record Place(long stream, long offset) {}
+  record Place(long stream, long offset) {
+    /** Places in different streams have no order. */
+    public boolean isBefore(@Nullable Place other) {
+      return other != null && stream == other.stream && offset < other.offset;
+    }
+
+    public boolean isAtOrBefore(@Nullable Place other) {
+      return equals(other) || isBefore(other);
+    }
+
+    public void writeTo(ByteWriter out) {
+      out.varint(stream).varint(offset);
+    }
+
+    public static Place readFrom(ByteReader in) {
+      return new Place(in.varint(), in.varint());
+    }
+  }
+
+  /** A change with the place of its event, which tells staging what has overtaken it. */
+  record Placed(Change change, Place place) implements Change {
+    @Override
+    public ItemId id() {
+      return change.id();
+    }
+
+    @Override
+    public int group() {
+      return change.group();
+    }
+
+    @Override
+    public boolean deletes() {
+      return change.deletes();
+    }
+
+    @Override
+    public Change unplaced() {
+      return change;
+    }
+  }
 
   /** A change that names a version of its group's source. */
   sealed interface Versioned extends Change {
@@ -32,6 +77,17 @@ public sealed interface Change {
 
   /** Replaces a group numbered by its source, or answers a derived group's owed version. */
   record Put(ItemId id, int group, Version version, Fields fields) implements Valued {}
+
+  /**
+   * The source states that it no longer has its row of a group other than the owner. The group is
+   * emptied, and has no value for {@code required}. A parent keeps a value that hides its items.
+   */
+  record Remove(ItemId id, int group, Version version) implements Valued {
+    @Override
+    public Fields fields() {
+      return Fields.EMPTY;
+    }
+  }
 
   /**
    * A put of the owner group that the source states to be a creation. Above a tombstone's version

@@ -1,5 +1,9 @@
 package io.freshet.model;
 
+import io.freshet.model.Change.Place;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,23 +12,34 @@ import org.jspecify.annotations.Nullable;
  * @param given the version that the source gave the value, if it is served at another; in a cell
  *     with no value, the floor that a deleted item left
  * @param shown a version above the cell's that a query may have seen
- * @param streamed while the value is a bulk row's, the highest version that a stream has named
- * @param width if the value lacks its group's last fields, how many the group had then; else 0
+ * @param streamed while the value is a bulk row's or was fetched, the highest version that a stream
+ *     has named
+ * @param known the fields that the value's sender knew
  * @param withdrawnAt the sequence at which the source was found to lack the row; 0 if it was not
  * @param absentAt the source's version at which it lacked the row, if it named one
  * @param replayed whether the value came from a dead letter, and so out of its stream's order
- * @param lastDelete in the owner's cell, where the last delete with no version stood in its stream
+ * @param lastDelete where the last delete or removal of the group's row stood in its stream
+ * @param lastCreation where its last applied creation stood
+ * @param valueAt where the value, or the announcement of the latest version, stood
+ * @param gone whether the source has no such row. The value is then empty, unless it is a ban
+ * @param streamedDelete whether {@code streamed} is the version of a delete
+ * @param fetched whether the value was read from the source, and so may be ahead of its stream
  */
 public record Marks(
     @Nullable Version given,
     @Nullable Version shown,
     @Nullable Version streamed,
-    int width,
+    KnownFields known,
     long withdrawnAt,
     @Nullable Version absentAt,
     boolean replayed,
-    Change.@Nullable Place lastDelete) {
-  public static final Marks NONE = new Marks(null, null, null, 0, 0, null, false, null);
+    @Nullable Place lastDelete,
+    @Nullable Place lastCreation,
+    @Nullable Place valueAt,
+    boolean gone,
+    boolean streamedDelete,
+    boolean fetched) {
+  public static final Marks NONE = new Draft().build();
 
   private static final int HAS_GIVEN = 1;
   private static final int HAS_SHOWN = 2;
@@ -34,35 +49,67 @@ public record Marks(
   private static final int HAS_ABSENT_AT = 32;
   private static final int REPLAYED = 64;
   private static final int HAS_LAST_DELETE = 128;
+  private static final int HAS_LAST_CREATION = 256;
+  private static final int HAS_VALUE_AT = 512;
+  private static final int GONE = 1024;
+  private static final int STREAMED_DELETE = 2048;
+  private static final int FETCHED = 4096;
+  private static final int HAS_GAPS = 8192;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
-    return new Marks(
-        newGiven, newShown, streamed, width, withdrawnAt, absentAt, replayed, lastDelete);
+    return with(draft -> {
+      draft.given = newGiven;
+      draft.shown = newShown;
+    });
   }
 
-  public Marks withStreamed(@Nullable Version version) {
-    return new Marks(given, shown, version, width, withdrawnAt, absentAt, replayed, lastDelete);
+  public Marks withStreamed(@Nullable Version version, boolean isDelete) {
+    return with(draft -> {
+      draft.streamed = version;
+      draft.streamedDelete = isDelete;
+    });
   }
 
-  public Marks withWidth(int fields) {
-    return new Marks(given, shown, streamed, fields, withdrawnAt, absentAt, replayed, lastDelete);
+  public Marks withKnown(KnownFields fields) {
+    return with(draft -> draft.known = fields);
   }
 
   public Marks withdrawn(long sequence, @Nullable Version version) {
-    return new Marks(given, shown, streamed, width, sequence, version, replayed, lastDelete);
+    return with(draft -> {
+      draft.withdrawnAt = sequence;
+      draft.absentAt = version;
+    });
   }
 
-  public Marks asReplayed() {
-    return new Marks(given, shown, streamed, width, withdrawnAt, absentAt, true, lastDelete);
+  public Marks withReplayed(boolean isReplayed) {
+    return with(draft -> draft.replayed = isReplayed);
   }
 
-  public Marks withLastDelete(Change.@Nullable Place place) {
-    return new Marks(given, shown, streamed, width, withdrawnAt, absentAt, replayed, place);
+  public Marks withLastDelete(@Nullable Place place) {
+    return with(draft -> draft.lastDelete = place);
+  }
+
+  public Marks withLastCreation(@Nullable Place place) {
+    return with(draft -> draft.lastCreation = place);
+  }
+
+  public Marks withValueAt(@Nullable Place place) {
+    return with(draft -> draft.valueAt = place);
+  }
+
+  public Marks withGone(boolean isGone) {
+    return with(draft -> draft.gone = isGone);
+  }
+
+  public Marks withFetched(boolean isFetched) {
+    return with(draft -> draft.fetched = isFetched);
   }
 
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
-    return lastDelete == null ? NONE : NONE.withLastDelete(lastDelete);
+    return lastDelete == null && lastCreation == null
+        ? NONE
+        : NONE.withLastDelete(lastDelete).withLastCreation(lastCreation);
   }
 
   public boolean isEmpty() {
@@ -73,13 +120,20 @@ public record Marks(
     return (given != null ? HAS_GIVEN : 0)
         | (shown != null ? HAS_SHOWN : 0)
         | (streamed != null ? HAS_STREAMED : 0)
-        | (width != 0 ? HAS_WIDTH : 0)
+        | (known.width() != 0 ? HAS_WIDTH : 0)
         | (withdrawnAt != 0 ? WITHDRAWN : 0)
         | (absentAt != null ? HAS_ABSENT_AT : 0)
         | (replayed ? REPLAYED : 0)
-        | (lastDelete != null ? HAS_LAST_DELETE : 0);
+        | (lastDelete != null ? HAS_LAST_DELETE : 0)
+        | (lastCreation != null ? HAS_LAST_CREATION : 0)
+        | (valueAt != null ? HAS_VALUE_AT : 0)
+        | (gone ? GONE : 0)
+        | (streamedDelete ? STREAMED_DELETE : 0)
+        | (fetched ? FETCHED : 0)
+        | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
+  /** A new mark is written last, so that earlier releases' marks keep their bytes. */
   public void writeTo(ByteWriter out) {
     out.varint(flags());
     for (Version version : new @Nullable Version[] {given, shown, streamed, absentAt}) {
@@ -87,40 +141,103 @@ public record Marks(
         version.writeTo(out);
       }
     }
-    if (width != 0) {
-      out.varint(width);
+    if (known.width() != 0) {
+      out.varint(known.width());
     }
     if (withdrawnAt != 0) {
       out.varint(withdrawnAt);
     }
-    if (lastDelete != null) {
-      out.varint(lastDelete.stream()).varint(lastDelete.offset());
+    for (Place place : new @Nullable Place[] {lastDelete, lastCreation, valueAt}) {
+      if (place != null) {
+        place.writeTo(out);
+      }
+    }
+    if (!known.gaps().isEmpty()) {
+      out.varint(known.gaps().size());
+      known.gaps().forEach(out::varint);
     }
   }
 
   /** How many bytes {@link #writeTo} writes. */
   int encodedBytes() {
-    ByteWriter out = new ByteWriter(16);
+    ByteWriter out = new ByteWriter(32);
     writeTo(out);
     return out.size();
   }
 
   public static Marks readFrom(ByteReader in) {
     int flags = in.varint32();
-    Version given = (flags & HAS_GIVEN) != 0 ? Version.readFrom(in) : null;
-    Version shown = (flags & HAS_SHOWN) != 0 ? Version.readFrom(in) : null;
-    Version streamed = (flags & HAS_STREAMED) != 0 ? Version.readFrom(in) : null;
-    Version absentAt = (flags & HAS_ABSENT_AT) != 0 ? Version.readFrom(in) : null;
+    Draft read = new Draft();
+    read.given = (flags & HAS_GIVEN) != 0 ? Version.readFrom(in) : null;
+    read.shown = (flags & HAS_SHOWN) != 0 ? Version.readFrom(in) : null;
+    read.streamed = (flags & HAS_STREAMED) != 0 ? Version.readFrom(in) : null;
+    read.absentAt = (flags & HAS_ABSENT_AT) != 0 ? Version.readFrom(in) : null;
     int width = (flags & HAS_WIDTH) != 0 ? in.varint32() : 0;
-    long withdrawnAt = (flags & WITHDRAWN) != 0 ? in.varint() : 0;
-    return new Marks(
-        given,
-        shown,
-        streamed,
-        width,
-        withdrawnAt,
-        absentAt,
-        (flags & REPLAYED) != 0,
-        (flags & HAS_LAST_DELETE) != 0 ? new Change.Place(in.varint(), in.varint()) : null);
+    read.withdrawnAt = (flags & WITHDRAWN) != 0 ? in.varint() : 0;
+    read.lastDelete = (flags & HAS_LAST_DELETE) != 0 ? Place.readFrom(in) : null;
+    read.lastCreation = (flags & HAS_LAST_CREATION) != 0 ? Place.readFrom(in) : null;
+    read.valueAt = (flags & HAS_VALUE_AT) != 0 ? Place.readFrom(in) : null;
+    List<Integer> gaps =
+        (flags & HAS_GAPS) != 0
+            ? Stream.generate(in::varint32).limit(in.varint32()).toList()
+            : List.of();
+    read.known = new KnownFields(width, gaps);
+    read.replayed = (flags & REPLAYED) != 0;
+    read.gone = (flags & GONE) != 0;
+    read.streamedDelete = (flags & STREAMED_DELETE) != 0;
+    read.fetched = (flags & FETCHED) != 0;
+    return read.build();
+  }
+
+  private Marks with(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    draft.given = given;
+    draft.shown = shown;
+    draft.streamed = streamed;
+    draft.known = known;
+    draft.withdrawnAt = withdrawnAt;
+    draft.absentAt = absentAt;
+    draft.replayed = replayed;
+    draft.lastDelete = lastDelete;
+    draft.lastCreation = lastCreation;
+    draft.valueAt = valueAt;
+    draft.gone = gone;
+    draft.streamedDelete = streamedDelete;
+    draft.fetched = fetched;
+    change.accept(draft);
+    return draft.build();
+  }
+
+  private static final class Draft {
+    @Nullable Version given;
+    @Nullable Version shown;
+    @Nullable Version streamed;
+    KnownFields known = KnownFields.AS_IN_VALUE;
+    long withdrawnAt;
+    @Nullable Version absentAt;
+    boolean replayed;
+    @Nullable Place lastDelete;
+    @Nullable Place lastCreation;
+    @Nullable Place valueAt;
+    boolean gone;
+    boolean streamedDelete;
+    boolean fetched;
+
+    Marks build() {
+      return new Marks(
+          given,
+          shown,
+          streamed,
+          known,
+          withdrawnAt,
+          absentAt,
+          replayed,
+          lastDelete,
+          lastCreation,
+          valueAt,
+          gone,
+          streamedDelete,
+          fetched);
+    }
   }
 }

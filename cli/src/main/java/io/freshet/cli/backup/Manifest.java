@@ -43,8 +43,11 @@ record Manifest(
     @Nullable Long items,
     List<List<Part>> runs,
     List<Part> state) {
-  /** Before format 3, a line was a put, an announcement or a delete, and kept no marks. */
-  static final int FORMAT = 3;
+  /**
+   * Before format 3, a line was a put, an announcement or a delete, and kept no marks. Format 4 has
+   * more marks.
+   */
+  static final int FORMAT = 4;
 
   /** The configuration without its connectors, for starting the cluster to restore into. */
   static final String GROUPS_FILE = "groups.yaml";

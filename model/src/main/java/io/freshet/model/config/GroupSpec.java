@@ -1,6 +1,7 @@
 package io.freshet.model.config;
 
 import io.freshet.model.Fields;
+import io.freshet.model.KnownFields;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,13 @@ public record GroupSpec(
       slots = Math.max(slots, field.id() + 1);
     }
     return slots;
+  }
+
+  public KnownFields knownFields() {
+    int slots = fieldSlots();
+    return slots == fields.size()
+        ? new KnownFields(slots, List.of())
+        : KnownFields.of(slots, id -> fields.stream().anyMatch(field -> field.id() == id));
   }
 
   public boolean canHide() {

@@ -5,6 +5,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Marks;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -14,10 +15,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * A backup's line: one cell with its marks, and without its sequences. It begins with {@code cell},
@@ -40,9 +41,10 @@ public final class SavedCells {
       RecordWriter.writeVersion(out, "version", cell.version());
       RecordWriter.writeVersion(out, "owed", cell.owed());
       writeFlag(out, "bulk", cell.bulk());
-      writeMarks(out, group, cell.marks());
+      writeMarks(out, cell.marks());
       Fields value = cell.fields();
       if (value != null) {
+        writeUnknownFields(out, group, cell.marks().known().orThoseOf(value));
         RecordWriter.writeFields(
             out.writeName("fields"),
             group,
@@ -52,23 +54,34 @@ public final class SavedCells {
     });
   }
 
-  private static void writeMarks(JsonGenerator out, GroupSpec group, Marks marks) {
+  private static void writeMarks(JsonGenerator out, Marks marks) {
     RecordWriter.writeVersion(out, "given", marks.given());
     RecordWriter.writeVersion(out, "shown", marks.shown());
     RecordWriter.writeVersion(out, "streamed", marks.streamed());
     RecordWriter.writeVersion(out, "absent_at", marks.absentAt());
     writeFlag(out, "withdrawn", marks.withdrawnAt() != 0);
     writeFlag(out, "replayed", marks.replayed());
-    // A width counts field ids, which a new cluster gives out in the file's order.
-    if (marks.width() != 0
-        && IntStream.range(0, group.fields().size())
-            .allMatch(at -> group.fields().get(at).id() == at)) {
-      out.writeNumberProperty("width", marks.width());
-    }
-    Change.Place lastDelete = marks.lastDelete();
-    if (lastDelete != null) {
-      out.writeNumberProperty("delete_stream", lastDelete.stream());
-      out.writeNumberProperty("delete_offset", lastDelete.offset());
+    writeFlag(out, "gone", marks.gone());
+    writeFlag(out, "streamed_delete", marks.streamedDelete());
+    writeFlag(out, "fetched", marks.fetched());
+    writePlace(out, "delete", marks.lastDelete());
+    writePlace(out, "creation", marks.lastCreation());
+    writePlace(out, "value", marks.valueAt());
+  }
+
+  /** By name, since a new cluster gives out other ids. */
+  private static void writeUnknownFields(JsonGenerator out, GroupSpec group, KnownFields known) {
+    out.writeArrayPropertyStart("unknown");
+    group.fields().stream()
+        .filter(field -> known.lacks(field.id()))
+        .forEach(field -> out.writeString(field.name()));
+    out.writeEndArray();
+  }
+
+  private static void writePlace(JsonGenerator out, String name, Change.@Nullable Place place) {
+    if (place != null) {
+      out.writeNumberProperty(name + "_stream", place.stream());
+      out.writeNumberProperty(name + "_offset", place.offset());
     }
   }
 
@@ -87,6 +100,7 @@ public final class SavedCells {
     Set<String> flags = new HashSet<>();
     ItemId id = null;
     Fields fields = null;
+    KnownFields known = null;
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       switch (name) {
@@ -94,25 +108,43 @@ public final class SavedCells {
         case "fields" -> fields = FieldsReader.read(in, group);
         case "deleted", "version", "owed", "given", "shown", "streamed", "absent_at" ->
             versions.put(name, VersionJson.read(in));
-        case "width", "delete_stream", "delete_offset" ->
+        case "unknown" -> known = readUnknownFields(in, group);
+        case "width",
+            "delete_stream",
+            "delete_offset",
+            "creation_stream",
+            "creation_offset",
+            "value_stream",
+            "value_offset" ->
             numbers.put(name, ValueReader.integer(in));
-        case "bulk", "withdrawn", "replayed" -> flags.add(ValueReader.flag(in) ? name : "");
+        case "bulk", "withdrawn", "replayed", "gone", "streamed_delete", "fetched" ->
+            flags.add(ValueReader.flag(in) ? name : "");
         default -> throw new InvalidInputException("a saved cell has no key " + Names.quote(name));
       }
     }
     if (id == null || (fields != null) != versions.containsKey("version")) {
       throw new InvalidInputException("a saved cell needs its id, and fields if it has a version");
     }
+    if (known == null) {
+      // Format 3 counted field ids, where those were in the file's order.
+      int width = Math.clamp(numbers.getOrDefault("width", 0L), 0, group.fieldSlots());
+      known = KnownFields.AS_IN_VALUE.withWidth(width);
+    }
     Marks marks =
         new Marks(
             versions.get("given"),
             versions.get("shown"),
             versions.get("streamed"),
-            Math.clamp(numbers.getOrDefault("width", 0L), 0, group.fieldSlots()),
+            fields == null ? known : known.asMarkOf(fields),
             flags.contains("withdrawn") ? 1 : 0,
             versions.get("absent_at"),
             flags.contains("replayed"),
-            place(numbers.get("delete_stream"), numbers.get("delete_offset")));
+            place(numbers, "delete"),
+            place(numbers, "creation"),
+            place(numbers, "value"),
+            flags.contains("gone"),
+            flags.contains("streamed_delete"),
+            flags.contains("fetched"));
     Cell cell =
         new Cell(
             group.id(),
@@ -126,11 +158,28 @@ public final class SavedCells {
     return new Change.RestoreCell(id, cell, versions.get("deleted"));
   }
 
+  private static KnownFields readUnknownFields(JsonParser in, GroupSpec group) {
+    if (!in.isExpectedStartArrayToken()) {
+      throw new InvalidInputException("a saved cell's unknown fields are a list of names");
+    }
+    Set<String> unknown = new HashSet<>();
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      unknown.add(text(in));
+    }
+    return KnownFields.of(
+        group.fieldSlots(),
+        id ->
+            group.fields().stream()
+                .anyMatch(field -> field.id() == id && !unknown.contains(field.name())));
+  }
+
   private static String text(JsonParser in) {
     return ValueReader.string(in, "a name", ValueReader.MAX_KEYWORD_BYTES);
   }
 
-  private static Change.@Nullable Place place(@Nullable Long stream, @Nullable Long offset) {
+  private static Change.@Nullable Place place(Map<String, Long> numbers, String name) {
+    Long stream = numbers.get(name + "_stream");
+    Long offset = numbers.get(name + "_offset");
     return stream == null || offset == null ? null : new Change.Place(stream, offset);
   }
 }

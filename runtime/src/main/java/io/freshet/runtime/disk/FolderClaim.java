@@ -14,7 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FolderClaim implements AutoCloseable {
   static final String FORMAT_FILE = "FORMAT";
 
-  private static final String FORMAT = "freshet data 1";
+  private static final String FORMAT = "freshet data 2";
+
+  /** Up to release 0.3.0. Those releases refuse any other, and then touch nothing. */
+  private static final String EARLIER_FORMAT = "freshet data 1";
 
   /** Closing any channel to a file drops this process's lock on it, so none may be opened twice. */
   private static final Set<Path> CLAIMED = ConcurrentHashMap.newKeySet();
@@ -55,14 +58,14 @@ final class FolderClaim implements AutoCloseable {
   }
 
   private static void checkFormat(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!Files.exists(file) || Files.readString(file).strip().equals(EARLIER_FORMAT)) {
       DurableFiles.replace(file, (FORMAT + "\n").getBytes(UTF_8));
     }
     String found = Files.readString(file).strip();
     if (!found.equals(FORMAT)) {
       throw new IOException(
-          "its format is '%s', and this version of Freshet reads only '%s'"
-              .formatted(found, FORMAT));
+          "its format is '%s', and this version of Freshet reads only '%s' and '%s'"
+              .formatted(found, EARLIER_FORMAT, FORMAT));
     }
   }
 

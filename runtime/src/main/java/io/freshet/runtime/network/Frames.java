@@ -31,7 +31,7 @@ final class Frames {
   static final int MAX_HEADER_BYTES = 10 + Byte.MAX_VALUE;
 
   private static final int MARK = 0x46525348;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** A kind's code is its place here. */
   private static final List<Header.Kind> KINDS =

@@ -50,9 +50,11 @@ final class JoinedWrites {
       return first.toBuilder();
     }
     List<Batch> batches = parts.stream().map(part -> part.request().getBatch()).toList();
+    Batch.Builder joined = first.getBatch().toBuilder();
+    batches.forEach(batch -> joined.putAllSentFields(batch.getSentFieldsMap()));
     return first.toBuilder()
         .setBatch(
-            first.getBatch().toBuilder()
+            joined
                 .setCount(batches.stream().mapToInt(Batch::getCount).sum())
                 .setChanges(ByteString.copyFrom(batches.stream().map(Batch::getChanges).toList())));
   }

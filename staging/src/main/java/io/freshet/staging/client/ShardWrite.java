@@ -16,6 +16,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.staging.Origin;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class ShardWrite {
   private final class Part {
     final ByteWriter encoded = new ByteWriter(1024);
     final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
+    final Batch.Builder batch = Batch.newBuilder();
     int count;
     int urgent;
     boolean repeatable = true;
@@ -59,6 +61,7 @@ final class ShardWrite {
     void add(int place, boolean isUrgent) {
       Change change = whole.changes().get(place);
       ChangeCodec.write(encoded, change);
+      SenderFields.note(batch, whole.configuration(), change.group());
       places.add(place);
       count++;
       repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
@@ -219,7 +222,7 @@ final class ShardWrite {
     return new Target(change.id(), change.group());
   }
 
-  /** One with no version must keep its place: a creation that it overtook would outlive it. */
+  /** Any other must keep its place: a creation that it overtook might outlive it. */
   private boolean isVersionedDelete(int place) {
     return whole.changes().get(place) instanceof Change.Delete;
   }
@@ -235,7 +238,7 @@ final class ShardWrite {
             .setCompares(part.compares)
             .setAwaitedShards(awaitedShards)
             .setBatch(
-                Batch.newBuilder()
+                part.batch
                     .setBulk(whole.origin().bulk())
                     .setCount(part.count)
                     .setSplits(splits)
@@ -282,7 +285,7 @@ final class ShardWrite {
     return change.deletes()
         || (group != null
             && group.canHide()
-            && switch (change) {
+            && switch (change.unplaced()) {
               case Change.Announce _, Change.Withhold _ -> true;
               case Change.Valued valued -> group.hides(valued.fields());
               case Change.Expect expect -> group.hides(expect.fields());

@@ -47,9 +47,11 @@ final class Growth {
   }
 
   static boolean creates(Change change) {
-    return change instanceof Change.Create
-        || change instanceof Change.AnnounceCreation
-        || (change instanceof Change.Replay replay && creates(replay.change()));
+    return switch (change.unplaced()) {
+      case Change.Create _, Change.AnnounceCreation _ -> true;
+      case Change.Replay replay -> creates(replay.change());
+      default -> false;
+    };
   }
 
   /** The bytes of a group's value as it is staged. */
@@ -58,7 +60,7 @@ final class Growth {
   }
 
   static Fields valuesOf(Change change) {
-    return switch (change) {
+    return switch (change.unplaced()) {
       case Change.Valued valued -> valued.fields();
       case Change.Expect expect -> expect.fields();
       case Change.Add add -> add.amounts();

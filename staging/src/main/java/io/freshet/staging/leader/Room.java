@@ -161,7 +161,7 @@ public final class Room {
 
   private static boolean mayHide(Configuration configuration, Change change) {
     GroupSpec group = configuration.group(change.group());
-    return change instanceof Change.Delete
+    return change.unplaced() instanceof Change.Delete
         || change instanceof Change.Withdraw
         || (group != null && group.canHide() && group.id() != configuration.owner());
   }

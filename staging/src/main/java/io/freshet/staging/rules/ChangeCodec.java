@@ -37,6 +37,8 @@ public final class ChangeCodec {
   private static final int ANNOUNCE_CREATION = 17;
   private static final int DELETE_LATEST = 18;
   private static final int RESTORE_CELL = 19;
+  private static final int PLACED = 20;
+  private static final int REMOVE = 21;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -68,7 +70,12 @@ public final class ChangeCodec {
         writeOptional(out, creation.over());
       }
       case Change.DeleteLatest(_, _, Change.Place place) ->
-          out.varint(DELETE_LATEST).varint(place.stream()).varint(place.offset());
+          place.writeTo(out.varint(DELETE_LATEST));
+      case Change.Placed placed -> {
+        placed.place().writeTo(out.varint(PLACED));
+        write(out, placed.change());
+      }
+      case Change.Remove remove -> remove.version().writeTo(out.varint(REMOVE));
       case Change.Release release -> out.varint(RELEASE).varint(release.stamp());
       case Change.Announce announce -> announce.version().writeTo(out.varint(ANNOUNCE));
       case Change.Delete delete -> delete.version().writeTo(out.varint(DELETE));
@@ -118,8 +125,12 @@ public final class ChangeCodec {
       }
       case ANNOUNCE_CREATION ->
           new Change.AnnounceCreation(id, group, Version.readFrom(in), optionalVersion(in));
-      case DELETE_LATEST ->
-          new Change.DeleteLatest(id, group, new Change.Place(in.varint(), in.varint()));
+      case DELETE_LATEST -> new Change.DeleteLatest(id, group, Change.Place.readFrom(in));
+      case PLACED -> {
+        Change.Place place = Change.Place.readFrom(in);
+        yield new Change.Placed(read(in), place);
+      }
+      case REMOVE -> new Change.Remove(id, group, Version.readFrom(in));
       case RELEASE -> new Change.Release(id, group, in.varint());
       case ANNOUNCE -> new Change.Announce(id, group, Version.readFrom(in));
       case DELETE -> new Change.Delete(id, group, Version.readFrom(in));

@@ -1,10 +1,28 @@
 package io.freshet.staging.rules;
 
-/** The rules under which a log entry was made. It must be decided by them on every replica. */
+/**
+ * The rules under which a log entry was made. It must be decided by them on every replica, since
+ * one may have applied it before an upgrade and another after it. So whatever alters a row, a
+ * sequence, a writer's window or a link's key belongs to a new edition.
+ */
 public enum Edition {
   /**
    * Up to release 0.2.0: a tombstone has no cells, no cell has marks, and no loser leaves a trace.
    */
   WITHOUT_MARKS,
-  CURRENT
+  /** Release 0.3.0. */
+  WITHOUT_PLACES,
+  /** From release 0.4.0. */
+  WITH_PLACES;
+
+  public static final Edition CURRENT = WITH_PLACES;
+
+  public boolean keepsMarks() {
+    return this != WITHOUT_MARKS;
+  }
+
+  /** Whether the rules are those of release 0.4.0, or later ones. */
+  public boolean isSince04() {
+    return compareTo(WITH_PLACES) >= 0;
+  }
 }

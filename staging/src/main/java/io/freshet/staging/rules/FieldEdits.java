@@ -3,6 +3,7 @@ package io.freshet.staging.rules;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,14 +70,12 @@ final class FieldEdits {
     throw new InvalidInputException("cannot add " + amount + " to " + held);
   }
 
-  /**
-   * Whether one value is the other with more fields, whose ids are all {@code firstOpen} or more.
-   */
-  static boolean onlyAdds(Fields lesser, Fields greater, int firstOpen) {
+  /** Whether one value is the other with more fields, all of which are open. */
+  static boolean onlyAdds(Fields lesser, Fields greater, IntPredicate isOpen) {
     @Nullable Object[] more = greater.toArray(lesser.width());
     @Nullable Object[] fewer = lesser.toArray(more.length);
     return IntStream.range(0, more.length)
         .allMatch(id ->
-            Objects.deepEquals(fewer[id], more[id]) || (fewer[id] == null && id >= firstOpen));
+            Objects.deepEquals(fewer[id], more[id]) || (fewer[id] == null && isOpen.test(id)));
   }
 }

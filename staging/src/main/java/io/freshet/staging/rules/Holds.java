@@ -70,7 +70,7 @@ public final class Holds {
     Cell after = row.cell(cell.group());
     if (replay.change() instanceof Change.Valued value
         && value.version().equals(after.sourceVersion())) {
-      after = after.withMarks(after.marks().asReplayed());
+      after = after.withMarks(after.marks().withReplayed(true));
     }
     if (othersHold && after.latest() != null) {
       after = after.withOwed(stamped(after.latest(), stamp));

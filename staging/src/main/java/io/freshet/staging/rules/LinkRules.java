@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
+import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
@@ -18,11 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Setting a link indexes it and makes the cell owed in one step, before the parent is read. So
  * each change of the parent is either seen by that read, or spread to the item afterwards.
  */
-public final class LinkRules {
-  private LinkRules() {}
-
+public record LinkRules(Edition edition) {
   /** The cell after its link was set, changed or removed. */
-  static Cell relinked(Row row, GroupSpec linked, boolean hasParent, boolean bulk, long sequence) {
+  Cell relinked(Row row, GroupSpec linked, boolean hasParent, boolean bulk, long sequence) {
     Cell cell = row.cell(linked.id());
     Version version = above(cell, linkVersion(row, linked).append(Version.of(0)));
     return hasParent
@@ -33,12 +32,13 @@ public final class LinkRules {
             version,
             bulk && (cell.owed() == null || cell.bulk()),
             0,
-            cell.fields())
-        : new Cell(cell.group(), sequence, version, null, false, 0, Fields.EMPTY);
+            cell.fields(),
+            marks(cell.marks().gone()))
+        : new Cell(cell.group(), sequence, version, null, false, 0, Fields.EMPTY, marks(true));
   }
 
   /** The cell with its debt answered; null if the answer is for an older link or is out of date. */
-  public static @Nullable Cell answered(
+  public @Nullable Cell answered(
       Row row, GroupSpec linked, Version owed, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
     boolean current = owed.equals(cell.owed()) && parent.sequence() >= cell.precedence();
@@ -51,7 +51,7 @@ public final class LinkRules {
    * The cell after a parent's change has reached it; null if it has already seen that or a later
    * one.
    */
-  public static @Nullable Cell spread(Row row, GroupSpec linked, Row parent, long sequence) {
+  public @Nullable Cell spread(Row row, GroupSpec linked, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
     if (row.isDeleted() || parent.sequence() <= cell.precedence()) {
       return null;
@@ -72,10 +72,11 @@ public final class LinkRules {
             owed,
             cell.owed() == null || cell.bulk(),
             parent.sequence(),
-            cell.fields());
+            cell.fields(),
+            marks(cell.marks().gone()));
   }
 
-  private static Cell inherited(Row row, GroupSpec linked, Row parent, long sequence) {
+  private Cell inherited(Row row, GroupSpec linked, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
     Cell value = parent.cell(linked.id());
     Version version =
@@ -88,7 +89,12 @@ public final class LinkRules {
         null,
         false,
         parent.sequence(),
-        Objects.requireNonNullElse(value.fields(), Fields.EMPTY));
+        Objects.requireNonNullElse(value.fields(), Fields.EMPTY),
+        marks(!value.hasRow()));
+  }
+
+  private Marks marks(boolean lacksParent) {
+    return lacksParent && edition.isSince04() ? Marks.NONE.withGone(true) : Marks.NONE;
   }
 
   private static Version linkVersion(Row row, GroupSpec linked) {

@@ -88,6 +88,8 @@ public final class Parents {
           new Change.Withhold(parent, withhold.group(), withhold.version(), withhold.stamp());
       case Change.Replay replay ->
           new Change.Replay((Change.Versioned) address(replay.change()), replay.stamp());
+      case Change.Placed placed -> new Change.Placed(address(placed.change()), placed.place());
+      case Change.Remove remove -> new Change.Remove(parent, remove.group(), remove.version());
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
       case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
       default -> change;

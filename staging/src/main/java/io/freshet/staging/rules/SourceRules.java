@@ -6,11 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +48,7 @@ record SourceRules(Step step, Cell cell) {
     }
     return cell.bulk() && !step.bulk()
         ? takeOver(version, fields)
-        : tie(version, fields, firstNewField());
+        : tie(version, fields, knownToValue());
   }
 
   /** The stream wins a tie with a bulk row, at the same served version if that is the source's. */
@@ -64,25 +67,29 @@ record SourceRules(Step step, Cell cell) {
                 marksFor(fields)));
   }
 
-  /** Fields from this id on were added to the group after its value was written. */
-  private int firstNewField() {
+  /** The fields that the stored value's sender knew. */
+  private KnownFields knownToValue() {
+    KnownFields known = cell.marks().known();
     if (!step.keepsMarks()) {
-      return Integer.MAX_VALUE;
+      return known.withWidth(Integer.MAX_VALUE);
     }
-    int width = cell.marks().width();
-    return width != 0 ? width : cell.valueOrEmpty(step.largeValues()).width();
+    return known.width() != 0 ? known : known.orThoseOf(cell.valueOrEmpty(step.largeValues()));
   }
 
-  /** Two values at one version may differ only in that one lacks fields from an id on. */
-  private Decision tie(Version version, Fields fields, int firstOpen) {
+  /** Two values at one version may differ only in fields that the sender of one did not know. */
+  private Decision tie(Version version, Fields fields, KnownFields settled) {
     Fields stored = step.valueOf(cell);
     Fields sent = step.asConfigured(cell.group(), fields);
-    if (sent.equals(stored) || FieldEdits.onlyAdds(sent, stored, firstOpen)) {
+    KnownFields sender = step.isSince04() ? step.knownToSender(cell) : settled;
+    if (sent.equals(stored)
+        || FieldEdits.onlyAdds(sent, stored, id -> settled.lacks(id) || sender.lacks(id))) {
       boolean losesToStream = step.bulk() && !cell.bulk();
       return Decision.unchanged(losesToStream ? Outcome.SUPERSEDED : Outcome.DUPLICATE, version);
     }
-    if (FieldEdits.onlyAdds(stored, sent, firstOpen)) {
-      Marks marks = cell.marks().withWidth(Math.max(1, Math.min(firstOpen, firstNewField())));
+    if (FieldEdits.onlyAdds(stored, sent, settled::lacks)) {
+      KnownFields known = knownToValue();
+      int width = Math.max(1, Math.min(settled.width(), known.width()));
+      Marks marks = cell.marks().withKnown(known.withWidth(width)).withGone(false);
       return step.store(valued(version, fields, cell.owed(), cell.bulk(), 0, marks));
     }
     return step.bulk() && !(cell.bulk() && step.keepsMarks())
@@ -99,7 +106,7 @@ record SourceRules(Step step, Cell cell) {
         ? step.set(
             Outcome.SUPERSEDED,
             requireNonNull(to),
-            touched().withMarks(marks.withStreamed(version)))
+            touched().withMarks(marks.withStreamed(version, false)))
         : Decision.unchanged(Outcome.SUPERSEDED, to);
   }
 
@@ -118,10 +125,17 @@ record SourceRules(Step step, Cell cell) {
     if (!step.keepsMarks()) {
       return Marks.NONE;
     }
-    int slots = step.groupOf(cell).fieldSlots();
-    Marks lasting = cell.marks().lasting();
-    Marks marks = fields.width() < slots ? lasting.withWidth(slots) : lasting;
-    return step.bulk() ? marks.withStreamed(highestStreamed()) : marks;
+    KnownFields known = step.knownToSender(cell);
+    Marks marks =
+        cell.marks()
+            .lasting()
+            .withKnown(fields.width() < known.width() ? known : known.withWidth(0));
+    if (step.bulk()) {
+      return marks.withStreamed(highestStreamed(), false);
+    }
+    // The answer to an announcement keeps that one's place.
+    boolean answers = cell.owed() != null && Holds.stampOf(cell) == 0;
+    return answers ? marks.withValueAt(cell.marks().valueAt()) : marks;
   }
 
   private @Nullable Version highestStreamed() {
@@ -178,6 +192,26 @@ record SourceRules(Step step, Cell cell) {
 
   private long writtenAt() {
     return cell.precedence() != 0 ? cell.precedence() : cell.changedAt();
+  }
+
+  /** A ban outlasts its parent's row. A removal that an earlier release staged gains its mark. */
+  Decision remove(Version version) {
+    GroupSpec group = step.groupOf(cell);
+    Fields stored = step.valueOf(cell);
+    Fields left = group.link() != null && group.hides(stored) ? stored : Fields.EMPTY;
+    Decision put = put(version, left);
+    boolean lacksMark =
+        put.outcome() == Outcome.DUPLICATE && !cell.marks().gone() && stored.equals(Fields.EMPTY);
+    Decision removed = lacksMark ? replace(version, left) : put;
+    Row row = removed.row();
+    if (row == null || removed.outcome() != Outcome.APPLIED) {
+      return removed;
+    }
+    Cell after = row.cell(cell.group());
+    return step.changed(
+        Outcome.APPLIED,
+        requireNonNull(removed.version()),
+        row.with(after.withMarks(after.marks().withGone(true))));
   }
 
   Decision amend(Change.Amend amend) {
@@ -251,7 +285,9 @@ record SourceRules(Step step, Cell cell) {
     }
     if (step.bulk() && !cell.bulk()) {
       // It changes nothing that the stream has said, but may fill any field left empty.
-      return version.equals(wrong) ? tie(version, correct.fields(), 0) : lose(version, wrong);
+      return version.equals(wrong)
+          ? tie(version, correct.fields(), new KnownFields(0, List.of()))
+          : lose(version, wrong);
     }
     if (version.equals(cell.latest())
         && onlyAValue

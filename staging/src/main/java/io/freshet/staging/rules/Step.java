@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param largeValues gives, by group, a value that the row left out
  * @param bulk whether the change comes from a bulk job
  * @param sequence the one that the change takes if it applies
+ * @param sender the fields of the change's group that its sender knew; null for the configured ones
  */
 record Step(
     Configuration configuration,
@@ -32,15 +34,35 @@ record Step(
     IntFunction<Fields> largeValues,
     boolean bulk,
     long sequence,
-    Edition edition) {
+    Edition edition,
+    @Nullable KnownFields sender) {
 
   /** The same step, on a row that it has begun to change. */
   Step on(Row changed) {
-    return new Step(configuration, changed, largeValues, bulk, sequence, edition);
+    return new Step(configuration, changed, largeValues, bulk, sequence, edition, sender);
+  }
+
+  Step sentWith(@Nullable KnownFields known) {
+    return new Step(configuration, row, largeValues, bulk, sequence, edition, known);
   }
 
   boolean keepsMarks() {
-    return edition == Edition.CURRENT;
+    return edition.keepsMarks();
+  }
+
+  boolean isSince04() {
+    return edition.isSince04();
+  }
+
+  KnownFields knownToSender(Cell cell) {
+    if (!isSince04()) {
+      return new KnownFields(groupOf(cell).fieldSlots(), List.of());
+    }
+    return sender != null ? sender : groupOf(cell).knownFields();
+  }
+
+  LinkRules linkRules() {
+    return new LinkRules(edition);
   }
 
   GroupSpec groupOf(Cell cell) {
@@ -79,7 +101,7 @@ record Step(
         if (!Objects.equals(parent, Parents.of(row, group, largeValues))
             || (parent != null && row.cell(group.id()).latest() == null)) {
           changed =
-              changed.with(LinkRules.relinked(changed, group, parent != null, bulk, sequence));
+              changed.with(linkRules().relinked(changed, group, parent != null, bulk, sequence));
         }
       }
     }

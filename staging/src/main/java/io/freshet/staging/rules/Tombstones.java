@@ -64,11 +64,8 @@ record Tombstones(Step step) {
 
   Decision deleteLatest(Change.DeleteLatest delete) {
     Cell owner = step.row().cell(delete.group());
-    Change.Place last = owner.marks().lastDelete();
     Version deletedAt = step.row().deletedAt();
-    if (last != null
-        && last.stream() == delete.place().stream()
-        && last.offset() >= delete.place().offset()) {
+    if (delete.place().isAtOrBefore(owner.marks().lastDelete())) {
       return Decision.unchanged(Outcome.DUPLICATE, deletedAt != null ? deletedAt : owner.latest());
     }
     Cell marked = owner.withMarks(owner.marks().withLastDelete(delete.place()));
@@ -79,8 +76,18 @@ record Tombstones(Step step) {
     Version latest =
         requireNonNullElse(
             Version.max(new SourceRules(step, owner).stated(), owner.owed()), Version.of(0));
+    return delete(marked, justAbove(latest));
+  }
+
+  /** Above a version, and below any other that its source can give. */
+  static Version justAbove(Version version) {
     int further = VersionJson.MAX_SOURCE_PARTS;
-    return delete(marked, latest.withPart(further, latest.part(further) + 1));
+    return version.withPart(further, version.part(further) + 1);
+  }
+
+  /** Whether a delete took this version for want of its own. */
+  static boolean isJustAbove(Version version) {
+    return version.part(VersionJson.MAX_SOURCE_PARTS) != 0;
   }
 
   /** A later delete raises the tombstone, so that a creation between the two stays dead. */

@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -70,15 +71,30 @@ public final class WriteRules {
       boolean bulk,
       long sequence,
       Edition edition) {
-    this(new Step(configuration, row, largeValues, bulk, sequence, edition));
+    this(new Step(configuration, row, largeValues, bulk, sequence, edition, null));
   }
 
   WriteRules(Step step) {
     this.step = step;
   }
 
+  /** The same rules, for a change whose sender knew these fields of its group. */
+  public WriteRules sentWith(@Nullable KnownFields known) {
+    return new WriteRules(step.sentWith(known));
+  }
+
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
+    if (change instanceof Change.Placed placed) {
+      return new Places(step, placed.place()).decide(placed.change());
+    }
+    if (change instanceof Change.DeleteLatest delete && step.isSince04()) {
+      return new Places(step, delete.place()).decide(delete);
+    }
+    return decideByVersions(change);
+  }
+
+  Decision decideByVersions(Change change) {
     Version deletedAt = step.row().deletedAt();
     return deletedAt == null || change instanceof Change.RestoreCell
         ? decideForGroup(change)
@@ -140,6 +156,8 @@ public final class WriteRules {
       case Change.Put put when group.derive() != null -> answerDerived(cell, put);
       case Change.Put put -> source.put(put.version(), put.fields());
       case Change.Create create -> source.put(create.version(), create.fields());
+      case Change.Remove remove -> source.remove(remove.version());
+      case Change.Placed _ -> decide(change);
       case Change.Found found -> source.found(found);
       case Change.Correct correct -> source.correct(correct);
       case Change.Amend amend -> source.amend(amend);
@@ -175,6 +193,9 @@ public final class WriteRules {
               : "does not own items, so it cannot delete one";
       case Change.Rederive _ ->
           derived || group.link() != null ? null : "is neither derived nor linked";
+      case Change.Remove _ when group.id() == step.configuration().owner() ->
+          "owns items, so its rows are deleted and not removed";
+      case Change.Placed _ -> null;
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";
       case Change.RestoreCell _ -> null;
@@ -271,7 +292,8 @@ public final class WriteRules {
     if (cell.latest() == null ? !hasParent : !mayBeStale) {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.latest());
     }
-    Cell relinked = LinkRules.relinked(step.row(), group, hasParent, step.bulk(), step.sequence());
+    Cell relinked =
+        step.linkRules().relinked(step.row(), group, hasParent, step.bulk(), step.sequence());
     return step.set(Outcome.APPLIED, requireNonNull(relinked.latest()), relinked);
   }
 }

@@ -45,7 +45,7 @@ final class BatchNeeds {
 
   private void add(Batch batch) {
     for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-      needs.add(needOf(ChangeCodec.read(in)));
+      needs.add(needOf(ChangeCodec.read(in).unplaced()));
     }
     batch
         .getLinks()

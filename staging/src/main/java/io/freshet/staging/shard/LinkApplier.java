@@ -10,6 +10,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.wire.Inheritance;
@@ -22,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Applies one batch of work on linked groups, inside a shard's state machine. */
 final class LinkApplier {
   private final Shard shard;
+  private final LinkRules rules;
   private final long nowNanos;
 
-  LinkApplier(Shard shard, long nowNanos) {
+  LinkApplier(Shard shard, Edition edition, long nowNanos) {
     this.shard = shard;
+    this.rules = new LinkRules(edition);
     this.nowNanos = nowNanos;
   }
 
@@ -43,8 +46,7 @@ final class LinkApplier {
       Version owed = Version.readFrom(new ByteReader(answer.getOwed()));
       commit(
           held,
-          LinkRules.answered(
-              held.row, group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
+          rules.answered(held.row, group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
     }
   }
 
@@ -63,7 +65,7 @@ final class LinkApplier {
       Rows.Held held = shard.rows.get(item);
       // While a group is removed its links are not kept, so after a rollback some are stale.
       if (id(spread.getParent()).equals(Parents.of(held.row, group, held))) {
-        commit(held, LinkRules.spread(held.row, group, parent, shard.sequence() + 1));
+        commit(held, rules.spread(held.row, group, parent, shard.sequence() + 1));
       }
     }
     return items.size() < spread.getLimit() ? new byte[0] : items.getLast().utf8();

@@ -23,6 +23,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Batch;
@@ -223,8 +224,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     logHash.add(entry, encoded, sequence() + 1);
     long now = env.loop().nanoTime();
     long budget = cacheBytes.getAsLong();
-    Edition edition =
-        entry.getFormat() >= ShardFormat.FIRST_WITH_MARKS ? Edition.CURRENT : Edition.WITHOUT_MARKS;
+    Edition edition = ShardFormat.editionOf(entry);
     if (!entry.getConfiguration().isEmpty()) {
       configure(Configuration.decode(entry.getConfiguration()), now);
     }
@@ -246,13 +246,13 @@ public final class Shard implements StateMachine<List<ByteString>> {
         }
         rows.warm(next, Change::id);
         for (Change change : next) {
-          ChangeCodec.write(out, conflicts.bounded(apply(change, batch.getBulk(), edition, now)));
+          ChangeCodec.write(out, conflicts.bounded(apply(change, batch, edition, now)));
         }
         rows.shrinkTo(budget);
       }
       batch.getWritersList().forEach(writers::merge);
       if (batch.hasLinks()) {
-        new LinkApplier(this, now).apply(batch.getLinks(), out);
+        new LinkApplier(this, edition, now).apply(batch.getLinks(), out);
         rows.shrinkTo(budget);
       }
       if (batch.hasLetters()) {
@@ -300,14 +300,15 @@ public final class Shard implements StateMachine<List<ByteString>> {
     linkedGroups = next.groups().stream().filter(group -> group.link() != null).toList();
   }
 
-  private Decision apply(Change change, boolean bulk, Edition edition, long now) {
+  private Decision apply(Change change, Batch batch, Edition edition, long now) {
+    boolean bulk = batch.getBulk();
     Configuration current =
         requireNonNull(configuration, "a leader logs the configuration before any change");
     Rows.Held held = rows.get(change.id());
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
     int fingerprint =
-        once == null || edition == Edition.WITHOUT_MARKS
+        once == null || !edition.keepsMarks()
             ? Fingerprints.UNKNOWN
             : Fingerprints.of(change, current.group(change.group()));
     WriterWindows.Standing standing =
@@ -336,9 +337,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
         bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
             ? row.with(Cell.absent(change.group()))
             : row;
-    WriteRules rules = new WriteRules(current, seen, held, bulk, sequence() + 1, edition);
+    WriteRules rules =
+        new WriteRules(current, seen, held, bulk, sequence() + 1, edition)
+            .sentWith(SenderFields.of(batch, change.group()));
     Decision decision = rules.decide(change);
-    if (once != null && edition == Edition.CURRENT && change instanceof Change.Expect expect) {
+    if (once != null && edition.keepsMarks() && change instanceof Change.Expect expect) {
       int attempt = Fingerprints.ofTry(fingerprint, expect);
       if (decision.outcome() == Outcome.APPLIED && writers.hasConflicted(once, attempt)) {
         return rules.conflictAgain(expect);
@@ -360,9 +363,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     if (once != null && decision.outcome() == Outcome.APPLIED) {
       writers.markApplied(once, fingerprint);
-    } else if (once != null
-        && decision.outcome() == Outcome.DELETED
-        && edition == Edition.CURRENT) {
+    } else if (once != null && decision.outcome() == Outcome.DELETED && edition.keepsMarks()) {
       writers.markDeleted(once, fingerprint);
     }
     return decision;

@@ -2,6 +2,7 @@ package io.freshet.staging.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.staging.rules.Edition;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
 import java.io.UncheckedIOException;
@@ -10,13 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
 public final class ShardFormat {
   /** The version of the log's entries and of the store's keys. */
-  public static final int VERSION = 3;
-
-  /**
-   * The first whose entries are decided by today's rules. One replica may have applied an earlier
-   * entry before an upgrade and another after it, so both must decide it by the rules of its day.
-   */
-  static final int FIRST_WITH_MARKS = 3;
+  public static final int VERSION = 4;
 
   static final byte[] STATE_KEY = {'s'};
 
@@ -43,6 +38,14 @@ public final class ShardFormat {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static Edition editionOf(LogEntry entry) {
+    return switch (entry.getFormat()) {
+      case 1, 2 -> Edition.WITHOUT_MARKS;
+      case 3 -> Edition.WITHOUT_PLACES;
+      default -> Edition.WITH_PLACES;
+    };
   }
 
   private static void requireKnown(int format) {

@@ -1,0 +1,103 @@
+package io.freshet.staging.rules;
+
+import static io.freshet.model.Outcome.APPLIED;
+import static io.freshet.model.Outcome.DELETED;
+import static io.freshet.model.Outcome.DUPLICATE;
+import static io.freshet.model.Outcome.SUPERSEDED;
+import static io.freshet.staging.Fixtures.A;
+import static io.freshet.staging.Fixtures.CATALOG;
+import static io.freshet.staging.Fixtures.MODERATION;
+import static io.freshet.staging.Fixtures.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import org.junit.jupiter.api.Test;
+
+class PlacesTest {
+  private final Item item = new Item();
+
+  private Outcome at(long offset, Change change) {
+    return item.live(new Change.Placed(change, new Change.Place(0, offset)));
+  }
+
+  private Outcome deleteLatest(long stream, long offset) {
+    return item.live(new Change.DeleteLatest(A, CATALOG, new Change.Place(stream, offset)));
+  }
+
+  private Change create(long version, boolean overrule) {
+    return new Change.Create(
+        A, CATALOG, Version.of(version), Fields.of("new"), overrule ? item.row.deletedAt() : null);
+  }
+
+  private static Change delete(long version) {
+    return new Change.Delete(A, CATALOG, Version.of(version));
+  }
+
+  @Test
+  void changesFromBeforeADeleteNeverReachTheNextItem() {
+    at(1, put(CATALOG, 3, "old"));
+    deleteLatest(0, 2);
+    assertThat(at(3, create(1, true))).isEqualTo(APPLIED);
+    assertThat(at(1, put(CATALOG, 3, "old"))).isEqualTo(SUPERSEDED);
+    assertThat(deleteLatest(0, 2)).isEqualTo(DUPLICATE);
+    assertThat(item.cell(CATALOG).fields()).isEqualTo(Fields.of("new"));
+  }
+
+  @Test
+  void deleteFromBeforeTheCreationIsOvertaken() {
+    at(5, create(9, false));
+    at(6, put(CATALOG, 10, "edited"));
+    assertThat(deleteLatest(0, 4)).isEqualTo(SUPERSEDED);
+    assertThat(deleteLatest(0, 7)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void copyOfAnExactDeleteLosesByItsVersion() {
+    at(1, create(100, false));
+    at(2, delete(200));
+    at(3, create(300, false));
+    assertThat(at(4, delete(200))).isEqualTo(SUPERSEDED);
+    assertThat(at(5, put(CATALOG, 400, "edited"))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void lateExactDeleteOvertakesNoHigherCreation() {
+    at(4, delete(200));
+    assertThat(at(3, create(300, false))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void deleteMayNameTheStoredVersion() {
+    at(1, put(CATALOG, 7, "old"));
+    assertThat(at(2, delete(7))).isEqualTo(APPLIED);
+    assertThat(item.row.deletedAt()).isGreaterThan(Version.of(7));
+  }
+
+  @Test
+  void creationPassesNoVersionlessDeleteOfAnotherStreamUnasked() {
+    deleteLatest(1, 0);
+    assertThat(at(9, create(5, false))).isEqualTo(DELETED);
+    assertThat(at(9, create(5, true))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void holdFromBeforeTheValueWithholdsNothing() {
+    at(2, put(MODERATION, 3, "ok"));
+    assertThat(at(1, new Change.Withhold(A, MODERATION, Version.of(3), 1))).isEqualTo(SUPERSEDED);
+    assertThat(at(3, new Change.Withhold(A, MODERATION, Version.of(3), 2))).isEqualTo(APPLIED);
+    assertThat(at(4, put(MODERATION, 3, "ok"))).isEqualTo(DUPLICATE);
+    assertThat(item.cell(MODERATION).owed()).isNotNull();
+  }
+
+  @Test
+  void onlyTheAnswerToAnAnnouncementKeepsItsPlace() {
+    at(1, new Change.Announce(A, MODERATION, Version.of(1)));
+    item.live(put(MODERATION, 1, "ok"));
+    assertThat(item.cell(MODERATION).marks().valueAt()).isEqualTo(new Change.Place(0, 1));
+    item.live(put(MODERATION, 2, "ok"));
+    assertThat(item.cell(MODERATION).marks().valueAt()).isNull();
+  }
+}
