@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -9,46 +10,68 @@ import io.freshet.runtime.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A follower's committed entries that wait, in order, for its machine to read ahead. */
+/**
+ * Committed entries that wait, in order, for the machine to read ahead and to have room. A few
+ * bytes of log may change any number of rows, so the machine is asked before each entry.
+ */
 final class CommittedEntries {
+  /** Each holds what it has read until its turn. */
+  private static final int MOST_READ_AHEAD = 8;
+
   interface Applier {
     void apply(long index, ByteString entry);
   }
 
-  private record Waiting(
-      long index,
-      ByteString entry,
-      CompletableFuture<?> read,
-      CompletableFuture<Boolean> applied) {}
+  private static final class Waiting {
+    final long index;
+    final ByteString entry;
+    final CompletableFuture<Boolean> applied = new CompletableFuture<>();
+    @Nullable CompletableFuture<?> read;
+
+    Waiting(long index, ByteString entry) {
+      this.index = index;
+      this.entry = entry;
+    }
+  }
 
   private final Loop loop;
+  private final StateMachine<?> machine;
   private final Applier applier;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private long bytes;
 
-  CommittedEntries(Loop loop, Applier applier) {
+  CommittedEntries(Loop loop, StateMachine<?> machine, Applier applier) {
+    this.machine = machine;
     this.loop = loop;
     this.applier = applier;
   }
 
-  /** Applies the entry once the reading has ended, well or not, and all before it are applied. */
-  void add(long index, ByteString entry, CompletableFuture<?> read) {
-    waiting.add(new Waiting(index, entry, read, new CompletableFuture<>()));
+  /** Applies the entry once its reading has ended, well or not, and all before it are applied. */
+  void add(long index, ByteString entry) {
+    waiting.add(new Waiting(index, entry));
     bytes += entry.size();
-    Futures.guard(loop, read.handle((_, _) -> applyWhileRead()));
+    applyWhileRead();
   }
 
-  /** Applies them all now, at the price of reading on the loop. */
-  void applyAll() {
-    while (!waiting.isEmpty()) {
+  /** Applies as many as the machine has room for, at the price of reading on the loop. */
+  void applyWhileRoom() {
+    while (!waiting.isEmpty() && !machine.isFull()) {
+      applyFirst();
+    }
+  }
+
+  /** Applies those that have been read. Call it often, since room comes with no other event. */
+  void applyWhileRead() {
+    while (!waiting.isEmpty() && !machine.isFull() && isFirstRead()) {
       applyFirst();
     }
   }
 
   /** Completes once all that wait now are applied. */
   CompletableFuture<Boolean> whenApplied() {
-    return waiting.isEmpty() ? completedFuture(true) : waiting.getLast().applied();
+    return waiting.isEmpty() ? completedFuture(true) : waiting.getLast().applied;
   }
 
   boolean isEmpty() {
@@ -62,21 +85,31 @@ final class CommittedEntries {
   /** None of them will be applied. They are still in the log. */
   void drop() {
     UnavailableException stopped = new UnavailableException("the replica was stopped");
-    waiting.forEach(entry -> loop.execute(() -> entry.applied().completeExceptionally(stopped)));
+    waiting.forEach(entry -> loop.execute(() -> entry.applied.completeExceptionally(stopped)));
     waiting.clear();
   }
 
-  private boolean applyWhileRead() {
-    while (!waiting.isEmpty() && waiting.getFirst().read().isDone()) {
-      applyFirst();
+  private boolean isFirstRead() {
+    waiting.stream().limit(MOST_READ_AHEAD).filter(next -> next.read == null).forEach(this::read);
+    return requireNonNull(waiting.getFirst().read).isDone();
+  }
+
+  private void read(Waiting next) {
+    next.read = machine.readAhead(next.entry);
+    if (!next.read.isDone()) {
+      Futures.guard(
+          loop,
+          next.read.handle((_, _) -> {
+            applyWhileRead();
+            return true;
+          }));
     }
-    return true;
   }
 
   private void applyFirst() {
     Waiting first = waiting.removeFirst();
-    bytes -= first.entry().size();
-    applier.apply(first.index(), first.entry());
-    first.applied().complete(true);
+    bytes -= first.entry.size();
+    applier.apply(first.index, first.entry);
+    first.applied.complete(true);
   }
 }

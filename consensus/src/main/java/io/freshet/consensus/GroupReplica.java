@@ -80,7 +80,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
 
   @Override
   public boolean isLeader() {
-    return running != null && running.raft().isServing();
+    return running != null && running.isServing();
   }
 
   @Override
@@ -92,15 +92,16 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   /** Whether it leads, or has heard a leader lately. */
   boolean hearsLeader() {
     return running != null
-        && (isLeader()
+        && (running.raft().isServing()
             || (leader() != null && running.raft().silentTicks() < RaftScheduler.TIMEOUT_TICKS));
   }
 
   @Override
   public CompletableFuture<R> propose(ByteString entry) {
-    if (entry.size() > Limits.MAX_ENTRY_BYTES) {
-      throw new IllegalArgumentException(
-          "an entry of " + entry.size() + " bytes is over the limit of " + Limits.MAX_ENTRY_BYTES);
+    if (entry.size() > MAX_ENTRY_BYTES) {
+      return failedFuture(
+          new UnavailableException(
+              "an entry of " + entry.size() + " bytes is over the limit of " + MAX_ENTRY_BYTES));
     }
     return asLeader(replica -> replica.propose(entry));
   }
@@ -115,13 +116,15 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     return handOver(to::equals);
   }
 
-  /** Hands leadership to the best of the voters that suit. */
+  /** Hands leadership to the best of the voters that suit, also before it has begun to serve. */
   CompletableFuture<Void> handOver(Predicate<NodeId> suits) {
-    return asLeader(replica ->
-        replica
-            .successor(suits)
-            .map(replica::transferLeadership)
-            .orElseGet(() -> failedFuture(new UnavailableException("no such voter is ready"))));
+    if (running == null || !running.raft().isServing()) {
+      return failedFuture(new NotLeaderException());
+    }
+    return running
+        .successor(suits)
+        .map(running::transferLeadership)
+        .orElseGet(() -> failedFuture(new UnavailableException("no such voter is ready")));
   }
 
   private <T> CompletableFuture<T> asLeader(
@@ -181,7 +184,10 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (tick % 2 == 0 && reconciler != null) {
       reconciler.round(desired);
     }
-    if (tick % 10 == 0 && isLeader() && (services.log().isNearlyFull() || running.isFull())) {
+    if (tick % 10 == 0
+        && running != null
+        && running.raft().isServing()
+        && (services.log().isNearlyFull() || running.isFull())) {
       handOver(_ -> true);
     }
     NodeId leader = leader();

@@ -14,8 +14,6 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
   /** The period of heartbeats, and the unit of every timeout. */
   static final Duration TICK = Duration.ofMillis(100);
 
-  static final int MAX_ENTRY_BYTES = 8 << 20;
-
   /** An append or an envelope takes no more entries past this size. */
   static final int MESSAGE_BYTES = 1 << 20;
 

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result of applying an entry
  */
 public interface Replica<M extends StateMachine<R>, R> {
+  /** The proposal of a larger entry fails. */
+  int MAX_ENTRY_BYTES = 8 << 20;
+
   /**
    * The machine, or null while the replica must not answer. Installing a snapshot makes a new one.
    */
   @Nullable M machine();
 
-  /** Whether it leads, and has applied an entry of its own term and so all that came before. */
+  /** Whether it leads, and its machine has applied all that was committed before its term. */
   boolean isLeader();
 
   /** The leader as far as this node knows. */

@@ -1,6 +1,5 @@
 package io.freshet.consensus;
 
-import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -70,13 +69,17 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     this.onChange = onChange;
     this.machineIndex = Stores.index(store.data(), StateMachine.appliedIndexKey());
     this.machine = machines.apply(store.data());
-    // Replays before Raft starts: a new leader that stopped to do it would be deposed.
+    // Replays before Raft starts: a new leader that stopped to do it would be deposed. What the
+    // machine has no room for waits until Raft says again that it is committed.
     for (Entry entry : stored.unapplied()) {
-      if (entry.hasData() && entry.getIndex() <= stored.commit()) {
+      if (entry.getIndex() > stored.commit() || machine.isFull()) {
+        break;
+      }
+      if (entry.hasData()) {
         applyToMachine(entry.getIndex(), entry.getData());
       }
     }
-    this.committed = new CommittedEntries(services.loop(), this::applyNow);
+    this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiting);
     this.raft = new RaftDriver(services, stored, this);
   }
 
@@ -92,14 +95,26 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     return store;
   }
 
+  /** Whether it leads, and its machine has all that was committed before its term. */
+  boolean isServing() {
+    return raft.isServing() && committed.isEmpty();
+  }
+
   @Override
   public void apply(long index, ByteString entry) {
-    // Raft answers an open request right after this call, also on a leader that was deposed.
-    if (openRequests > 0 || raft.isServing()) {
-      verify(committed.isEmpty(), "a leader has entries left to apply");
+    // Raft answers an open request right after this call, also on a leader that was deposed. No
+    // entry waits while a proposal or a read is open, since only a serving replica opens one.
+    if (committed.isEmpty() && (openRequests > 0 || raft.isServing())) {
       applyNow(index, entry);
     } else if (index > machineIndex) {
-      committed.add(index, entry, machine.readAhead(entry));
+      committed.add(index, entry);
+    }
+  }
+
+  private void applyWaiting(long index, ByteString entry) {
+    applyNow(index, entry);
+    if (!halted && isServing()) {
+      onChange.run();
     }
   }
 
@@ -139,7 +154,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   @Override
   public void changed() {
     if (raft.isServing()) {
-      committed.applyAll();
+      committed.applyWhileRoom();
     }
     onChange.run();
   }
@@ -226,6 +241,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   void tick(long heapBudget) {
     ticks++;
     raft.tick(heapBudget);
+    committed.applyWhileRead();
     if (!halted) {
       stored.applied(raft.lastApplied());
       failRequests(ticks, "found no majority in time");

@@ -34,8 +34,9 @@ public interface StateMachine<R> {
   }
 
   /**
-   * Whether it holds as much as it can that its store has yet to take. Its replica then takes no
-   * entries, and gives up leading. That must end without another entry, once the store keeps up.
+   * Whether it holds as much as it can that its store has yet to take. Its replica then neither
+   * takes nor applies entries, and gives up leading. That must end without another entry, once the
+   * store keeps up.
    */
   default boolean isFull() {
     return false;

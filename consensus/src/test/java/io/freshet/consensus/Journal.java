@@ -30,6 +30,9 @@ final class Journal implements StateMachine<Journal.Position> {
   private Position head;
   private long index;
   private boolean closed;
+  private int room = Integer.MAX_VALUE;
+  private int mostUnwritten;
+  private Runnable whenFull = () -> {};
 
   Journal(KeyValueStore store, Consumer<Position> observer) {
     this.store = store;
@@ -39,6 +42,31 @@ final class Journal implements StateMachine<Journal.Position> {
     head = new Position(bytes.getLong(), bytes.getLong());
     index = Stores.index(store, StateMachine.appliedIndexKey());
     observer.accept(head);
+  }
+
+  /** From now on it is full with so many unwritten entries, and then asks for a write-back. */
+  Journal withRoom(int entries, Consumer<Runnable> later) {
+    room = entries;
+    whenFull =
+        () ->
+            later.accept(() -> {
+              if (!closed) {
+                writeBack();
+              }
+            });
+    return this;
+  }
+
+  int mostUnwritten() {
+    return mostUnwritten;
+  }
+
+  @Override
+  public boolean isFull() {
+    if (unwritten.size() >= room) {
+      whenFull.run();
+    }
+    return unwritten.size() >= room;
   }
 
   Position head() {
@@ -54,6 +82,7 @@ final class Journal implements StateMachine<Journal.Position> {
         new KeyValueStore.Write(
             ByteBuffer.allocate(9).put((byte) 2).putLong(head.count()).array(),
             entry.toByteArray()));
+    mostUnwritten = Math.max(mostUnwritten, unwritten.size());
     observer.accept(head);
     return head;
   }

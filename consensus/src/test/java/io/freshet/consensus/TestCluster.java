@@ -36,6 +36,10 @@ final class TestCluster {
   final World world;
   final List<NodeId> founders;
   final List<String> violations = new ArrayList<>();
+
+  /** How many unwritten entries fill a machine that is made from now on. */
+  int machineRoom = Integer.MAX_VALUE;
+
   private final Map<String, History> histories = new LinkedHashMap<>();
   private final Map<NodeId, Host> hosts = new LinkedHashMap<>();
   private List<NodeId> desired = List.of();
@@ -74,7 +78,13 @@ final class TestCluster {
 
   void open(NodeId id, String group) {
     Replica<Journal, Position> replica =
-        consensus(id).open(group, founders, store -> new Journal(store, at -> agree(group, at)));
+        consensus(id)
+            .open(
+                group,
+                founders,
+                store ->
+                    new Journal(store, at -> agree(group, at))
+                        .withRoom(machineRoom, node(id).environment().loop()::execute));
     replica.reconcile(desired);
     hosts.get(id).replicas().put(group, replica);
   }
