@@ -39,6 +39,10 @@ class RoomTest {
             specs: {fields: {a: long, b: long, c: long}}
             transcript: {fields: {words: text}}
             moderation: {fields: {state: keyword}, hide_when: {state: [down]}}
+            review:
+              versions: staging
+              fields: {state: keyword, evidence: text}
+              hide_when: {state: [down]}
           """);
 
   @BeforeEach
@@ -116,6 +120,24 @@ class RoomTest {
     assertThat(write(LIVE, text("transcript", 1, 6000))).containsExactly(THROTTLED);
     assertThat(write(LIVE, text("catalog", 3, 3000), text("transcript", 1, 6000)))
         .containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
+  void aTakedownDoesNotPassAThrottledPatchWhoseResendWouldUndoIt() {
+    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    write(LIVE, text("catalog", 2, 6000));
+    Change inReview = review(1, Fields.of("in_review", "e".repeat(6000)));
+    Change down = review(2, Fields.of("down"));
+
+    assertThat(write(LIVE, inReview, down, put("old", "moderation", 1)))
+        .containsExactly(THROTTLED, THROTTLED, APPLIED);
+    assertThat(write(LIVE, text("catalog", 3, 10))).containsExactly(APPLIED);
+    assertThat(write(LIVE, inReview, down)).containsExactly(APPLIED, APPLIED);
+  }
+
+  private Change review(long seq, Fields fields) {
+    int group = cluster.configuration().group("review").id();
+    return new Change.Patch(ItemId.of("old"), group, fields, Fixtures.once(seq));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.freshet.staging.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.consensus.Replica;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteReply;
@@ -36,22 +37,30 @@ final class Admission {
     }
 
     int bytes() {
-      return batch().getSerializedSize();
+      return batch().getSerializedSize() + BYTES_AROUND_A_BATCH;
     }
   }
 
   /** Short, so that the sender soon sends the batch's urgent changes on their own. */
   private static final Duration PARTLY_URGENT_WAIT = Duration.ofMillis(100);
 
-  private static final int MAX_ENTRY_BYTES = 1 << 20;
+  /** An entry takes no further write once it has so many bytes. */
+  private static final int FULL_ENTRY_BYTES = 1 << 20;
+
+  /** What an entry has room for beside its stamp, and the tags and lengths of its parts. */
+  static final int MOST_BYTES = Replica.MAX_ENTRY_BYTES - (1 << 10);
+
+  private static final int BYTES_AROUND_A_BATCH = 5;
 
   /** One queue, bounded in bytes. An empty one takes any write. */
   private static final class Lane {
     final Deque<Write> writes = new ArrayDeque<>();
     long bytes;
 
-    boolean mayGo(Predicate<Batch> held) {
-      return !writes.isEmpty() && !held.test(writes.element().batch());
+    boolean mayGo(Predicate<WriteRequest> held, long freeBytes) {
+      return !writes.isEmpty()
+          && writes.element().bytes() <= freeBytes
+          && !held.test(writes.element().request());
     }
 
     Write take() {
@@ -77,6 +86,10 @@ final class Admission {
 
   CompletableFuture<WriteReply> offer(WriteRequest request, long nowNanos) {
     Batch batch = request.getBatch();
+    if (batch.getSerializedSize() + BYTES_AROUND_A_BATCH > MOST_BYTES) {
+      return completedFuture(
+          throttled("no log entry can hold " + batch.getSerializedSize() + " bytes"));
+    }
     boolean allUrgent = isAllUrgent(request);
     Lane lane =
         batch.getBulk()
@@ -105,17 +118,23 @@ final class Admission {
    *     it
    * @param bulkOpen whether bulk jobs may use that room
    * @param held whether a write that is not urgent must wait, and those behind it in its queue
+   * @param mostBytes what they may come to
    */
-  List<Write> take(boolean liveOpen, long pacedRoom, boolean bulkOpen, Predicate<Batch> held) {
+  List<Write> take(
+      boolean liveOpen,
+      long pacedRoom,
+      boolean bulkOpen,
+      Predicate<WriteRequest> held,
+      long mostBytes) {
     takes++;
     List<Write> taken = new ArrayList<>();
     long bytes = 0;
-    while (!urgent.writes.isEmpty() && bytes < MAX_ENTRY_BYTES) {
+    while (bytes < FULL_ENTRY_BYTES && urgent.mayGo(_ -> false, mostBytes - bytes)) {
       bytes += move(urgent, taken);
     }
-    for (int passed = 0; liveOpen && passed < live.size() && bytes < MAX_ENTRY_BYTES; ) {
+    for (int passed = 0; liveOpen && passed < live.size() && bytes < FULL_ENTRY_BYTES; ) {
       Map.Entry<String, Lane> turn = live.pollFirstEntry();
-      if (turn.getValue().mayGo(held)) {
+      if (turn.getValue().mayGo(held, mostBytes - bytes)) {
         bytes += move(turn.getValue(), taken);
         passed = 0;
       } else {
@@ -128,9 +147,9 @@ final class Admission {
     // One paced request may go even into a full entry, so that bulk keeps a small share.
     long room = pacedRoom;
     for (Lane lane : bulkOpen ? List.of(fanOut, bulk) : List.of(fanOut)) {
-      while (room > 0 && lane.mayGo(held)) {
+      while (room > 0 && lane.mayGo(held, mostBytes - bytes)) {
         bytes += move(lane, taken);
-        room = bytes < MAX_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
+        room = bytes < FULL_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
       }
     }
     return taken;

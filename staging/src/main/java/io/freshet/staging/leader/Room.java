@@ -107,13 +107,12 @@ public final class Room {
     }
     List<Change> kept = new ArrayList<>();
     Map<Integer, String> refused = new HashMap<>();
-    Map<ItemId, String> waiting = new HashMap<>();
+    Map<ItemId, Map<Integer, String>> waiting = new HashMap<>();
     int place = 0;
     for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); place++) {
       Change change = ChangeCodec.read(in);
       boolean mayHide = mayHide(configuration, change);
-      // Once one of an item's changes waits, so do its later ones, which must not overtake it.
-      String why = mayHide ? null : waiting.get(change.id());
+      String why = heldBackBy(waiting.getOrDefault(change.id(), Map.of()), change, mayHide);
       if (why == null
           && noGrowth != null
           && !mayHide
@@ -126,11 +125,30 @@ public final class Room {
       if (why == null) {
         kept.add(change);
       } else {
-        waiting.put(change.id(), why);
+        waiting.computeIfAbsent(change.id(), _ -> new TreeMap<>()).put(change.group(), why);
         refused.put(place, why);
       }
     }
     return refused.isEmpty() ? leader.write(request) : writeSome(leader, request, kept, refused);
+  }
+
+  /**
+   * Once one of an item's changes waits, so do its later ones, which must not overtake it. One that
+   * may hide the item passes those of other groups. It passes those of its own only if versions
+   * order them, or their resend would undo it.
+   *
+   * @param waiting why the item's earlier changes wait, by group
+   */
+  private static @Nullable String heldBackBy(
+      Map<Integer, String> waiting, Change change, boolean mayHide) {
+    if (!mayHide) {
+      return waiting.values().stream().findFirst().orElse(null);
+    }
+    return switch (change) {
+      case Change.Delete _, Change.Put _, Change.Create _, Change.Found _, Change.Announce _ ->
+          null;
+      default -> waiting.get(change.group());
+    };
   }
 
   /**

@@ -235,22 +235,21 @@ public final class ShardLeader {
     if (waitsForTick(bulkRoom)) {
       return;
     }
+    Configuration newer = newerConfiguration();
+    ByteString configuration = newer == null ? ByteString.EMPTY : newer.encode();
     boolean holdsLarge = largeBacklog.isFull(paced());
     List<Admission.Write> writes =
         admission.take(
             open || !env.has(Defence.BULK_PACING),
             bulkRoom,
             !links.isFull(),
-            batch -> holdsLarge && LargeBacklog.surplusOf(batch) > 0);
-    Configuration newer = newerConfiguration();
+            request -> holdsLarge && LargeBacklog.surplusOf(request.getBatch()) > 0,
+            Admission.MOST_BYTES - configuration.size());
     if (writes.isEmpty() && newer == null) {
       return;
     }
     LogEntry.Builder entry = LogEntry.newBuilder().setFormat(ShardFormat.VERSION);
-    entry.setStamp(shard.logHash().stamp());
-    if (newer != null) {
-      entry.setConfiguration(newer.encode());
-    }
+    entry.setStamp(shard.logHash().stamp()).setConfiguration(configuration);
     writes.forEach(write -> entry.addBatches(write.batch()));
     proposing = true;
     long proposedAt = env.loop().nanoTime();

@@ -27,7 +27,7 @@ class AdmissionTest {
   }
 
   private List<String> take(boolean liveOpen, long bulkRoom) {
-    return admission.take(liveOpen, bulkRoom, true, _ -> false).stream()
+    return admission.take(liveOpen, bulkRoom, true, _ -> false, Admission.MOST_BYTES).stream()
         .map(write -> write.request().getSource())
         .toList();
   }
@@ -60,6 +60,17 @@ class AdmissionTest {
     assertThat(take(true, 0)).isEmpty();
     assertThat(take(true, 200)).hasSize(2);
     assertThat(admission.hasBulkWaiting()).isTrue();
+  }
+
+  @Test
+  void noEntryPassesTheLimitOfTheLog() {
+    offer("catalog", false, 900_000, 0);
+    offer("restore", true, 7_900_000, 0);
+    CompletableFuture<WriteReply> tooLarge = offer("other", false, 8 << 20, 0);
+
+    assertThat(take(true, 1)).containsExactly("catalog");
+    assertThat(take(true, 1)).containsExactly("restore");
+    assertThat(tooLarge.resultNow().getThrottled()).startsWith("no log entry can hold");
   }
 
   @Test
