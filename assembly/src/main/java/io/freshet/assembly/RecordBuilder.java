@@ -81,6 +81,9 @@ public final class RecordBuilder {
       if (cell.version() == null && isNeeded(group)) {
         return "it has no value for " + group.name() + " yet";
       }
+      if (group.required() && lacksRow(group, cell)) {
+        return "it needs " + group.name() + ", whose source has no row for it";
+      }
       if (group.canHide() && cell.owed() != null && !group.serveStale()) {
         return "a newer value of " + group.name() + ", which could hide it, is owed";
       }
@@ -89,6 +92,12 @@ public final class RecordBuilder {
       }
     }
     return null;
+  }
+
+  /** Up to release 0.3.0, a linked cell with no parent had no mark, but had heard of no value. */
+  private static boolean lacksRow(GroupSpec group, Cell cell) {
+    return !cell.hasRow()
+        || (group.link() != null && cell.precedence() == 0 && Fields.EMPTY.equals(cell.fields()));
   }
 
   private boolean isNeeded(GroupSpec group) {

@@ -6,9 +6,11 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecordBuilderTest {
@@ -60,5 +62,25 @@ class RecordBuilderTest {
             .row();
     assertThat(row.cell(0)).isEqualTo(new Cell(0, 1, null, Version.of(9), false, 0, null));
     assertThat(row.cell(2)).isEqualTo(cell(2, "bread", Version.of(9)));
+  }
+
+  @Test
+  void rowThatIsGoneIsNoValueForARequiredGroup() {
+    Cell empty = cell(3, null, null);
+    assertThat(visibility(served.with(empty))).isEqualTo(Visibility.VISIBLE);
+    for (Marks marks : List.of(Marks.NONE.withGone(true), Marks.NONE.withdrawn(1, null))) {
+      assertThat(visibility(served.with(empty.withMarks(marks)))).isEqualTo(Visibility.HIDDEN);
+    }
+  }
+
+  @Test
+  void requiredLinkNeedsItsParentAlsoInARowOfAnEarlierRelease() {
+    RecordBuilder linked =
+        new RecordBuilder(
+            Configuration.parse(
+                "{owner: a, groups: {a: {fields: {p: keyword}}, b: {link: a.p, required: true, fields: {f: text}}}}"));
+    Row orphan = Row.EMPTY.with(cell(0, "p", null)).with(cell(1, null, null));
+    assertThat(linked.whyHidden(orphan)).contains("no row");
+    assertThat(linked.whyHidden(orphan.with(cell(1, null, null).withPrecedence(3)))).isNull();
   }
 }

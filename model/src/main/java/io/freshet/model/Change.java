@@ -117,6 +117,14 @@ public sealed interface Change {
       implements Valued {}
 
   /**
+   * A put of what a lookup gave for an announcement. At the stored version it lifts no takedown.
+   *
+   * @param announced the version that was asked for; the value's may be higher
+   */
+  record Fetched(ItemId id, int group, Version version, Fields fields, Version announced)
+      implements Valued {}
+
+  /**
    * A put that also replaces a wrong value whose version is the same or higher. As a bulk row it
    * replaces only a bulk row's value.
    *
@@ -129,7 +137,7 @@ public sealed interface Change {
 
   /**
    * Says that the source was found to lack the row, though it stated no delete. In the owner group
-   * this hides the item. Any other group is emptied, unless its value hides the item.
+   * this hides the item. Any other group is emptied, but for what keeps the item hidden.
    *
    * @param examined the {@link Cell#version} that was read before the source was; the change
    *     applies only if the cell still has it. It may be the owed version, which settles that debt

@@ -44,7 +44,15 @@ final class ConfigurationReader {
     for (String group : names(groups, "groups", 1, MAX_GROUPS)) {
       Setting spec = groups.get(group);
       spec.allowOnly(
-          "fields", "versions", "hide_when", "required", "serve_stale", "derive", "link", "lookup");
+          "fields",
+          "versions",
+          "hide_when",
+          "required",
+          "serve_stale",
+          "derive",
+          "link",
+          "delete_pardons",
+          "lookup");
       Setting fields = spec.get("fields");
       fieldsByGroup.put(
           group,
@@ -161,6 +169,11 @@ final class ConfigurationReader {
     if (kinds.size() > 1 && !kinds.equals(List.of("link", "lookup"))) {
       throw spec.error("a group cannot have both " + kinds.get(0) + " and " + kinds.get(1));
     }
+    Setting pardons = spec.get("delete_pardons");
+    if (pardons.isGiven() && !spec.get("link").isGiven()) {
+      throw pardons.error(
+          "applies to linked groups; in any other, a delete always lifts a takedown");
+    }
     return new GroupSpec(
         ids.ofGroup(name),
         name,
@@ -171,6 +184,7 @@ final class ConfigurationReader {
         spec.get("serve_stale").flagOr(false),
         spec.get("derive").isGiven() ? derivation(spec.get("derive")) : null,
         spec.get("link").isGiven() ? link(spec.get("link")) : null,
+        pardons.flagOr(false),
         spec.get("lookup").isGiven() ? block(spec.get("lookup")) : null);
   }
 

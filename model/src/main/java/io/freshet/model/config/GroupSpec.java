@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
  * @param required whether the item is hidden until this group has a value
  * @param serveStale whether an owed group shows its older value, marked stale
  * @param link for a linked group, the keyword field that names the parent
+ * @param deletePardons for a linked group, whether the delete of a parent lifts its ban
  * @param lookup how an announced version is fetched; the sources module reads it
  */
 public record GroupSpec(
@@ -30,6 +31,7 @@ public record GroupSpec(
     boolean serveStale,
     @Nullable Derivation derive,
     @Nullable FieldRef link,
+    boolean deletePardons,
     @Nullable JsonNode lookup) {
 
   /**
@@ -68,6 +70,20 @@ public record GroupSpec(
     return slots == fields.size()
         ? new KnownFields(slots, List.of())
         : KnownFields.of(slots, id -> fields.stream().anyMatch(field -> field.id() == id));
+  }
+
+  /** The fields that the group is derived from or linked by. All are of one group. */
+  public List<FieldRef> inputs() {
+    return derive != null ? derive.from() : link != null ? List.of(link) : List.of();
+  }
+
+  public boolean dependsOn(int group) {
+    return !inputs().isEmpty() && inputs().getFirst().group() == group;
+  }
+
+  /** Whether a parent's value that hides its items stands when the parent's row is deleted. */
+  public boolean keepsBans() {
+    return link != null && canHide() && !deletePardons;
   }
 
   public boolean canHide() {

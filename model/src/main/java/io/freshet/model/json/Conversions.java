@@ -3,6 +3,7 @@ package io.freshet.model.json;
 import com.google.common.base.Utf8;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
@@ -11,6 +12,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Conversions {
   /** Longer text is no number, and would be slow to refuse. */
   private static final int MAX_NUMBER_CHARACTERS = 400;
+
+  private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
 
   private Conversions() {}
 
@@ -34,12 +38,25 @@ public final class Conversions {
     return Fields.of(converted);
   }
 
+  /** The same, for a group whose stored values may or may not need it. */
+  public static Fields asConfigured(Configuration configuration, GroupSpec group, Fields stored) {
+    return configuration.isReshaped(group) ? convert(group, stored) : stored;
+  }
+
   /** Names the first field that does not convert, with its value; null if all do. */
   public static @Nullable String misfit(GroupSpec group, Fields stored) {
+    return misfit(group, stored, true);
+  }
+
+  /**
+   * @param countsRounding false for the log entries of earlier releases, which let text be rounded
+   */
+  public static @Nullable String misfit(GroupSpec group, Fields stored, boolean countsRounding) {
     @Nullable Object[] held = stored.toArray(group.fieldSlots());
     for (FieldSpec field : group.fields()) {
       Object value = held[field.id()];
-      if (value != null && convert(field, value) == null) {
+      Object converted = value == null ? null : convert(field, value);
+      if (value != null && (converted == null || (countsRounding && isRounded(value, converted)))) {
         String place = group.name() + "." + field.name();
         return value instanceof float[] vector
             ? "%s has %d numbers, not %d".formatted(place, vector.length, field.dimensions())
@@ -73,6 +90,18 @@ public final class Conversions {
     } catch (ArithmeticException | NumberFormatException | InvalidInputException e) {
       return null;
     }
+  }
+
+  /** A double holds a number if it is that number, or prints as it, as 0.1 does. */
+  private static boolean isRounded(Object value, Object converted) {
+    Object one = value instanceof List<?> list && list.size() == 1 ? list.getFirst() : value;
+    return switch (converted) {
+      case Double nearest when !(one instanceof Double) ->
+          BigDecimal.valueOf(nearest).compareTo(exact(one)) != 0
+              && new BigDecimal(nearest).compareTo(exact(one)) != 0;
+      case Instant _ when one instanceof String text -> NANOSECONDS.matcher(text).find();
+      default -> false;
+    };
   }
 
   private static @Nullable String keyword(String text) {

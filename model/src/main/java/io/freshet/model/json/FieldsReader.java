@@ -29,7 +29,13 @@ public final class FieldsReader {
 
   /** Encodes values from {@link ValueReader}, indexed by field id, unless they are too large. */
   public static Fields encode(@Nullable Object[] values) {
-    Fields fields = Fields.of(values);
+    return withinLimit(Fields.of(values));
+  }
+
+  /**
+   * @throws InvalidInputException if the value is too large for a group
+   */
+  public static Fields withinLimit(Fields fields) {
     if (fields.bytes().length > MAX_GROUP_BYTES) {
       throw new InvalidInputException(
           "a group's fields may have at most "

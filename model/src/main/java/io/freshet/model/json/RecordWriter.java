@@ -49,7 +49,13 @@ public final class RecordWriter {
         configuration,
         row.isDeleted() ? row.bare() : row,
         (group, cell) -> {
-          writeValue(out, group, cell);
+          Fields stored = cell.fields();
+          writeValue(
+              out,
+              group,
+              stored == null
+                  ? cell
+                  : cell.withFields(Conversions.asConfigured(configuration, group, stored)));
           writeMarks(out, cell);
           writeVersion(out, "owed", cell.owed());
         });

@@ -46,9 +46,7 @@ public final class SavedCells {
       if (value != null) {
         writeUnknownFields(out, group, cell.marks().known().orThoseOf(value));
         RecordWriter.writeFields(
-            out.writeName("fields"),
-            group,
-            configuration.isReshaped(group) ? Conversions.convert(group, value) : value);
+            out.writeName("fields"), group, Conversions.asConfigured(configuration, group, value));
       }
       out.writeEndObject();
     });

@@ -43,6 +43,9 @@ class ConversionsTest {
           keyword | "seven"          | long      | is 'seven', which is no long
           keyword | "1e999999999"    | long      | is '1e999999999', which is no long
           keyword | "1e999"          | double    | is '1e999', which is no double
+          keyword | "9007199254740993" | double  | is '9007199254740993', which is no double
+          text    | "1e-400"         | double    | is '1e-400', which is no double
+          text    | "2026-03-01 09:30:00.0000001" | timestamp | is '2026-03-01 09:30:00.0000001', which is no timestamp
           keyword | ["a", "b"]       | text      | is '[a, b]', which is no text
           long    | 1                | boolean   | is '1', which is no boolean
           text    | "soon"           | timestamp | is 'soon', which is no timestamp

@@ -9,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import org.junit.jupiter.api.Test;
 
 class RecordWriterTest {
@@ -50,5 +51,15 @@ class RecordWriterTest {
     byte[] json =
         Json.render(out -> RecordWriter.writeRecord(out, ChangeReaderTest.CONFIGURATION, record));
     return new String(json, UTF_8).replace('"', '\'');
+  }
+
+  @Test
+  void stagingRowHasTheTypesOfToday() {
+    String yaml = "{owner: g, groups: {g: {fields: {year: keyword}}}}";
+    Configuration retyped =
+        Configuration.parse(yaml).next(yaml.replace("keyword", "long")).target();
+    Row row = Row.EMPTY.with(new Cell(0, 1, Version.of(1), null, false, 0, Fields.of("1999")));
+    byte[] json = Json.render(out -> RecordWriter.writeStagingRow(out, retyped, A, row));
+    assertThat(Json.readTree(json).at("/groups/g/fields").toString()).isEqualTo("{\"year\":1999}");
   }
 }

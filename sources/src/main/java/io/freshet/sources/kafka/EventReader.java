@@ -114,9 +114,9 @@ final class EventReader {
 
   /** Whether the change is a delete that may carry its column's default in place of a version. */
   private static boolean isDoubtful(Change change) {
-    return change instanceof Change.Put put
-        && put.version().size() > VersionJson.MAX_SOURCE_PARTS
-        && mayBeADefault(put.version());
+    return change instanceof Change.Remove removal
+        && removal.version().size() > VersionJson.MAX_SOURCE_PARTS
+        && mayBeADefault(removal.version());
   }
 
   private static boolean mayBeADefault(@Nullable Version version) {

@@ -35,6 +35,7 @@ final class NullCheck {
       }
       return switch (change) {
         case Change.Put put -> new Known(put.fields(), version, newest);
+        case Change.Remove removal -> new Known(removal.fields(), version, newest);
         case Change.Create create -> new Known(create.fields(), version, newest);
         case Change.Amend amend when isCurrent() -> new Known(amend.fields(), version, newest);
         default -> new Known(value, held, newest);

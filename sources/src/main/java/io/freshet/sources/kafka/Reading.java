@@ -16,8 +16,8 @@ record Reading(
   /** Whether it deletes the item, or empties the group just above the version that it names. */
   boolean isRemoval() {
     return change instanceof Change.DeleteLatest
-        || (change instanceof Change.Put put
-            && put.version().size() > VersionJson.MAX_SOURCE_PARTS);
+        || (change instanceof Change.Remove removal
+            && removal.version().size() > VersionJson.MAX_SOURCE_PARTS);
   }
 
   static Reading refused(Event event, Rejection rejection) {

@@ -3,8 +3,8 @@ package io.freshet.sources.kafka;
 import com.google.common.collect.Lists;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
@@ -97,13 +97,10 @@ final class SweepPass {
   private void examine(Staging.Item item) {
     ItemId id = Objects.requireNonNullElse(item.parentName(), item.id());
     Cell cell = item.row().cell(group);
-    boolean isEmptied =
-        group != context.configuration().owner() && Fields.EMPTY.equals(cell.fields());
+    GroupSpec spec = Objects.requireNonNull(context.configuration().group(group));
     if (context.isLinked(group) == (item.parentName() != null)
         && !item.row().isDeleted()
-        && cell.version() != null
-        && !cell.isWithdrawn()
-        && !isEmptied
+        && Context.claimsRow(spec, group == context.configuration().owner(), cell)
         && ids.covers(id)) {
       streamed += cell.bulk() ? 0 : 1;
       if (!ids.contains(id)) {

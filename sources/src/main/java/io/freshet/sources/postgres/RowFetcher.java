@@ -63,6 +63,10 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (row != null) {
       return new Change.Put(debt.id(), group, debt.version(), row.fields());
     }
+    if (table.group().canHide() && !table.mapping().owns()) {
+      // It may have been a takedown. The sweep asks the user.
+      throw new UnavailableException("its row is gone without a DELETE");
+    }
     return new Change.Withdraw(debt.id(), group, debt.version(), debt.version());
   }
 }

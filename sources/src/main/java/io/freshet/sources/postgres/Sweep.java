@@ -60,9 +60,13 @@ final class Sweep {
       }
       Cell cell = item.row().cell(group);
       ItemId id = requireNonNullElse(item.parentName(), item.id());
-      boolean leftBehind = isLeftBehind(cell, floor, owns);
-      boolean standsAlone = leftBehind || (cell.isWithdrawn() && cell.owed() == null);
-      if (!owns && standsAlone && table.hides(cell)) {
+      boolean leftBehind = isLeftBehind(cell, floor, table);
+      boolean wasKept =
+          !owns && cell.isWithdrawn() && cell.owed() == null && !Fields.EMPTY.equals(cell.fields());
+      boolean mayBeOwedATakedown = !owns && cell.owed() != null && table.group().canHide();
+      boolean hides =
+          mayBeOwedATakedown || (!owns && table.keepsHidden(context.configuration(), item.row()));
+      if ((leftBehind || wasKept) && hides) {
         if (epoch.phase() == Epoch.Phase.SWEEP_APPROVED) {
           Version held = leftBehind ? floor : requireNonNull(cell.latest());
           changes.add(new Change.Put(id, group, held.append(Version.of(1)), Fields.EMPTY));
@@ -71,18 +75,19 @@ final class Sweep {
         takedowns++;
         example = Names.quote(id.toString()) + " in " + table.name();
       }
-      if (leftBehind) {
+      if (leftBehind && !mayBeOwedATakedown) {
         changes.add(new Change.Withdraw(id, group, cell.version(), floor));
+      } else if (wasKept && !hides) {
+        changes.add(new Change.Withdraw(id, group, cell.version(), cell.marks().absentAt()));
       }
     }
   }
 
-  private static boolean isLeftBehind(Cell cell, Version floor, boolean owns) {
+  private static boolean isLeftBehind(Cell cell, Version floor, Table table) {
     Version latest = cell.latest();
-    boolean hasRow = !cell.isWithdrawn() && (owns || !Fields.EMPTY.equals(cell.fields()));
     return latest != null
         && latest.size() >= PARTS_OF_A_LOG_VERSION
         && floor.isAfter(latest)
-        && (hasRow || cell.owed() != null);
+        && (Context.claimsRow(table.group(), table.mapping().owns(), cell) || cell.owed() != null);
   }
 }

@@ -119,7 +119,7 @@ final class TableCheck implements Check {
         row.stage(sink, mark, mark);
       } else {
         withdrawals.add(new Change.Withdraw(id, group.id(), cell.version(), mark));
-        takedownLostItsRow |= !isOwner() && table.hides(cell);
+        takedownLostItsRow |= !isOwner() && (table.hides(cell) || feedsAHidingGroup());
       }
     }
     sink.flush();
@@ -133,6 +133,11 @@ final class TableCheck implements Check {
     return wrong.stream()
         .map(id -> new Missed(id.toString(), group.name(), mark.toString()))
         .toList();
+  }
+
+  private boolean feedsAHidingGroup() {
+    return context.configuration().groups().stream()
+        .anyMatch(other -> other.canHide() && other.dependsOn(group.id()));
   }
 
   private boolean isOwner() {
@@ -164,10 +169,9 @@ final class TableCheck implements Check {
   private boolean cameFromRow(Cell cell, Epoch epoch) {
     Version version = cell.sourceVersion();
     return version != null
-        && !cell.isWithdrawn()
         && version.part(0) == epoch.number()
         && !epoch.snapshotVersion().isAfter(version)
-        && (isOwner() || !Fields.EMPTY.equals(cell.fields()));
+        && Context.claimsRow(group, isOwner(), cell);
   }
 
   private boolean holds(Cell cell, Table.Tuple row) {

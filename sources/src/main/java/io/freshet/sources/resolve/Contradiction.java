@@ -14,7 +14,7 @@ final class Contradiction {
   private Contradiction() {}
 
   /** The change that hides the item, if only the reply does. */
-  static Optional<Change.Versioned> takedown(GroupSpec group, Cell cell, Change.Put reply) {
+  static Optional<Change.Versioned> takedown(GroupSpec group, Cell cell, Change.Valued reply) {
     Fields stored = cell.fields();
     boolean missed =
         reply.version().equals(cell.sourceVersion())

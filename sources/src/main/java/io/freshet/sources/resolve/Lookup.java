@@ -16,6 +16,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.staging.Origin;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -109,7 +110,7 @@ public final class Lookup implements Payer, Running {
   /** Completes once a takedown in the answer is staged. Any other answer shows in the status. */
   @Override
   public CompletableFuture<?> contradicted(Change answer) {
-    if (!(answer instanceof Change.Put reply)) {
+    if (!(answer instanceof Change.Valued reply)) {
       return completedFuture(true);
     }
     activity.problem(
@@ -127,11 +128,13 @@ public final class Lookup implements Payer, Running {
       var _ =
           askReplica(announcement.id(), announcement.version(), Endpoint.Priority.RETRY)
               .thenCompose(answer ->
-                  answer instanceof Change.Put reply ? hideIfMissed(reply) : completedFuture(true));
+                  answer instanceof Change.Valued reply
+                      ? hideIfMissed(reply)
+                      : completedFuture(true));
     }
   }
 
-  private CompletableFuture<Boolean> hideIfMissed(Change.Put reply) {
+  private CompletableFuture<Boolean> hideIfMissed(Change.Valued reply) {
     if (!spec.hides(reply.fields())) {
       return completedFuture(true);
     }
@@ -182,15 +185,30 @@ public final class Lookup implements Payer, Running {
                   : "the source's reply names no version");
     }
     if (found.fields() != null) {
-      return completedFuture(new Change.Put(id, group, version, found.fields()));
+      return completedFuture(new Change.Fetched(id, group, version, found.fields(), announced));
     }
     if (found.saysDeleted() && group != context.configuration().owner()) {
-      return completedFuture(new Change.Put(id, group, version, Fields.EMPTY));
+      return removal(id, version);
     }
     // The reply's version orders it, so the row may be read after it.
     return context
         .read(id, group)
         .thenApply(row -> new Change.Withdraw(id, group, row.cell(group).version(), version));
+  }
+
+  private CompletableFuture<Change> removal(ItemId id, Version version) {
+    Change removal = new Change.Remove(id, group, version);
+    if (!spec.keepsBans()) {
+      return completedFuture(removal);
+    }
+    return context
+        .read(id, group)
+        .thenApply(row -> {
+          if (spec.hides(Objects.requireNonNullElse(row.cell(group).fields(), Fields.EMPTY))) {
+            activity.problem(Context.banStands(spec, id));
+          }
+          return removal;
+        });
   }
 
   @Override

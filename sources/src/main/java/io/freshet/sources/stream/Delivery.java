@@ -56,6 +56,7 @@ final class Delivery {
       }
     }
     refusedRows.review(entries, results).forEach(rejections::putIfAbsent);
+    StandingBans.among(context, entries, results).forEach(rejections::putIfAbsent);
     Origin live = Origin.live(origin.source());
     context.deliver(live, withheld, activity);
     context.deliver(live, deadLetters.keep(rejections), activity);

@@ -1,6 +1,7 @@
 package io.freshet.sources.support;
 
 import io.freshet.control.Metadata;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -10,6 +11,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.nio.file.Path;
@@ -51,7 +53,23 @@ public record Context(
   public static Change removal(Configuration configuration, ItemId id, int group, Version version) {
     return group == configuration.owner()
         ? new Change.Delete(id, group, version)
-        : new Change.Put(id, group, version, Fields.EMPTY);
+        : new Change.Remove(id, group, version);
+  }
+
+  /**
+   * Whether the cell would be wrong if its source had no such row. Up to release 0.3.0 a removal
+   * left only an empty value, which serves as well, unless the group is required.
+   */
+  public static boolean claimsRow(GroupSpec group, boolean owns, Cell cell) {
+    return cell.hasRow() && (owns || group.required() || !Fields.EMPTY.equals(cell.fields()));
+  }
+
+  /** What a source says when it has deleted a parent whose value hides its items. */
+  public static String banStands(GroupSpec group, ItemId parent) {
+    return ("%s %s was deleted while it hid its items, and they stay hidden. To show them, write it"
+            + " again with a value that does not hide. If every such delete is a pardon, give the"
+            + " group `delete_pardons: true`")
+        .formatted(group.name(), Names.quote(parent.toString()));
   }
 
   /** The row that a write to this id and group goes to: an item's, or a parent's. */

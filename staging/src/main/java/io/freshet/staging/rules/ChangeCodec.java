@@ -39,6 +39,7 @@ public final class ChangeCodec {
   private static final int RESTORE_CELL = 19;
   private static final int PLACED = 20;
   private static final int REMOVE = 21;
+  private static final int FETCHED = 22;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -52,6 +53,8 @@ public final class ChangeCodec {
       case Change.Create create ->
           writeOptional(writeValue(out.varint(CREATE), create), create.over());
       case Change.Found found -> writeValue(out.varint(FOUND), found).varint(found.readAfter());
+      case Change.Fetched reply ->
+          reply.announced().writeTo(writeValue(out.varint(FETCHED), reply));
       case Change.Correct correct ->
           writeOptional(
               writeValue(out.varint(CORRECT), correct).varint(correct.fence()), correct.replaces());
@@ -105,7 +108,7 @@ public final class ChangeCodec {
     int group = in.varint32();
     int kind = in.varint32();
     return switch (kind) {
-      case PUT, AMEND, CREATE, FOUND, CORRECT -> {
+      case PUT, AMEND, CREATE, FOUND, FETCHED, CORRECT -> {
         Fields fields = fields(in);
         Version version = Version.readFrom(in);
         yield switch (kind) {
@@ -113,6 +116,7 @@ public final class ChangeCodec {
           case AMEND -> new Change.Amend(id, group, version, fields);
           case CREATE -> new Change.Create(id, group, version, fields, optionalVersion(in));
           case FOUND -> new Change.Found(id, group, version, fields, in.varint());
+          case FETCHED -> new Change.Fetched(id, group, version, fields, Version.readFrom(in));
           default ->
               new Change.Correct(id, group, version, fields, in.varint(), optionalVersion(in));
         };

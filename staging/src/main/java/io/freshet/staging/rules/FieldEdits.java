@@ -2,7 +2,9 @@ package io.freshet.staging.rules;
 
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ final class FieldEdits {
    */
   static Fields add(Fields stored, Fields amounts) {
     return combine(stored, amounts, FieldEdits::sum);
+  }
+
+  static Fields only(Fields stored, Set<Integer> kept) {
+    @Nullable Object[] values = stored.toArray(0);
+    Arrays.setAll(values, field -> kept.contains(field) ? values[field] : null);
+    return Fields.of(values);
   }
 
   private interface Edit {

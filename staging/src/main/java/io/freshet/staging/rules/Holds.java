@@ -61,7 +61,10 @@ public final class Holds {
   Decision replay(Change.Replay replay) {
     long stamp = stampOf(cell);
     Step lifted = stamp == 0 ? step : step.on(step.row().with(lifted()));
-    Decision decision = new WriteRules(lifted).decide(winningTies(replay.change(), stamp != 0));
+    Decision decision =
+        stamp != 0 && ties(replay.change())
+            ? winningTie(lifted, (Change.Valued) replay.change())
+            : new WriteRules(lifted).decide(replay.change());
     boolean othersHold = stamp != 0 && stamp != replay.stamp();
     if (decision.outcome().isFailure() || (decision.row() == null && (stamp == 0 || othersHold))) {
       return decision;
@@ -80,21 +83,27 @@ public final class Holds {
     return step.changed(decision.outcome(), requireNonNull(decision.version()), row.with(after));
   }
 
+  private boolean ties(Change.Versioned change) {
+    return !cell.isWithdrawn()
+        && change instanceof Change.Valued
+        && !(change instanceof Change.Amend)
+        && change.version().equals(cell.sourceVersion());
+  }
+
   /** A value that conflicted with the stored one is, by the operator's word, its correction. */
-  private Change winningTies(Change.Versioned change, boolean withheld) {
-    return withheld
-            && !cell.isWithdrawn()
-            && change instanceof Change.Valued value
-            && !(change instanceof Change.Amend)
-            && value.version().equals(cell.sourceVersion())
-        ? new Change.Correct(
-            value.id(),
-            value.group(),
-            value.version(),
-            value.fields(),
-            step.sequence() - 1,
-            value.version())
-        : change;
+  private static Decision winningTie(Step lifted, Change.Valued value) {
+    Version version = value.version();
+    return value instanceof Change.Remove
+        ? new Absences(lifted, lifted.row().cell(value.group())).remove(version, true)
+        : new WriteRules(lifted)
+            .decide(
+                new Change.Correct(
+                    value.id(),
+                    value.group(),
+                    version,
+                    value.fields(),
+                    lifted.sequence() - 1,
+                    version));
   }
 
   /** The cell without its hold. It still owes a version that was announced before that. */

@@ -74,6 +74,9 @@ public final class Parents {
       case Change.Found found ->
           new Change.Found(
               parent, found.group(), found.version(), found.fields(), found.readAfter());
+      case Change.Fetched reply ->
+          new Change.Fetched(
+              parent, reply.group(), reply.version(), reply.fields(), reply.announced());
       case Change.Correct(
               _,
               int group,

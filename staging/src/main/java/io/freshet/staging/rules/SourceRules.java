@@ -9,9 +9,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.KnownFields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
-import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
@@ -51,9 +49,11 @@ record SourceRules(Step step, Cell cell) {
         : tie(version, fields, knownToValue());
   }
 
-  /** The stream wins a tie with a bulk row, at the same served version if that is the source's. */
+  /** The stream wins a tie with a bulk row. The same content keeps its served version. */
   private Decision takeOver(Version version, Fields fields) {
-    return cell.marks().given() != null || cell.marks().shown() != null
+    boolean differs =
+        step.isSince04() && !step.asConfigured(cell.group(), fields).equals(step.valueOf(cell));
+    return (differs || cell.marks().given() != null || cell.marks().shown() != null)
         ? replace(version, fields)
         : step.store(
             new Cell(
@@ -86,10 +86,11 @@ record SourceRules(Step step, Cell cell) {
       boolean losesToStream = step.bulk() && !cell.bulk();
       return Decision.unchanged(losesToStream ? Outcome.SUPERSEDED : Outcome.DUPLICATE, version);
     }
-    if (FieldEdits.onlyAdds(stored, sent, settled::lacks)) {
+    if (!cell.marks().gone() && FieldEdits.onlyAdds(stored, sent, settled::lacks)) {
       KnownFields known = knownToValue();
       int width = Math.max(1, Math.min(settled.width(), known.width()));
-      Marks marks = cell.marks().withKnown(known.withWidth(width)).withGone(false);
+      KnownFields open = known.withWidth(width);
+      Marks marks = cell.marks().withKnown(step.isSince04() ? open.asMarkOf(fields) : open);
       return step.store(valued(version, fields, cell.owed(), cell.bulk(), 0, marks));
     }
     return step.bulk() && !(cell.bulk() && step.keepsMarks())
@@ -99,14 +100,21 @@ record SourceRules(Step step, Cell cell) {
 
   /** A stream's version is remembered even if it loses to a bulk row, which may prove wrong. */
   private Decision lose(Version version, @Nullable Version to) {
+    return lose(version, to, false);
+  }
+
+  Decision lose(Version version, @Nullable Version to, boolean isDelete) {
     Marks marks = cell.marks();
-    boolean isNews =
-        step.keepsMarks() && cell.bulk() && !step.bulk() && version.isAfter(highestStreamed());
+    // A row's delete may name the version of its last value.
+    boolean isLatest =
+        version.isAfter(highestStreamed())
+            || (isDelete && !marks.streamedDelete() && version.equals(marks.streamed()));
+    boolean isNews = step.keepsMarks() && cell.bulk() && !step.bulk() && isLatest;
     return isNews
         ? step.set(
             Outcome.SUPERSEDED,
             requireNonNull(to),
-            touched().withMarks(marks.withStreamed(version, false)))
+            touched().withMarks(marks.withStreamed(version, isDelete)))
         : Decision.unchanged(Outcome.SUPERSEDED, to);
   }
 
@@ -116,7 +124,7 @@ record SourceRules(Step step, Cell cell) {
         valued(version, fields, debtAbove(version), step.bulk(), 0, marksFor(fields)));
   }
 
-  private @Nullable Version debtAbove(@Nullable Version version) {
+  @Nullable Version debtAbove(@Nullable Version version) {
     Version owed = cell.owed();
     return owed != null && owed.isAfter(version) ? owed : null;
   }
@@ -131,7 +139,7 @@ record SourceRules(Step step, Cell cell) {
             .lasting()
             .withKnown(fields.width() < known.width() ? known : known.withWidth(0));
     if (step.bulk()) {
-      return marks.withStreamed(highestStreamed(), false);
+      return marks.withStreamed(highestStreamed(), lostDelete() != null);
     }
     // The answer to an announcement keeps that one's place.
     boolean answers = cell.owed() != null && Holds.stampOf(cell) == 0;
@@ -140,6 +148,14 @@ record SourceRules(Step step, Cell cell) {
 
   private @Nullable Version highestStreamed() {
     return Version.max(cell.bulk() ? cell.marks().streamed() : bar(), cell.owed());
+  }
+
+  /** The version of a delete that lost to a bulk row, if that is the stream's last word. */
+  private @Nullable Version lostDelete() {
+    Version streamed = highestStreamed();
+    return cell.marks().streamedDelete() && Objects.equals(streamed, cell.marks().streamed())
+        ? streamed
+        : null;
   }
 
   /** The cell with a new value, served at the source's version if no read would then go back. */
@@ -194,32 +210,15 @@ record SourceRules(Step step, Cell cell) {
     return cell.precedence() != 0 ? cell.precedence() : cell.changedAt();
   }
 
-  /** A ban outlasts its parent's row. A removal that an earlier release staged gains its mark. */
-  Decision remove(Version version) {
-    GroupSpec group = step.groupOf(cell);
-    Fields stored = step.valueOf(cell);
-    Fields left = group.link() != null && group.hides(stored) ? stored : Fields.EMPTY;
-    Decision put = put(version, left);
-    boolean lacksMark =
-        put.outcome() == Outcome.DUPLICATE && !cell.marks().gone() && stored.equals(Fields.EMPTY);
-    Decision removed = lacksMark ? replace(version, left) : put;
-    Row row = removed.row();
-    if (row == null || removed.outcome() != Outcome.APPLIED) {
-      return removed;
-    }
-    Cell after = row.cell(cell.group());
-    return step.changed(
-        Outcome.APPLIED,
-        requireNonNull(removed.version()),
-        row.with(after.withMarks(after.marks().withGone(true))));
-  }
-
   Decision amend(Change.Amend amend) {
     boolean emptied = cell.isWithdrawn() && cell.group() != step.configuration().owner();
     boolean lacksBase = cell.version() == null || cell.owed() != null || emptied;
-    return lacksBase && amend.version().isAfter(bar())
-        ? step.conflict(cell, "the group has no current value to keep unchanged fields from")
-        : put(amend.version(), FieldEdits.amend(step.valueOf(cell), amend.fields()));
+    boolean isNewer = amend.version().isAfter(bar());
+    if (isNewer && (lacksBase || cell.marks().gone())) {
+      return step.conflict(cell, "the group has no current value to keep unchanged fields from");
+    }
+    Fields merged = FieldEdits.amend(step.valueOf(cell), amend.fields());
+    return put(amend.version(), isNewer ? step.withinLimit(cell, merged) : merged);
   }
 
   Decision announce(Version version) {
@@ -236,34 +235,6 @@ record SourceRules(Step step, Cell cell) {
     return endsWithdrawal
         ? replace(found.version(), found.fields())
         : put(found.version(), found.fields());
-  }
-
-  Decision withdraw(Change.Withdraw withdraw) {
-    Version bar = bar();
-    boolean examinedDebt = cell.owed() != null && cell.owed().equals(withdraw.examined());
-    Version absentAt = Version.max(withdraw.absentAt(), examinedDebt ? cell.owed() : null);
-    Version answer = Version.max(absentAt, bar);
-    if (!(examinedDebt || Objects.equals(withdraw.examined(), cell.version()))
-        || answer == null
-        || cell.latest() == null
-        || (absentAt != null && !absentAt.equals(answer))) {
-      return Decision.unchanged(Outcome.SUPERSEDED, bar);
-    }
-    if (cell.isWithdrawn() && answer.equals(bar)) {
-      return Decision.unchanged(Outcome.DUPLICATE, bar);
-    }
-    Marks marks = cell.marks().withdrawn(step.sequence(), absentAt);
-    Version owed = debtAbove(absentAt);
-    GroupSpec group = step.groupOf(cell);
-    if (group.id() == step.configuration().owner()) {
-      Version shown = owed == null && cell.owed() != null ? cell.owed() : null;
-      Marks settled = marks.withVersions(marks.given(), Version.max(marks.shown(), shown));
-      return step.set(Outcome.APPLIED, answer, touched().withOwed(owed).withMarks(settled));
-    }
-    // Nothing inferred lifts a takedown.
-    Fields value = step.valueOf(cell);
-    return step.store(
-        valued(answer, group.hides(value) ? value : Fields.EMPTY, owed, false, 0, marks));
   }
 
   Decision correct(Change.Correct correct) {
@@ -294,6 +265,11 @@ record SourceRules(Step step, Cell cell) {
         && cell.bulk() == step.bulk()
         && step.asConfigured(cell.group(), correct.fields()).equals(step.valueOf(cell))) {
       return Decision.unchanged(Outcome.DUPLICATE, version);
+    }
+    Version deleted = lostDelete();
+    if (deleted != null && deleted.isAfter(version)) {
+      return new Tombstones(step)
+          .bury(cell.withMarks(cell.marks().withVersions(version, cell.marks().shown())), deleted);
     }
     // What the wrong value kept out is gone, so the group owes it rather than serve an older one.
     Version streamed = step.bulk() ? highestStreamed() : null;

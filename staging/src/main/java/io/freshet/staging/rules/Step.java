@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.KnownFields;
 import io.freshet.model.Marks;
@@ -14,6 +15,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
+import io.freshet.model.json.FieldsReader;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
@@ -90,7 +92,8 @@ record Step(
       GroupSpec.Derivation derivation = group.derive();
       if (derivation != null
           && derivation.inputGroup() == after.group()
-          && differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after))) {
+          && ((isSince04() && row.cell(group.id()).latest() == null)
+              || differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after)))) {
         changed =
             changed.with(
                 owingDerived(stored.cell(group.id()), requireNonNull(after.version()), derivation));
@@ -141,13 +144,25 @@ record Step(
         : value;
   }
 
+  /**
+   * A value that was merged from the stored one. One that is too large already may shrink.
+   *
+   * @throws InvalidInputException if it has grown past a group's limit
+   */
+  Fields withinLimit(Cell cell, Fields merged) {
+    boolean grows = merged.bytes().length > valueOf(cell).bytes().length;
+    return isSince04() && grows ? FieldsReader.withinLimit(merged) : merged;
+  }
+
   /** Why some index that is kept current could not take the cell's value; null if all can. */
   private @Nullable String misfit(Cell cell) {
     for (Configuration index : configuration.indexes()) {
       GroupSpec group =
           index.indexing().reshaped().contains(cell.group()) ? index.group(cell.group()) : null;
       String misfit =
-          group == null ? null : Conversions.misfit(group, requireNonNull(cell.fields()));
+          group == null
+              ? null
+              : Conversions.misfit(group, requireNonNull(cell.fields()), isSince04());
       if (misfit != null) {
         return configuration.transition().second() == null
             ? misfit

@@ -49,10 +49,30 @@ record Tombstones(Step step) {
   }
 
   Decision delete(Cell owner, Version version) {
-    Version stored = new SourceRules(step, owner).stated();
-    if (!version.isAfter(stored)) {
-      return Decision.unchanged(Outcome.SUPERSEDED, stored);
+    SourceRules source = new SourceRules(step, owner);
+    Version stored = source.stated();
+    if (version.isAfter(stored)) {
+      return bury(owner, version);
     }
+    if (new Fetches(step, owner).hasOvertaken(version)) {
+      return endEarlierItem(owner, version);
+    }
+    return step.isSince04()
+        ? source.lose(version, stored, true)
+        : Decision.unchanged(Outcome.SUPERSEDED, stored);
+  }
+
+  /** A lookup has already fetched the next item's owner group. All else is the deleted item's. */
+  private Decision endEarlierItem(Cell owner, Version version) {
+    Cell fetched = new SourceRules(step, owner).touched().withFields(step.valueOf(owner));
+    Step onTombstone = step.on(requireNonNull(bury(owner, version).row()));
+    Row fresh = new Tombstones(onTombstone).newItem();
+    Row row = step.on(fresh).withDependentsOwed(fresh.with(fetched), fetched);
+    return new Fetches(step, owner)
+        .marked(Decision.unchanged(Outcome.APPLIED, version), row, version);
+  }
+
+  Decision bury(Cell owner, Version version) {
     Row tombstone = Row.tombstone(step.sequence(), version);
     if (step.keepsMarks()) {
       for (Cell cell : step.row().with(owner).cells()) {
@@ -109,6 +129,22 @@ record Tombstones(Step step) {
     if (step.bulk() || !(isAbove || deletedAt.equals(over))) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
+    Row row = newItem();
+    Cell owner = row.cell(create.group());
+    Version shown = shownBefore(owner, create.version(), deletedAt);
+    Marks past = owner.marks().withVersions(isAbove ? deletedAt : null, shown);
+    SourceRules rules = new SourceRules(step.on(row), owner.withMarks(past));
+    Decision created =
+        create instanceof Change.Valued value
+            ? rules.replace(value.version(), value.fields())
+            : rules.announce(create.version());
+    return created.row() == null
+        ? created
+        : step.changed(Outcome.APPLIED, requireNonNull(created.version()), created.row());
+  }
+
+  /** The row with which a new item starts: this tombstone's floors, and what it has kept. */
+  private Row newItem() {
     Row blank = Row.EMPTY;
     for (Cell cell : withFloors().cells()) {
       blank = blank.with(floor(cell));
@@ -123,17 +159,7 @@ record Tombstones(Step step) {
     for (Cell cell : row.cells()) {
       row = cell.version() == null ? row : fresh.withDependentsOwed(row, cell);
     }
-    Cell owner = row.cell(create.group());
-    Version shown = shownBefore(owner, create.version(), deletedAt);
-    Marks past = owner.marks().withVersions(isAbove ? deletedAt : null, shown);
-    SourceRules rules = new SourceRules(step.on(row), owner.withMarks(past));
-    Decision created =
-        create instanceof Change.Valued value
-            ? rules.replace(value.version(), value.fields())
-            : rules.announce(create.version());
-    return created.row() == null
-        ? created
-        : step.changed(Outcome.APPLIED, requireNonNull(created.version()), created.row());
+    return row;
   }
 
   private static @Nullable Version shownBefore(Cell owner, Version created, Version deletedAt) {
@@ -162,7 +188,9 @@ record Tombstones(Step step) {
 
   /** An export from before this step is of the old item, so the cell takes precedence over it. */
   private Cell floor(Cell cell) {
-    Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
+    Version stated =
+        cell.marks().fetched() ? cell.marks().streamed() : new SourceRules(step, cell).bar();
+    Version source = Version.max(stated, cell.owed());
     Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
     return new Cell(cell.group(), step.sequence(), null, null, false, step.sequence(), null, floor);
   }

@@ -85,6 +85,15 @@ public final class WriteRules {
 
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
+    try {
+      return decideInPlace(change);
+    } catch (InvalidInputException e) {
+      // The entry is committed, so a throw would stop every replica at every start.
+      return Decision.invalid(requireNonNull(e.getMessage()));
+    }
+  }
+
+  private Decision decideInPlace(Change change) {
     if (change instanceof Change.Placed placed) {
       return new Places(step, placed.place()).decide(placed.change());
     }
@@ -96,9 +105,16 @@ public final class WriteRules {
 
   Decision decideByVersions(Change change) {
     Version deletedAt = step.row().deletedAt();
-    return deletedAt == null || change instanceof Change.RestoreCell
-        ? decideForGroup(change)
-        : decideForTombstone(change, deletedAt);
+    if (deletedAt != null && !(change instanceof Change.RestoreCell)) {
+      return decideForTombstone(change, deletedAt);
+    }
+    Decision decision = decideForGroup(change);
+    return switch (change) {
+      case Change.Fetched _, Change.Found _, Change.Withhold _ -> decision;
+      case Change.Versioned streamed when !step.bulk() ->
+          new Fetches(step, step.row().cell(change.group())).noting(streamed.version(), decision);
+      default -> decision;
+    };
   }
 
   /** Whether an {@code expect} that conflicts now could match later: a new item has no version. */
@@ -133,12 +149,25 @@ public final class WriteRules {
       return decideForTombstone(replay.change(), deletedAt);
     }
     if (step.keepsMarks() && tombstones.outlives(step.configuration().group(change.group()))) {
-      Row kept = new WriteRules(step.on(tombstones.withFloors())).decideForGroup(change).row();
-      if (kept != null) {
-        return step.changed(Outcome.DELETED, deletedAt, kept);
+      Decision kept = new WriteRules(step.on(tombstones.withFloors())).decideForGroup(change);
+      if (kept.row() != null) {
+        return step.changed(Outcome.DELETED, deletedAt, kept.row());
+      }
+      // Its sender must hear that a takedown will not bind the next item.
+      if (step.isSince04() && kept.outcome() == Outcome.CONFLICT && isTakedown(change)) {
+        return kept;
       }
     }
     return Decision.unchanged(Outcome.DELETED, deletedAt);
+  }
+
+  private boolean isTakedown(Change change) {
+    GroupSpec group = requireNonNull(step.configuration().group(change.group()));
+    return switch (change) {
+      case Change.Expect expect -> group.hides(expect.fields());
+      case Change.Valued value -> group.hides(value.fields());
+      default -> false;
+    };
   }
 
   private Decision decideForGroup(Change change) {
@@ -156,7 +185,8 @@ public final class WriteRules {
       case Change.Put put when group.derive() != null -> answerDerived(cell, put);
       case Change.Put put -> source.put(put.version(), put.fields());
       case Change.Create create -> source.put(create.version(), create.fields());
-      case Change.Remove remove -> source.remove(remove.version());
+      case Change.Remove remove -> new Absences(step, cell).remove(remove.version(), false);
+      case Change.Fetched reply -> new Fetches(step, cell).store(reply);
       case Change.Placed _ -> decide(change);
       case Change.Found found -> source.found(found);
       case Change.Correct correct -> source.correct(correct);
@@ -164,15 +194,17 @@ public final class WriteRules {
       case Change.Announce announce -> source.announce(announce.version());
       case Change.AnnounceCreation creation -> source.announce(creation.version());
       case Change.DeleteLatest delete -> new Tombstones(step).deleteLatest(delete);
-      case Change.Withdraw withdraw -> source.withdraw(withdraw);
+      case Change.Withdraw withdraw -> new Absences(step, cell).withdraw(withdraw);
       case Change.Withhold withhold -> new Holds(step, cell).withhold(withhold);
       case Change.Replay replay -> new Holds(step, cell).replay(replay);
       case Change.Release release -> new Holds(step, cell).release(release.stamp());
       case Change.Delete delete -> new Tombstones(step).delete(cell, delete.version());
       case Change.Expect expect -> expect(cell, expect);
-      case Change.Add add -> add(cell, add.amounts());
-      case Change.Patch patch ->
-          renumber(cell, FieldEdits.patch(step.valueOf(cell), patch.fields()), step.sequence());
+      case Change.Add add ->
+          merge(
+              cell,
+              FieldEdits.add(step.valueOf(cell), step.asConfigured(cell.group(), add.amounts())));
+      case Change.Patch patch -> merge(cell, FieldEdits.patch(step.valueOf(cell), patch.fields()));
       case Change.AsOf asOf -> asOf(cell, asOf);
       case Change.Restore restore ->
           cell.version() == null || cell.bulk()
@@ -220,13 +252,8 @@ public final class WriteRules {
             : "the group is at version " + cell.version());
   }
 
-  private Decision add(Cell cell, Fields amounts) {
-    try {
-      Fields sum = FieldEdits.add(step.valueOf(cell), step.asConfigured(cell.group(), amounts));
-      return renumber(cell, sum, step.sequence());
-    } catch (InvalidInputException e) {
-      return Decision.invalid(requireNonNull(e.getMessage()));
-    }
+  private Decision merge(Cell cell, Fields merged) {
+    return renumber(cell, step.withinLimit(cell, merged), step.sequence());
   }
 
   private Decision asOf(Cell cell, Change.AsOf asOf) {
@@ -237,18 +264,25 @@ public final class WriteRules {
     if (asOf.fence() < cell.precedence()) {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
     }
-    boolean resent =
-        cell.bulk()
-            && asOf.fence() == cell.precedence()
-            && step.asConfigured(cell.group(), asOf.fields()).equals(step.valueOf(cell));
-    return resent
-        ? Decision.unchanged(Outcome.DUPLICATE, cell.version())
+    boolean sharesFence = cell.bulk() && asOf.fence() == cell.precedence();
+    if (sharesFence && step.asConfigured(cell.group(), asOf.fields()).equals(step.valueOf(cell))) {
+      return Decision.unchanged(Outcome.DUPLICATE, cell.version());
+    }
+    // Nothing orders two rows under one fence, so a resend of the first would undo the second.
+    boolean isRestored = cell.precedence() == cell.changedAt();
+    return (step.isSince04() && sharesFence && !isRestored)
+        ? step.conflict(
+            cell,
+            "a row with other content is stored under this fence; to replace it, take a new fence")
         : renumber(cell, asOf.fields(), asOf.fence());
   }
 
   /** Stores the next value of a group that staging numbers. */
   private Decision renumber(Cell cell, Fields fields, long precedence) {
     Version last = cell.highestShown();
+    if (last != null && last.part(0) == Long.MAX_VALUE) {
+      return Decision.invalid("the group is at the highest version that there is");
+    }
     Version next = Version.of(last == null ? 1 : last.part(0) + 1);
     return step.store(
         new Cell(cell.group(), step.sequence(), next, null, step.bulk(), precedence, fields));

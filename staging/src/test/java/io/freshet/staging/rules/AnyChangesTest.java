@@ -60,8 +60,7 @@ class AnyChangesTest {
     if (is.owed() == null && shown != null && !is.isWithdrawn()) {
       assertThat(is.version()).as(story).isGreaterThanOrEqualTo(shown);
     }
-    boolean streamWonATie = was.bulk() && !is.bulk();
-    if (was.version() != null && !Objects.equals(was.fields(), is.fields()) && !streamWonATie) {
+    if (was.version() != null && !Objects.equals(was.fields(), is.fields())) {
       assertThat(is.version()).as(story).isGreaterThan(was.version());
     }
   }
@@ -99,7 +98,7 @@ class AnyChangesTest {
     Cell cell = item.cell(group);
     long stamp = random.nextBoolean() ? Holds.stampOf(cell) : step;
     Change change =
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(19)) {
           case 0 -> new Change.Delete(A, CATALOG, version);
           case 1 -> new Change.DeleteLatest(A, CATALOG, new Change.Place(0, step));
           case 2, 3 ->
@@ -117,6 +116,8 @@ class AnyChangesTest {
           case 10 -> new Change.Withhold(A, group, version, step + 1);
           case 11 -> new Change.Replay(put, stamp);
           case 12 -> new Change.Release(A, group, stamp);
+          case 13 -> new Change.Remove(A, MODERATION, version);
+          case 14, 15 -> new Change.Fetched(A, group, Version.max(version, other), value, version);
           default -> put;
         };
     boolean mayBeBulk = change instanceof Change.Put || change instanceof Change.Correct;
@@ -131,8 +132,9 @@ class AnyChangesTest {
     for (int step = 0; step < 12; step++) {
       Version version = Version.of(random.nextInt(1, 9));
       Fields value = Fields.of("value " + step);
-      int kind = random.nextInt(6);
+      int kind = random.nextInt(-1, 6);
       switch (kind) {
+        case -1 -> item.live(new Change.Delete(A, CATALOG, version));
         case 0 -> item.live(new Change.Put(A, CATALOG, version, value));
         case 1 -> item.live(new Change.Announce(A, CATALOG, version));
         case 2, 3 -> item.bulk(new Change.Put(A, CATALOG, version, value));
@@ -142,6 +144,9 @@ class AnyChangesTest {
                     A, CATALOG, version, value, random.nextLong(item.sequence + 1), null));
       }
       streamed = kind < 2 && version.isAfter(streamed) ? version : streamed;
+      if (item.row.isDeleted()) {
+        return;
+      }
       assertThat(item.cell(CATALOG).latest()).isGreaterThanOrEqualTo(streamed);
     }
   }

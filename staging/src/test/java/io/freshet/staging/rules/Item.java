@@ -7,6 +7,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
@@ -17,6 +18,7 @@ final class Item {
   Edition edition = Edition.CURRENT;
   Row row = Row.EMPTY;
   long sequence;
+  KnownFields sender;
 
   WriteRules.Decision decide(Change change, boolean bulk) {
     ByteWriter logged = new ByteWriter(32);
@@ -32,6 +34,7 @@ final class Item {
                 bulk,
                 sequence + 1,
                 edition)
+            .sentWith(sender)
             .decide(change);
     if (decision.row() != null) {
       row = decision.row();

@@ -195,4 +195,36 @@ class TombstonesTest {
       assertThat(reused.cell(CATALOG).version()).isEqualTo(last.version());
     }
   }
+
+  @Test
+  void deleteThatLostToAWrongImportHoldsOnceThatIsCorrected() {
+    item.bulk(put(CATALOG, 202701070, "wrong"));
+    assertThat(item.live(new Change.Delete(A, CATALOG, Version.of(8))))
+        .isEqualTo(Outcome.SUPERSEDED);
+    item.bulk(put(CATALOG, 202701080, "wrong again"));
+    item.bulk(new Change.Correct(A, CATALOG, Version.of(7), Fields.of("old"), item.sequence, null));
+    assertThat(item.row.deletedAt()).isEqualTo(Version.of(8));
+    assertThat(item.live(new Change.Create(A, CATALOG, Version.of(9), Fields.of("new"))))
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void takedownThatATombstoneCannotKeepIsAConflict() {
+    item.configuration =
+        Configuration.parse(
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {title: text}}
+              verdict: {versions: staging, fields: {state: keyword}, hide_when: {state: [taken_down]}}
+            """);
+    Fields takenDown = Fields.of("taken_down");
+    item.live(new Change.Expect(A, 1, null, Fields.of("ok"), null));
+    item.live(new Change.Delete(A, CATALOG, Version.of(1)));
+    WriteRules.Decision lost = item.decide(new Change.Expect(A, 1, null, takenDown, null), false);
+    assertThat(lost.outcome()).isEqualTo(Outcome.CONFLICT);
+    assertThat(item.live(new Change.Expect(A, 1, lost.version(), takenDown, null)))
+        .isEqualTo(Outcome.DELETED);
+    assertThat(item.cell(1).fields()).isEqualTo(takenDown);
+  }
 }

@@ -15,6 +15,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.json.FieldsReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +24,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WriteRulesTest {
   private final Item item = new Item();
@@ -59,7 +62,7 @@ class WriteRulesTest {
     List<Object> values = new ArrayList<>();
     values.add(item.row.deletedAt());
     for (Cell cell : List.of(item.row.cell(CATALOG), item.row.cell(MODERATION))) {
-      values.addAll(Arrays.asList(cell.version(), cell.owed(), cell.fields()));
+      values.addAll(Arrays.asList(cell.sourceVersion(), cell.owed(), cell.fields()));
     }
     return values;
   }
@@ -189,5 +192,61 @@ class WriteRulesTest {
     assertThat(item.live(amend)).isEqualTo(Outcome.APPLIED);
     assertThat(item.live(amend)).isEqualTo(Outcome.DUPLICATE);
     assertThat(item.row.cell(CATALOG).fields()).isEqualTo(Fields.of("spelt", "long text"));
+  }
+
+  @Test
+  void streamThatWinsATieIsServedAtAHigherVersionIfItChangesTheValue() {
+    item.bulk(put(CATALOG, 5, "from the file"));
+    item.bulk(put(MODERATION, 5, "ok"));
+    item.live(put(CATALOG, 5, "from the stream"));
+    item.live(put(MODERATION, 5, "ok"));
+    assertThat(item.cell(CATALOG).version()).isEqualTo(Version.of(5, 1));
+    assertThat(item.cell(MODERATION).version()).isEqualTo(Version.of(5));
+  }
+
+  @Test
+  void mergeGrowsNoGroupPastItsLimitButMayShrinkOneThatIs() {
+    String half = "x".repeat(FieldsReader.MAX_GROUP_BYTES / 2);
+    item.live(put(CATALOG, 1, half));
+    Fields more = Fields.of(Fields.Marker.KEEP, half);
+    assertThat(item.live(new Change.Amend(A, CATALOG, Version.of(2), more)))
+        .isEqualTo(Outcome.INVALID);
+
+    item.live(new Change.Patch(A, ENGAGEMENT, Fields.of(half), once(1)));
+    Change grow = new Change.Patch(A, ENGAGEMENT, Fields.of(null, half + "xx"), once(2));
+    assertThat(item.decide(grow, false).reason()).contains("at most 2097152 bytes");
+    item.edition = Edition.WITHOUT_PLACES;
+    assertThat(item.live(grow)).isEqualTo(Outcome.APPLIED);
+    item.edition = Edition.CURRENT;
+    assertThat(item.live(new Change.Patch(A, ENGAGEMENT, Fields.of(null, half), once(3))))
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Edition.class)
+  void versionThatCannotRiseIsAnAnswerAndNoFailure(Edition edition) {
+    item.edition = edition;
+    item.bulk(new Change.Restore(A, ENGAGEMENT, Version.of(Long.MAX_VALUE), Fields.of(1L)));
+    assertThat(item.live(new Change.Patch(A, ENGAGEMENT, Fields.of(2L), once(1))))
+        .isEqualTo(Outcome.INVALID);
+  }
+
+  @Test
+  void twoRowsUnderOneFenceConflictSoThatNoResendUndoesTheLater() {
+    Change first = new Change.AsOf(A, ENGAGEMENT, 0, Fields.of(100L));
+    assertThat(item.bulk(first)).isEqualTo(Outcome.APPLIED);
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, 0, Fields.of(200L))))
+        .isEqualTo(Outcome.CONFLICT);
+    assertThat(item.bulk(new Change.AsOf(A, ENGAGEMENT, 1, Fields.of(200L))))
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(item.bulk(first)).isEqualTo(Outcome.SUPERSEDED);
+  }
+
+  @Test
+  void itemWithoutItsInputsIsDerivedOnce() {
+    item.live(put(CATALOG, 1, null, "no title"));
+    assertThat(item.cell(TOKENS).owed()).isEqualTo(Version.of(1, 0));
+    item.live(put(CATALOG, 2, null, "still none"));
+    assertThat(item.cell(TOKENS).owed()).isEqualTo(Version.of(1, 0));
   }
 }

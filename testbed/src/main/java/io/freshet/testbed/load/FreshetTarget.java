@@ -127,7 +127,8 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     for (Group group : Group.ALL) {
       JsonNode shown = hit.path("groups").path(group.label());
       if (shown.has("version")) {
-        groups.put(group, new Shown(shown.path("version").asLong(), shown.path("fields")));
+        groups.put(
+            group, new Shown(ServedVersion.number(shown.path("version")), shown.path("fields")));
       } else if (shown.has("pending")) {
         groups.put(group, new Shown(shown.path("pending").asLong(), null));
       }

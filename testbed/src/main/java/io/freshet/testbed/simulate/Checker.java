@@ -102,14 +102,8 @@ final class Checker {
         && !(answer.change() instanceof Change.Withdraw)
         && before.change().group() == answer.change().group()
         && !(before.change() instanceof Change.Announce)) {
-      int order = version(answer).compareTo(version(before));
-      boolean streamWinsTie =
-          order == 0
-              && before.bulk()
-              && !answer.bulk()
-              && Schema.isNumberedBySource(answer.change().group());
       referee.require(
-          order > 0 || streamWinsTie,
+          version(answer).isAfter(version(before)),
           answer.bulk() ? Check.BULK_NEVER_OVERWRITES : Check.ACKNOWLEDGED_WRITES_SURVIVE,
           "%s: %s came after %s",
           item.id,
@@ -348,7 +342,8 @@ final class Checker {
           ? Check.BULK_NEVER_OVERWRITES
           : check;
     }
-    if (!written.equals(cell.version()) || answer.bulk()) {
+    boolean isStored = written.equals(cell.version()) || written.equals(cell.sourceVersion());
+    if (!isStored || answer.bulk()) {
       return null;
     }
     if (Schema.isNumberedBySource(cell.group())) {

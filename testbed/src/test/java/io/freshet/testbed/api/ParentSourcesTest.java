@@ -120,6 +120,15 @@ class ParentSourcesTest {
 
     assertThat(node.command("sources", "resume", "db").err()).isEmpty();
     expectVisible("table", ITEMS);
+
+    postgres.execute("postgres", "insert into creators values ('table', 'banned')");
+    expectVisible("table", 0);
+    postgres.execute("postgres", "delete from creators");
+    eventually(() ->
+        assertThat(node.command("dead-letters", "list", "db", "--json").out())
+            .contains("they stay hidden"));
+    assertThat(node.get("/v1/staging/table?group=table").body()).contains("banned");
+    assertThat(visible("table", "")).isZero();
   }
 
   @Test

@@ -127,4 +127,31 @@ class PostgresWithdrawalTest extends PostgresFixture {
         .hasSize(25_001)
         .allMatch(change -> change instanceof Change.Valued put && put.fields().get(0) != null);
   }
+
+  @Test
+  void truncationLiftsNoTakedownThatIsADeadLetter() {
+    String yaml = yamlWithVerdicts();
+    sql(ROWS + "; insert into verdicts values ('a', 'fine')");
+    startWithoutAudit(yaml);
+    sql("update verdicts set state = repeat('x', 9000)");
+    rig.expect("a", "verdict", "pending");
+    sql("truncate verdicts");
+    rig.expectState("db", "paused", "1 takedowns");
+    rig.expect("a", "verdict", "pending");
+    rig.sources.resume("db").join();
+    rig.expect("a", "verdict", "{}");
+  }
+
+  @Test
+  void requiredGroupHasNoRowAfterADeleteOrATruncation() {
+    String yaml = yamlWithVerdicts().replace("verdict: {", "verdict: {required: true, ");
+    sql(ROWS + "; insert into verdicts values ('a', 'fine'), ('b', null)");
+    startWithoutAudit(yaml);
+    assertThat(rig.cell("b", "verdict").hasRow()).isTrue();
+    sql("delete from verdicts where id = 'a'");
+    catchUp();
+    assertThat(rig.cell("a", "verdict").hasRow()).isFalse();
+    sql("truncate verdicts");
+    Rig.eventually(() -> assertThat(rig.cell("b", "verdict").hasRow()).isFalse());
+  }
 }

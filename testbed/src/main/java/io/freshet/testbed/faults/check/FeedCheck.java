@@ -7,6 +7,7 @@ import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.history.Item;
 import io.freshet.testbed.faults.history.Lane;
 import io.freshet.testbed.faults.history.Shown;
+import io.freshet.testbed.load.ServedVersion;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -74,7 +75,7 @@ final class FeedCheck {
     Map<Lane, Long> noticed = new HashMap<>();
     for (JsonNode notice : entries) {
       Lane lane = new Lane(Shown.of(notice).item(), Group.named(notice.path("group").asString()));
-      noticed.put(lane, notice.path("version").asLong(0));
+      noticed.put(lane, ServedVersion.number(notice.path("version")));
     }
     for (Lane lane : ledger.lanes()) {
       long position = ledger.acknowledged(lane);

@@ -52,6 +52,14 @@ final class NumberingCheck {
       if (answer.version() == change.version()) {
         findings.add(Promise.LINEARIZABLE, change + " conflicts with the version that it expected");
       }
+      Sent rival = sent.get(answer.value());
+      boolean mayShareFence =
+          rival != null
+              && rival.change().kind() == Change.Kind.AS_OF
+              && !rival.change().equals(change);
+      if (change.kind() == Change.Kind.AS_OF && !mayShareFence) {
+        findings.add(Promise.TRUE_ANSWERS, change + " conflicts, but with no other row of a file");
+      }
       made(change.lane(), answer.version(), answer.value(), end);
     }
   }

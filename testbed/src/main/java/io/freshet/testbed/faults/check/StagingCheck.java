@@ -52,7 +52,7 @@ final class StagingCheck {
     boolean conflict = answer.outcome().equals("conflict");
     boolean deleted = answer.outcome().equals("deleted");
     if (!answer.isAcknowledgement()
-        || (conflict && change.kind() != Change.Kind.EXPECT)
+        || (conflict && change.kind() != Change.Kind.EXPECT && change.kind() != Change.Kind.AS_OF)
         || (deleted && change.item().pool() != Item.Pool.DOOMED)) {
       return Promise.TRUE_ANSWERS;
     }

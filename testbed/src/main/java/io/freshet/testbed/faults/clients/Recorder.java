@@ -7,6 +7,7 @@ import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Question;
 import io.freshet.testbed.faults.outside.Services;
 import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.ServedVersion;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -133,7 +134,7 @@ public final class Recorder {
   private static Event.Answer answer(JsonNode line) {
     return new Event.Answer(
         line.path("outcome").asString().intern(),
-        line.path("version").asLong(0),
+        ServedVersion.number(line.path("version")),
         line.path("fields").path("value").asLong(0));
   }
 

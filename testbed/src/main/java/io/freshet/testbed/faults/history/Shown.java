@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults.history;
 
+import io.freshet.testbed.load.ServedVersion;
 import tools.jackson.databind.JsonNode;
 
 /** A served record or a staged row, as a read returned it. */
@@ -25,7 +26,9 @@ public record Shown(Item item, JsonNode json) {
     if (group == Group.TABLE && !version.isMissingNode()) {
       return fields(group).path("rank").asLong(Group.EMPTIED);
     }
-    return (version.isArray() ? version.path(group.isDerived() ? 0 : 1) : version).asLong(0);
+    return (group == Group.CREATOR && version.isArray())
+        ? version.path(1).asLong(0)
+        : ServedVersion.number(version);
   }
 
   /** A row of the database may be pending for a moment, at a version that tells nothing. */

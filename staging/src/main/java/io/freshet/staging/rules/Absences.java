@@ -1,0 +1,108 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.Objects;
+
+/**
+ * The rules for a row that its source no longer has. Nothing that was inferred reveals an item, and
+ * a ban outlasts its parent's row.
+ */
+record Absences(Step step, Cell cell) {
+  Decision withdraw(Change.Withdraw withdraw) {
+    SourceRules source = new SourceRules(step, cell);
+    Version bar = source.bar();
+    boolean examinedDebt = cell.owed() != null && cell.owed().equals(withdraw.examined());
+    Version absentAt = Version.max(withdraw.absentAt(), examinedDebt ? cell.owed() : null);
+    Version answer = Version.max(absentAt, bar);
+    Version owed = source.debtAbove(absentAt);
+    if (!(examinedDebt || Objects.equals(withdraw.examined(), cell.version()))
+        || answer == null
+        || cell.latest() == null
+        || (absentAt != null && !absentAt.equals(answer))
+        || (owed == null && mayHoldATakedown())) {
+      return Decision.unchanged(Outcome.SUPERSEDED, bar);
+    }
+    if (cell.isWithdrawn() && answer.equals(bar) && !keepsTooMuch()) {
+      return Decision.unchanged(Outcome.DUPLICATE, bar);
+    }
+    Marks marks = cell.marks().withFetched(false).withdrawn(step.sequence(), absentAt);
+    if (isOwner()) {
+      Version shown = owed == null && cell.owed() != null ? cell.owed() : null;
+      Marks settled = marks.withVersions(marks.given(), Version.max(marks.shown(), shown));
+      return step.set(Outcome.APPLIED, answer, source.touched().withOwed(owed).withMarks(settled));
+    }
+    return step.store(source.valued(answer, kept(), owed, false, 0, marks));
+  }
+
+  private boolean isOwner() {
+    return cell.group() == step.configuration().owner();
+  }
+
+  /** Whether the item is hidden for the sake of a dead letter, which only an operator can judge. */
+  private boolean mayHoldATakedown() {
+    return step.isSince04()
+        && !isOwner()
+        && step.groupOf(cell).canHide()
+        && Holds.stampOf(cell) != 0;
+  }
+
+  /** Whether an earlier withdrawal kept fields for the sake of a ban that has ended since. */
+  private boolean keepsTooMuch() {
+    return step.isSince04() && !isOwner() && !kept().equals(step.valueOf(cell));
+  }
+
+  private Fields kept() {
+    GroupSpec group = step.groupOf(cell);
+    Fields value = step.valueOf(cell);
+    if (group.hides(value)) {
+      return value;
+    }
+    return step.isSince04()
+        ? FieldEdits.only(
+            value, Hiding.inputs(step.configuration(), step.row(), group, step::valueOf))
+        : Fields.EMPTY;
+  }
+
+  /**
+   * @param winsTie whether an operator has said that it comes after a value of its own version
+   */
+  Decision remove(Version version, boolean winsTie) {
+    SourceRules source = new SourceRules(step, cell);
+    GroupSpec group = step.groupOf(cell);
+    Fields stored = step.valueOf(cell);
+    Fields left = group.keepsBans() && group.hides(stored) ? stored : Fields.EMPTY;
+    Decision removed =
+        (winsTie || amendsItself(version, stored, left))
+            ? source.replace(version, left)
+            : source.put(version, left);
+    Row row = removed.row();
+    if (row == null || removed.outcome() != Outcome.APPLIED) {
+      return removed;
+    }
+    Cell after = row.cell(cell.group());
+    return step.changed(
+        Outcome.APPLIED,
+        requireNonNull(removed.version()),
+        row.with(after.withMarks(after.marks().withGone(true))));
+  }
+
+  /**
+   * Whether this very removal is stored, but otherwise than it would be now: without its mark, by
+   * an earlier release, or with a ban, before deletes were declared to be pardons.
+   */
+  private boolean amendsItself(Version version, Fields stored, Fields left) {
+    return version.equals(cell.sourceVersion())
+        && !cell.isWithdrawn()
+        && (cell.marks().gone() ? !stored.equals(left) : stored.equals(Fields.EMPTY));
+  }
+}

@@ -1,0 +1,75 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules for a lookup's reply, which may be ahead of its stream. Until the stream has caught up,
+ * the cell remembers how far that has come: a delete on its way divides the versions there, and not
+ * at the reply's.
+ */
+record Fetches(Step step, Cell cell) {
+  Decision store(Change.Fetched reply) {
+    SourceRules source = new SourceRules(step, cell);
+    GroupSpec group = step.groupOf(cell);
+    if (reply.version().equals(source.bar())
+        && !cell.isWithdrawn()
+        && group.hides(step.valueOf(cell))
+        && !group.hides(reply.fields())) {
+      return step.conflict(cell, "version " + reply.version() + " is stored as a takedown");
+    }
+    Version streamed = Version.max(reply.announced(), Version.max(streamedSoFar(), cell.owed()));
+    Decision decision = source.put(reply.version(), reply.fields());
+    Row row = decision.row();
+    if (row == null || decision.outcome() != Outcome.APPLIED) {
+      return noting(reply.announced(), decision);
+    }
+    return marked(decision, row, requireNonNull(streamed));
+  }
+
+  /** Notes how far the stream has come, by a change of its that left the value standing. */
+  Decision noting(Version streamed, Decision decision) {
+    if (!cell.marks().fetched() || decision.outcome().isFailure()) {
+      return decision;
+    }
+    Row row =
+        decision.row() != null
+            ? decision.row()
+            : step.row().with(new SourceRules(step, cell).touched());
+    Marks marks = row.cell(cell.group()).marks();
+    return (marks.fetched() && streamed.isAfter(marks.streamed()))
+        ? marked(decision, row, streamed)
+        : decision;
+  }
+
+  /** Whether the value is that of an item which was created after this delete. */
+  boolean hasOvertaken(Version delete) {
+    return cell.marks().fetched()
+        && delete.isAfter(cell.marks().streamed())
+        && requireNonNull(cell.sourceVersion()).isAfter(delete);
+  }
+
+  /** The highest version that the stream itself has given a value; null if none. */
+  private @Nullable Version streamedSoFar() {
+    return (cell.marks().fetched() || cell.bulk())
+        ? cell.marks().streamed()
+        : new SourceRules(step, cell).bar();
+  }
+
+  Decision marked(Decision decision, Row row, Version streamed) {
+    Cell after = row.cell(cell.group());
+    boolean isAhead = requireNonNull(after.sourceVersion()).isAfter(streamed);
+    Marks marks = after.marks().withFetched(isAhead).withStreamed(isAhead ? streamed : null, false);
+    return step.changed(
+        decision.outcome(), requireNonNull(decision.version()), row.with(after.withMarks(marks)));
+  }
+}

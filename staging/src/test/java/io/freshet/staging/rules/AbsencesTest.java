@@ -1,0 +1,138 @@
+package io.freshet.staging.rules;
+
+import static io.freshet.model.Outcome.APPLIED;
+import static io.freshet.model.Outcome.DUPLICATE;
+import static io.freshet.model.Outcome.SUPERSEDED;
+import static io.freshet.staging.Fixtures.A;
+import static io.freshet.staging.Fixtures.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A row that its source no longer has. */
+class AbsencesTest {
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        ownership: {fields: {creator_id: keyword, blurb: text, price: long}}
+        creator: {link: ownership.creator_id, fields: {state: keyword}, hide_when: {state: [banned]}}
+        safety:
+          derive: {from: [ownership.blurb], url: "http://127.0.0.1:9/"}
+          fields: {state: keyword}
+          hide_when: {state: [unsafe]}
+        verdict: {fields: {state: keyword}, hide_when: {state: [taken_down]}}
+      """;
+  private static final int OWNERSHIP = 1;
+  private static final int CREATOR = 2;
+  private static final int SAFETY = 3;
+  private static final int VERDICT = 4;
+
+  private final Item item = new Item();
+
+  @BeforeEach
+  void configure() {
+    item.configuration = Configuration.parse(YAML);
+  }
+
+  /** As a resolver would. */
+  private void settle(int group, String state) {
+    Cell cell = item.cell(group);
+    item.row =
+        item.row.with(
+            new Cell(
+                group, ++item.sequence, cell.highestShown(), null, false, 1, Fields.of(state)));
+  }
+
+  private Outcome withdraw(int group) {
+    return item.live(new Change.Withdraw(A, group, item.cell(group).version(), Version.of(9)));
+  }
+
+  private Outcome remove(int group, long version) {
+    return item.live(new Change.Remove(A, group, Version.of(version)));
+  }
+
+  @Test
+  void withdrawalKeepsTheLinkToABannedParentForAsLongAsTheBan() {
+    item.live(put(OWNERSHIP, 1, "c", "blurb", 5L));
+    settle(CREATOR, "banned");
+    settle(SAFETY, "fine");
+    assertThat(withdraw(OWNERSHIP)).isEqualTo(APPLIED);
+    assertThat(item.cell(OWNERSHIP).fields()).isEqualTo(Fields.of("c"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.of("banned"));
+    settle(SAFETY, "fine");
+    assertThat(withdraw(OWNERSHIP)).isEqualTo(DUPLICATE);
+
+    settle(CREATOR, "ok");
+    assertThat(withdraw(OWNERSHIP)).isEqualTo(APPLIED);
+    assertThat(item.cell(OWNERSHIP).fields()).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void withdrawalKeepsTheInputsOfAVerdictThatHidesOrIsOwed() {
+    item.live(put(OWNERSHIP, 1, "c", "blurb", 5L));
+    settle(SAFETY, "unsafe");
+    withdraw(OWNERSHIP);
+    assertThat(item.cell(OWNERSHIP).fields()).isEqualTo(Fields.of("c", "blurb"));
+    assertThat(item.cell(SAFETY).owed()).isNull();
+  }
+
+  @Test
+  void withdrawalEndsNoHoldOnAGroupThatCanHide() {
+    item.live(put(VERDICT, 1, "ok"));
+    item.live(new Change.Withhold(A, VERDICT, Version.of(1), 7));
+    assertThat(withdraw(VERDICT)).isEqualTo(SUPERSEDED);
+    assertThat(Holds.stampOf(item.cell(VERDICT))).isEqualTo(7);
+  }
+
+  @Test
+  void removalIsNoValueAlsoForTheNextItem() {
+    item.live(put(VERDICT, 1, "taken_down"));
+    assertThat(remove(VERDICT, 2)).isEqualTo(APPLIED);
+    assertThat(remove(VERDICT, 2)).isEqualTo(DUPLICATE);
+    assertThat(item.cell(VERDICT).fields()).isEqualTo(Fields.EMPTY);
+    item.live(new Change.Delete(A, 0, Version.of(1)));
+    item.live(new Change.Create(A, 0, Version.of(2), Fields.of("new")));
+    assertThat(item.cell(VERDICT).hasRow()).isFalse();
+    item.live(put(VERDICT, 3));
+    assertThat(item.cell(VERDICT).hasRow()).isTrue();
+  }
+
+  @Test
+  void removalThatAnEarlierReleaseStagedGainsItsMark() {
+    item.live(put(VERDICT, 2));
+    assertThat(remove(VERDICT, 2)).isEqualTo(APPLIED);
+    assertThat(item.cell(VERDICT).hasRow()).isFalse();
+  }
+
+  @Test
+  void banOutlastsItsParentUnlessADeletePardons() {
+    item.live(put(CREATOR, 1, "banned"));
+    assertThat(remove(CREATOR, 2)).isEqualTo(APPLIED);
+    assertThat(remove(CREATOR, 2)).isEqualTo(DUPLICATE);
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.of("banned"));
+
+    item.configuration =
+        item.configuration.next(YAML.replace("{link:", "{delete_pardons: true, link:")).next();
+    assertThat(remove(CREATOR, 2)).isEqualTo(APPLIED);
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void replayedRemovalWinsItsTie() {
+    item.live(put(VERDICT, 2, "taken_down"));
+    assertThat(remove(VERDICT, 2)).isEqualTo(Outcome.CONFLICT);
+    item.live(new Change.Withhold(A, VERDICT, Version.of(2), 7));
+    item.live(new Change.Replay(new Change.Remove(A, VERDICT, Version.of(2)), 7));
+    assertThat(item.cell(VERDICT).hasRow()).isFalse();
+    assertThat(item.cell(VERDICT).owed()).isNull();
+  }
+}
