@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * may call. Futures fail with {@link io.freshet.runtime.UnavailableException}.
  */
 public interface Metadata {
+  /** What is stored under this prefix has room of its own, which nothing else can fill. */
+  String API_KEYS = "keys/";
+
   /** A stored value. Its revision is above 0, and rises with each write. */
   record Entry(String key, ByteString value, long revision) {}
 

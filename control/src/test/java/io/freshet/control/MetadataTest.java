@@ -82,7 +82,7 @@ class MetadataTest {
   }
 
   @Test
-  void aFullTableRefusesNewKeysButNotUpdates() {
+  void aFullTableRefusesNewEntriesButNotUpdatesOrApiKeys() {
     Metadata metadata = cluster.any().metadata();
     ByteString large = ByteString.copyFrom(new byte[256 << 10]);
     assertThatThrownBy(() -> world.await(metadata.put("k", large.concat(text("x")))))
@@ -93,5 +93,6 @@ class MetadataTest {
             IntStream.range(0, 200).forEach(i -> world.await(metadata.put("letter" + i, large))))
         .hasMessageContaining("metadata is full");
     world.await(metadata.put("checkpoint", large));
+    world.await(metadata.put("keys/v1/new", large));
   }
 }

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** The values behind {@link io.freshet.control.Metadata}, and each node's last batch of writes. */
 final class MetadataTable {
   private static final long MAX_BYTES = 32 << 20;
-  // Dead letters may fill the table; checkpoints must still move, and keys be revoked.
+  // When the table is full, checkpoints must still move, and API keys be made and revoked.
   private static final long RESERVE_FOR_EXISTING_KEYS = 8 << 20;
+  private static final long RESERVE_FOR_API_KEYS = 8 << 20;
   private static final byte VALUE = 'v';
   private static final byte BATCH = 'b';
 
@@ -84,7 +85,10 @@ final class MetadataTable {
               .setValue(write.getValue())
               .setRevision(index)
               .build();
-      long limit = MAX_BYTES + (old.getRevision() > 0 ? RESERVE_FOR_EXISTING_KEYS : 0);
+      long limit =
+          MAX_BYTES
+              + (old.getRevision() > 0 || write.getForKeys() ? RESERVE_FOR_EXISTING_KEYS : 0)
+              + (write.getForKeys() ? RESERVE_FOR_API_KEYS : 0);
       if (bytes + stored.getSerializedSize() - old.getSerializedSize() > limit) {
         return Written.WRITTEN_FULL;
       }

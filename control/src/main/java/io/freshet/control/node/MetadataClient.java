@@ -73,18 +73,21 @@ public final class MetadataClient implements Metadata {
 
   @Override
   public CompletableFuture<Void> put(String key, ByteString value) {
-    return write(Write.newBuilder().setKey(key).setValue(value).build()).thenRun(() -> {});
+    return write(writeOf(key, value).build()).thenRun(() -> {});
   }
 
   @Override
   public CompletableFuture<Boolean> compareAndSet(String key, long revision, ByteString value) {
-    return write(
-        Write.newBuilder().setKey(key).setValue(value).setExpectedRevision(revision).build());
+    return write(writeOf(key, value).setExpectedRevision(revision).build());
   }
 
   @Override
   public CompletableFuture<Void> delete(String key) {
     return write(Write.newBuilder().setKey(key).build()).thenRun(() -> {});
+  }
+
+  private static Write.Builder writeOf(String key, ByteString value) {
+    return Write.newBuilder().setKey(key).setValue(value).setForKeys(key.startsWith(API_KEYS));
   }
 
   private CompletableFuture<Reply> read(Request.Builder request) {
@@ -166,8 +169,7 @@ public final class MetadataClient implements Metadata {
             .get(i)
             .done()
             .completeExceptionally(
-                new UnavailableException(
-                    "the control group's metadata is full; replay or discard dead letters"));
+                new UnavailableException("the control group's metadata is full"));
       } else {
         batch.get(i).done().complete(reply.getWritten(i) == Written.WRITTEN_DONE);
       }

@@ -9,12 +9,18 @@ public enum HeapShare {
   INDEX(0.35),
   /** The most that search replicas hold for their items. Their overlays give way to it. */
   INDEXED_ITEMS(0.4),
+  /** The same, with what takedowns of unknown items and a second index may add. */
+  INDEXED_ITEMS_AND_RESERVE(0.48),
   /** The values of one item, which take up to twenty times as much while they are indexed. */
   ONE_ITEM(1.0 / 128),
   /** Rows and recent changes of all staging replicas. */
   ROW_CACHE(0.2),
   /** What searches have worked out about segments. */
   SEARCH_CACHE(0.04),
+  /** Keyword tables and completions that running searches use. Past it they read the segments. */
+  SEARCH_TABLES(0.2),
+  /** The sort keys and facet values that running searches hold. */
+  RANKINGS(1.0 / 16),
   /** Applied Raft entries, kept for members that lag. */
   RAFT_LOG(1.0 / 8),
   /** Raft entries that await the disk, or their group's majority. */
@@ -31,6 +37,8 @@ public enum HeapShare {
   BULK_WRITES(1.0 / 32),
   /** The start of each live write, since takedowns come in small requests. */
   URGENT_WRITES(1.0 / 64),
+  /** The URLs and headers of all connections. */
+  HEADS(1.0 / 16),
   /** The bodies of all other requests. */
   REQUESTS(1.0 / 64),
   /** The first hits and records of each reply, so that large pages cannot crowd out small ones. */

@@ -2,26 +2,41 @@ package io.freshet.server.http;
 
 import io.freshet.runtime.network.PacedAccepts;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * The open connections of an HTTP port. At the limit a new one takes the place of the one whose
- * last request began longest ago, so idle and stalled clients cannot lock others out. Any thread
- * may call.
+ * last request began longest ago, so idle and stalled clients cannot lock others out. When their
+ * heads fill their share of the heap, the heaviest goes. Any thread may call.
  */
 final class Connections {
   /** Each turn wakes two threads, which is slow on busy cores, so fewer would lengthen the line. */
   private static final int ACCEPTS_A_TURN = 64;
 
   private final int limit;
-  private final SequencedSet<HttpConnection> leastRecentFirst = new LinkedHashSet<>();
+  private final long limitBytes;
+  private final SequencedMap<HttpConnection, Open> leastRecentFirst = new LinkedHashMap<>();
+  private long bytes;
   private boolean paced;
 
-  Connections(int limit) {
+  private static final class Open {
+    final HeadDecoder decoder;
+    long bytes;
+
+    Open(HeadDecoder decoder) {
+      this.decoder = decoder;
+    }
+  }
+
+  Connections(int limit, long limitBytes) {
     this.limit = limit;
+    this.limitBytes = limitBytes;
   }
 
   /** The connection's own close would wait until the client has read what is queued. */
@@ -45,19 +60,46 @@ final class Connections {
       channelOf(connection).parent().pipeline().addFirst(new PacedAccepts(ACCEPTS_A_TURN));
     }
     connection.closeHandler(_ -> closed(connection));
-    leastRecentFirst.add(connection);
+    HeadDecoder decoder = new HeadDecoder(weight -> weigh(connection, weight));
+    channelOf(connection).pipeline().replace(HttpRequestDecoder.class, "httpDecoder", decoder);
+    leastRecentFirst.put(connection, new Open(decoder));
     if (leastRecentFirst.size() > limit) {
-      drop(leastRecentFirst.removeFirst());
+      evict(leastRecentFirst.firstEntry().getKey());
     }
   }
 
+  /** Call it on the connection's event loop. */
   synchronized void used(HttpConnection connection) {
-    if (leastRecentFirst.remove(connection)) {
-      leastRecentFirst.add(connection);
+    Open open = leastRecentFirst.get(connection);
+    if (open != null) {
+      leastRecentFirst.putLast(connection, open);
+      open.decoder.requestBegan();
     }
+  }
+
+  private synchronized void weigh(HttpConnection connection, long weight) {
+    Open open = leastRecentFirst.get(connection);
+    if (open == null) {
+      return;
+    }
+    bytes += weight - open.bytes;
+    open.bytes = weight;
+    while (bytes > limitBytes) {
+      evict(
+          Collections.max(
+                  leastRecentFirst.entrySet(),
+                  Comparator.comparingLong(entry -> entry.getValue().bytes))
+              .getKey());
+    }
+  }
+
+  private void evict(HttpConnection connection) {
+    closed(connection);
+    drop(connection);
   }
 
   private synchronized void closed(HttpConnection connection) {
-    leastRecentFirst.remove(connection);
+    Open open = leastRecentFirst.remove(connection);
+    bytes -= open == null ? 0 : open.bytes;
   }
 }

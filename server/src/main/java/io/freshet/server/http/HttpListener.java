@@ -1,6 +1,7 @@
 package io.freshet.server.http;
 
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.server.security.NodeCredentials;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,8 +28,7 @@ import org.slf4j.LoggerFactory;
 /** A node's HTTP port, with one event loop for every four cores. */
 public final class HttpListener implements AutoCloseable {
   public static final int MAX_CONNECTIONS = 10_000;
-  private static final int MAX_HEAD_BYTES = 32 << 10;
-  private static final int CHUNK_BYTES = 64 << 10;
+
   private static final Duration IDLE_TIME = Duration.ofMinutes(2);
   private static final Duration STOP_TIME = Duration.ofSeconds(5);
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
@@ -37,10 +37,11 @@ public final class HttpListener implements AutoCloseable {
   private final Vertx vertx;
   private final Dispatcher dispatcher;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
-  private final Connections connections = new Connections(MAX_CONNECTIONS);
+  private final Connections connections;
 
   public HttpListener(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     dispatcher = new Dispatcher(routes, door, budget, meters);
+    connections = new Connections(MAX_CONNECTIONS, HeapShare.HEADS.of(budget.heapBytes()));
     meters.gauge("freshet.http.connections", connections, Connections::count);
     meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
     vertx =
@@ -108,7 +109,8 @@ public final class HttpListener implements AutoCloseable {
         request.decoderResult().cause() instanceof TooLongFrameException
             ? new Refusal(
                 ErrorCode.TOO_LARGE,
-                "the URL and the headers may each have at most " + MAX_HEAD_BYTES + " bytes")
+                "the URL and the headers may each have at most %d bytes, and there may be %d headers"
+                    .formatted(HeadDecoder.MAX_HEAD_BYTES, HeadDecoder.MAX_HEADERS))
             : new Refusal(ErrorCode.INVALID, "the request is not well-formed HTTP");
     dispatcher.send(request, refusal.toReply().withHeaders(Map.of("Connection", "close")));
     request.connection().close();
@@ -125,9 +127,6 @@ public final class HttpListener implements AutoCloseable {
             .setHandle100ContinueAutomatically(true)
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false)
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(CHUNK_BYTES)
             .setIdleTimeout((int) IDLE_TIME.toSeconds());
     if (credentials != null) {
       options

@@ -17,9 +17,6 @@ record HeapRoom(long heapBytes, long liveBytes, long itemBytes) {
   /** Growth is granted up to here, so that it does reach {@link #OUT}, and status says so. */
   private static final double GRANTED = 0.86;
 
-  /** Takedowns of unknown items may fill the indexes' share by this much more. */
-  private static final double RESERVE = 1.2;
-
   /** Changes that were acknowledged in the last few seconds may not be indexed yet. */
   private static final int SECONDS_OF_BACKLOG = 4;
 
@@ -42,7 +39,7 @@ record HeapRoom(long heapBytes, long liveBytes, long itemBytes) {
         .setGrowthBytes(isOut ? 0 : Math.max(0, (long) left / SECONDS_OF_BACKLOG))
         .setItemBytes(
             Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
-        .setReserveIsSpent(itemBytes > RESERVE * itemShare())
+        .setReserveIsSpent(itemBytes > HeapShare.INDEXED_ITEMS_AND_RESERVE.of(heapBytes))
         .build();
   }
 

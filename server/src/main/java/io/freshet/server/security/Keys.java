@@ -46,7 +46,13 @@ public final class Keys {
 
   private static final Duration RETRY = Duration.ofMillis(250);
 
-  private static final String PREFIX = "keys/v1/";
+  private static final String PREFIX = Metadata.API_KEYS + "v1/";
+
+  /**
+   * The digest of the admin key whose revocation was decided last. Each decision replaces it by
+   * compare-and-set, once the one before has been carried out, so two cannot both miss the other.
+   */
+  private static final String LAST_REVOKED_ADMIN = Metadata.API_KEYS + "last-revoked-admin";
 
   private record Stored(Grant grant, String digest, boolean revoked) {}
 
@@ -131,23 +137,49 @@ public final class Keys {
 
   /** Revokes a key, and says whether there was one. */
   public CompletableFuture<Boolean> revoke(String name) {
-    return list()
-        .thenCompose(grants -> {
-          if (grants.stream().noneMatch(grant -> grant.name().equals(name))) {
-            return completedFuture(false);
-          }
-          if (grants.stream().noneMatch(grant -> grant.isAdmin() && !grant.name().equals(name))) {
-            throw new InvalidInputException("this is the last admin key; create another one first");
-          }
-          // The first key lives in each node's files, so its revocation has to be remembered.
-          CompletableFuture<Void> revoked =
-              name.equals(FIRST_ADMIN)
-                  ? metadata.put(
-                      PREFIX + name,
-                      encode(new Stored(firstAdmin.grant(), firstAdmin.digest(), true)))
-                  : metadata.delete(PREFIX + name);
-          return revoked.thenApply(_ -> true);
-        });
+    return metadata
+        .get(LAST_REVOKED_ADMIN)
+        .thenCompose(last -> readAll().thenCompose(keys -> revoke(name, keys, last)));
+  }
+
+  private CompletableFuture<Boolean> revoke(
+      String name, List<Stored> keys, Optional<Metadata.Entry> last) {
+    Stored key =
+        keys.stream().filter(one -> one.grant().name().equals(name)).findFirst().orElse(null);
+    if (key == null) {
+      return completedFuture(false);
+    }
+    String decided = last.map(entry -> entry.value().toStringUtf8()).orElse("");
+    if (!key.grant().isAdmin() || key.digest().equals(decided)) {
+      return remove(key);
+    }
+    Stored unfinished =
+        keys.stream().filter(one -> one.digest().equals(decided)).findFirst().orElse(null);
+    if (keys.stream()
+        .noneMatch(
+            other -> other.grant().isAdmin() && !other.equals(key) && !other.equals(unfinished))) {
+      throw new InvalidInputException("this is the last admin key; create another one first");
+    }
+    if (unfinished != null) {
+      return remove(unfinished).thenCompose(_ -> revoke(name));
+    }
+    return metadata
+        .compareAndSet(
+            LAST_REVOKED_ADMIN,
+            last.map(Metadata.Entry::revision).orElse(0L),
+            ByteString.copyFromUtf8(key.digest()))
+        .thenCompose(first -> first ? remove(key) : revoke(name));
+  }
+
+  private CompletableFuture<Boolean> remove(Stored key) {
+    String name = key.grant().name();
+    // The first key lives in each node's files, so its revocation has to be remembered.
+    CompletableFuture<Void> revoked =
+        name.equals(FIRST_ADMIN)
+            ? metadata.put(
+                PREFIX + name, encode(new Stored(firstAdmin.grant(), firstAdmin.digest(), true)))
+            : metadata.delete(PREFIX + name);
+    return revoked.thenApply(_ -> true);
   }
 
   /** For a backup: each stored key's roles and digest, by name. */

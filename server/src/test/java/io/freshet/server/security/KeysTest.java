@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class KeysTest {
@@ -77,6 +78,17 @@ class KeysTest {
     here.create(OPERATOR).join();
     here.revoke("admin").join();
     assertThat(elsewhere.check(ADMIN).join()).isEmpty();
+  }
+
+  @Test
+  void ofTwoRevocationsAtOnceOneLeavesTheLastAdminKey() {
+    String secret = here.create(OPERATOR).join();
+    metadata.writesWaitFor = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> both = List.of(here.revoke("admin"), elsewhere.revoke("ops"));
+    metadata.writesWaitFor.complete(true);
+
+    assertThat(both).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+    assertThat(Stream.of(ADMIN, secret).flatMap(key -> here.check(key).join().stream())).hasSize(1);
   }
 
   @Test
@@ -172,6 +184,8 @@ class KeysTest {
     final SortedMap<String, Entry> entries = new TreeMap<>();
     boolean down;
     int reads;
+    long revisions;
+    CompletableFuture<Boolean> writesWaitFor = completedFuture(true);
 
     @Override
     public CompletableFuture<Optional<Entry>> get(String key) {
@@ -183,7 +197,8 @@ class KeysTest {
       reads++;
       return down
           ? failedFuture(new UnavailableException("down"))
-          : completedFuture(List.copyOf(entries.values()));
+          : completedFuture(
+              entries.values().stream().filter(entry -> entry.key().startsWith(prefix)).toList());
     }
 
     @Override
@@ -193,19 +208,23 @@ class KeysTest {
 
     @Override
     public CompletableFuture<Void> put(String key, ByteString value) {
-      entries.put(key, new Entry(key, value, 1));
-      return completedFuture(null);
+      return writesWaitFor.thenRun(() -> entries.put(key, new Entry(key, value, ++revisions)));
     }
 
     @Override
     public CompletableFuture<Boolean> compareAndSet(String key, long revision, ByteString value) {
-      return completedFuture(entries.putIfAbsent(key, new Entry(key, value, 1)) == null);
+      return writesWaitFor.thenApply(_ -> {
+        boolean expected = revision == (entries.containsKey(key) ? entries.get(key).revision() : 0);
+        if (expected) {
+          entries.put(key, new Entry(key, value, ++revisions));
+        }
+        return expected;
+      });
     }
 
     @Override
     public CompletableFuture<Void> delete(String key) {
-      entries.remove(key);
-      return completedFuture(null);
+      return writesWaitFor.thenRun(() -> entries.remove(key));
     }
   }
 }

@@ -33,9 +33,14 @@ final class Feed {
   /**
    * @param notices from the shards' rings
    * @param scanned rows that changed after {@code scannedAfter}
+   * @param scannedThrough the sequence from which the scanned shard's notices will go on
    */
   record Page(
-      List<Notice> notices, List<Staging.Item> scanned, long scannedAfter, FeedCursor next) {
+      List<Notice> notices,
+      List<Staging.Item> scanned,
+      long scannedAfter,
+      long scannedThrough,
+      FeedCursor next) {
     /** Whether a reader would gain nothing by this page. */
     boolean isIdle(FeedCursor asked) {
       return notices.isEmpty() && next.scan() == null && asked.scan() == null && scanned.isEmpty();
@@ -65,8 +70,7 @@ final class Feed {
             return read(cursor, limit, rows);
           }
           boolean admitted =
-              page.next().read().sequences().size()
-                  > cursor.admitting(map).read().sequences().size();
+              page.next().readable(map).size() > cursor.admitting(map).readable(map).size();
           return admitted && page.isIdle(cursor)
               ? read(page.next(), limit, rows)
               : completedFuture(page);
@@ -82,7 +86,7 @@ final class Feed {
           "the cursor is ahead of this cluster, so it comes from another");
     }
     List<Integer> behind =
-        cursor.read().sequences().keySet().stream()
+        cursor.readable(map).stream()
             .filter(shard -> heads.sequence(shard) > cursor.read().sequence(shard))
             .filter(shard -> scan == null || scan.shard() != shard)
             .toList();
@@ -109,20 +113,35 @@ final class Feed {
         .thenCompose(page -> continueScan(page, heads, limit));
   }
 
-  /** The notices of a page, those that its scanned rows stand for included. */
+  /**
+   * The notices of a page, those that its scanned rows stand for included. What changed after the
+   * scan began is left out: it follows in its turn, after the changes that came before it.
+   */
   static List<Notice> noticesOf(Page page, Configuration configuration) {
     List<Notice> notices = new ArrayList<>(page.notices());
     for (Staging.Item item : page.scanned()) {
-      Version deletedAt = item.row().deletedAt();
-      if (deletedAt != null) {
-        notices.add(new Notice(item.row().sequence(), item.id(), configuration.owner(), deletedAt));
-        continue;
-      }
-      for (Cell cell : item.row().cellsChangedAfter(page.scannedAfter())) {
-        Version newest = cell.owed() != null ? cell.owed() : cell.version();
-        if (newest != null) {
-          notices.add(new Notice(cell.changedAt(), item.id(), cell.group(), newest));
-        }
+      noticesOf(item, page.scannedAfter(), configuration.owner()).stream()
+          .filter(notice -> notice.sequence() <= page.scannedThrough())
+          .sorted(Comparator.comparingLong(Notice::sequence))
+          .forEach(notices::add);
+    }
+    return notices;
+  }
+
+  private static List<Notice> noticesOf(Staging.Item item, long after, int owner) {
+    Version deletedAt = item.row().deletedAt();
+    if (deletedAt != null) {
+      // A takedown may change a tombstone, and then no notice of the delete follows.
+      long deletedIn = item.row().cell(owner).changedAt();
+      return List.of(
+          new Notice(
+              deletedIn > 0 ? deletedIn : item.row().sequence(), item.id(), owner, deletedAt));
+    }
+    List<Notice> notices = new ArrayList<>();
+    for (Cell cell : item.row().cellsChangedAfter(after)) {
+      Version newest = cell.owed() != null ? cell.owed() : cell.version();
+      if (newest != null) {
+        notices.add(new Notice(cell.changedAt(), item.id(), cell.group(), newest));
       }
     }
     return notices;
@@ -162,7 +181,7 @@ final class Feed {
         scan = new FeedCursor.Scan(shard, heads.sequence(shard), null);
       }
     }
-    return new Page(notices, List.of(), 0, new FeedCursor(new Fence(read), scan).admitting(map));
+    return new Page(notices, List.of(), 0, 0, new FeedCursor(new Fence(read), scan).admitting(map));
   }
 
   private CompletableFuture<Page> continueScan(Page page, Fence heads, int limit) {
@@ -183,7 +202,7 @@ final class Feed {
                   ? new FeedCursor(read.merge(Fence.of(scan.shard(), scan.through())), null)
                   : new FeedCursor(
                       read, new FeedCursor.Scan(scan.shard(), scan.through(), rows.next()));
-          return new Page(page.notices(), rows.items(), after, next);
+          return new Page(page.notices(), rows.items(), after, scan.through(), next);
         });
   }
 }

@@ -7,7 +7,10 @@ import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -28,9 +31,12 @@ record FeedCursor(Fence read, @Nullable Scan scan) {
    */
   record Scan(int shard, long through, @Nullable ItemId from) {}
 
+  /** A scan may stop at a parent's row, whose id is its name and three more bytes. */
+  private static final int MAX_ROW_ID_BYTES = ItemId.MAX_BYTES + 3;
+
   private static final Pattern SCAN =
       Pattern.compile(
-          "([0-9]{1,9})\\.([0-9]{1,18})\\.((?:[0-9a-f]{2}){1," + ItemId.MAX_BYTES + "})");
+          "([0-9]{1,9})\\.([0-9]{1,18})\\.((?:[0-9a-f]{2}){1," + MAX_ROW_ID_BYTES + "})");
 
   static FeedCursor parse(@Nullable String text, long epoch) {
     if (text == null) {
@@ -51,9 +57,9 @@ record FeedCursor(Fence read, @Nullable Scan scan) {
   }
 
   /**
-   * This cursor with each shard that it may read from now on. A child joins once its parent's
-   * notices have been read up to the split, which keeps an item's entries in order. If the parent
-   * is scanned before that, the child's rows are scanned too, from the same sequence.
+   * This cursor with each shard whose place is known. A child joins once its parent's notices have
+   * been read up to the split. If the parent is scanned before that, the child's rows must be
+   * scanned too, from the same sequence.
    */
   FeedCursor admitting(ClusterMap map) {
     SortedMap<Integer, Long> places = new TreeMap<>(read.sequences());
@@ -69,6 +75,23 @@ record FeedCursor(Fence read, @Nullable Scan scan) {
       }
     }
     return new FeedCursor(new Fence(places), scan);
+  }
+
+  /**
+   * The shards that may be read now. A child waits until its parent has been read up to the split,
+   * or an item's newer entries would come before its older ones.
+   */
+  List<Integer> readable(ClusterMap map) {
+    Set<Integer> waiting = new HashSet<>();
+    for (Placement shard : map.shards()) {
+      Split split = shard.split();
+      if (split != null
+          && (waiting.contains(split.getParent())
+              || read.sequence(split.getParent()) < split.getSealedAt())) {
+        waiting.add(shard.shard());
+      }
+    }
+    return read.sequences().keySet().stream().filter(shard -> !waiting.contains(shard)).toList();
   }
 
   String toString(long epoch) {

@@ -74,7 +74,7 @@ public final class FeedRoutes {
           RecordBuilder builder = new RecordBuilder(configuration);
           return reply(
               page,
-              Stream.concat(page.scanned().stream(), noticed.rows().stream()).toList(),
+              Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
               (out, item) -> writeRecord(out, configuration, builder.build(item.id(), item.row())));
         });
   }

@@ -1,13 +1,14 @@
 package io.freshet.server.routes.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.Metadata;
+import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Outcome;
 import io.freshet.model.config.Names;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.http.Call;
@@ -20,7 +21,11 @@ import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,9 +42,12 @@ import org.jspecify.annotations.Nullable;
  * watch or cancel it, and a later run can resume it.
  */
 public final class JobRoutes {
-  /** Past this many jobs, the one that reported longest ago is forgotten. */
   private static final int MAX_JOBS = 500;
 
+  /** Only the tokens of a cluster with hundreds of shards come to this. */
+  private static final long MAX_BYTES = 8 << 20;
+
+  private static final int BYTES_BETWEEN_COUNTS = 4 << 10;
   private static final int MAX_TEXT_CHARS = 500;
   private static final int MAX_ATTEMPTS = 5;
   private static final String PREFIX = "jobs/v1/";
@@ -63,6 +71,10 @@ public final class JobRoutes {
 
   private final Backend backend;
   private final Metadata metadata;
+  private CompletableFuture<Void> lastRound = CompletableFuture.allOf();
+
+  /** The round of {@link #forgetSurplus} that has not begun yet. */
+  private @Nullable CompletableFuture<Void> nextRound;
 
   public JobRoutes(Backend backend) {
     this.backend = backend;
@@ -103,19 +115,16 @@ public final class JobRoutes {
           Report report = Bodies.read(body, Report.class);
           Job reported = toJob(name, report);
           boolean starts = Boolean.TRUE.equals(report.start());
-          CompletableFuture<Void> room =
-              starts ? forgetOldest() : completedFuture(true).thenRun(() -> {});
-          return room.thenCompose(_ ->
-              update(
-                  call.grant(),
-                  name,
-                  MAX_ATTEMPTS,
-                  stored ->
-                      !starts
-                              && reported.state().equals(Job.RUNNING)
-                              && stored.filter(job -> job.state().equals(Job.CANCELLED)).isPresent()
-                          ? reported.cancelled()
-                          : reported));
+          return update(
+              call.grant(),
+              name,
+              MAX_ATTEMPTS,
+              stored ->
+                  !starts
+                          && reported.state().equals(Job.RUNNING)
+                          && stored.filter(job -> job.state().equals(Job.CANCELLED)).isPresent()
+                      ? reported.cancelled()
+                      : reported);
         });
   }
 
@@ -152,21 +161,74 @@ public final class JobRoutes {
                   PREFIX + name,
                   entry.map(Metadata.Entry::revision).orElse(0L),
                   ByteString.copyFrom(Bodies.MAPPER.writeValueAsBytes(next)))
-              .thenCompose(written ->
-                  written
-                      ? completedFuture(Reply.value(next))
-                      : update(grant, name, attempts - 1, change));
+              .thenCompose(written -> {
+                if (!written) {
+                  return update(grant, name, attempts - 1, change);
+                }
+                boolean grew =
+                    stored
+                        .map(job ->
+                            bytesOf(next) / BYTES_BETWEEN_COUNTS
+                                > bytesOf(job) / BYTES_BETWEEN_COUNTS)
+                        .orElse(true);
+                return (grew ? forgetSurplus() : CompletableFuture.allOf())
+                    .thenApply(_ -> Reply.value(next));
+              });
         });
   }
 
-  private CompletableFuture<Void> forgetOldest() {
+  /** One round at a time, so that a flood of new names does not list the jobs for each. */
+  private synchronized CompletableFuture<Void> forgetSurplus() {
+    if (nextRound == null) {
+      CompletableFuture<Void> round = new CompletableFuture<>();
+      CompletableFuture<Void> before = lastRound;
+      nextRound = round;
+      lastRound = round;
+      before.whenComplete((_, _) -> Futures.forward(beginRound(), round));
+    }
+    return lastRound;
+  }
+
+  private synchronized CompletableFuture<Void> beginRound() {
+    nextRound = null;
     return readAll()
         .thenCompose(jobs ->
             CompletableFuture.allOf(
-                jobs.stream()
-                    .skip(MAX_JOBS - 1)
+                surplus(jobs).stream()
                     .map(job -> metadata.delete(PREFIX + job.name()))
                     .toArray(CompletableFuture[]::new)));
+  }
+
+  /**
+   * The jobs that are past the limits: the oldest of the group that has most, so that one group's
+   * writer cannot push out another's.
+   */
+  private static List<Job> surplus(List<Job> newestFirst) {
+    Map<String, Deque<Job>> byGroup = new TreeMap<>();
+    newestFirst.forEach(
+        job -> byGroup.computeIfAbsent(job.group(), _ -> new ArrayDeque<>()).add(job));
+    long bytes = newestFirst.stream().mapToLong(JobRoutes::bytesOf).sum();
+    List<Job> surplus = new ArrayList<>();
+    while (newestFirst.size() - surplus.size() > MAX_JOBS || bytes > MAX_BYTES) {
+      surplus.add(
+          Collections.max(byGroup.values(), Comparator.comparingInt(Deque::size)).removeLast());
+      bytes -= bytesOf(surplus.getLast());
+    }
+    return surplus;
+  }
+
+  private static long bytesOf(Job job) {
+    return Bodies.MAPPER.writeValueAsBytes(job).length;
+  }
+
+  private String token(String text) {
+    ClusterMap map = backend.map();
+    Fence token = Fences.read(map, text);
+    // A write to a linked group names its shard by a second number.
+    if (token.sequences().size() > 2 * map.placements().size()) {
+      throw new InvalidInputException("the token names more shards than this cluster has");
+    }
+    return Fences.write(map, token);
   }
 
   /** The newest first. */
@@ -199,9 +261,7 @@ public final class JobRoutes {
         Math.max(0, Objects.requireNonNullElse(report.rows(), 0L)),
         Math.clamp(Objects.requireNonNullElse(report.progress(), 0.0), 0, 1),
         outcomes,
-        report.token() == null
-            ? null
-            : Fences.write(backend.map(), Fences.read(backend.map(), report.token())),
+        report.token() == null ? null : token(report.token()),
         Instant.now(),
         report.error() == null ? null : Ascii.truncate(report.error(), MAX_TEXT_CHARS, "..."));
   }

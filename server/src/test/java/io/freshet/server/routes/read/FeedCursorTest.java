@@ -8,6 +8,7 @@ import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.staging.rules.Parents;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -20,6 +21,15 @@ class FeedCursorTest {
   @Test
   void textGivesTheSameCursor() {
     assertThat(FeedCursor.parse(SCANNING.toString(7), 7)).isEqualTo(SCANNING);
+  }
+
+  @Test
+  void aScanMayStopAtAParentWithTheLongestName() {
+    FeedCursor cursor =
+        new FeedCursor(
+            Fence.parse("0.5"),
+            new FeedCursor.Scan(0, 9, Parents.id(3, new byte[ItemId.MAX_BYTES])));
+    assertThat(FeedCursor.parse(cursor.toString(0), 0)).isEqualTo(cursor);
   }
 
   @Test
