@@ -2,6 +2,7 @@ package io.freshet.assembly;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.freshet.assembly.wire.BuildStanding;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
@@ -126,7 +127,14 @@ final class IndexLinks {
             .mapToDouble(link -> share(map, link.getValue(), front, cut))
             .min()
             .orElse(0);
-    return BuildStanding.newBuilder().setShare(share).setReady(share == 1).addAllMisfits(misfits);
+    return BuildStanding.newBuilder()
+        .setShare(share)
+        .setReady(share == 1)
+        .addAllMisfits(misfits)
+        .addAllOutOfHeap(
+            Maps.filterValues(links, ReplicaLink::isOutOfHeap).keySet().stream()
+                .map(NodeId::address)
+                .toList());
   }
 
   private double share(ClusterMap map, ReplicaLink link, long front, long cut) {

@@ -45,8 +45,10 @@ public final class Rebuilds {
    *
    * @param share from 0 to 1
    * @param shardsReady how many shards could be switched
+   * @param outOfHeap the nodes that cannot hold it
    */
-  public record Standing(double share, int shardsReady, int shards, List<String> misfits) {}
+  public record Standing(
+      double share, int shardsReady, int shards, List<String> misfits, List<String> outOfHeap) {}
 
   private final Environment env;
   private final ClusterView cluster;
@@ -125,7 +127,8 @@ public final class Rebuilds {
         shards.stream().mapToDouble(BuildStanding::getShare).average().orElse(0),
         (int) shards.stream().filter(BuildStanding::getReady).count(),
         shards.size(),
-        shards.stream().flatMap(shard -> shard.getMisfitsList().stream()).toList());
+        shards.stream().flatMap(shard -> shard.getMisfitsList().stream()).toList(),
+        shards.stream().flatMap(shard -> shard.getOutOfHeapList().stream()).toList());
   }
 
   private CompletableFuture<BuildStanding> ask(Placement placement, long index) {
@@ -206,6 +209,13 @@ public final class Rebuilds {
           if (!standing.misfits().isEmpty()) {
             LOG.warn("index {} is given up: stored values do not fit it", target.index());
             return admin.install(Transition.abandon(present, Misfits.describe(standing.misfits())));
+          }
+          if (!standing.outOfHeap().isEmpty()) {
+            String why =
+                standing.outOfHeap().getFirst()
+                    + " has too little heap for the new index beside the present one. Give the search nodes more heap, or add machines";
+            LOG.warn("index {} is given up: {}", target.index(), why);
+            return admin.install(Transition.abandon(present, why));
           }
           if (standing.shardsReady() < standing.shards()) {
             return CompletableFuture.allOf();

@@ -131,6 +131,10 @@ final class ReplicaLink {
         || env.loop().nanoTime() - inFlight.element().atNanos() < time.toNanos();
   }
 
+  boolean isOutOfHeap() {
+    return state != null && state.getOutOfHeap();
+  }
+
   boolean hasApplied(long sequence) {
     return state != null && state.getOldest() >= sequence;
   }

@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's records and indexes on one node. One worker at a time calls it. Whatever it throws,
- * the replica is dropped and rebuilt.
+ * One shard's records and indexes on one node. One worker at a time calls it. After it has thrown,
+ * it is only closed. Unless the machine was short of room, the replica is then dropped and rebuilt.
  */
 public interface ShardIndex extends AutoCloseable {
   /** Opens and removes a node's indexes. */

@@ -3,7 +3,6 @@ package io.freshet.assembly.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.freshet.assembly.RecordBuilder;
 import io.freshet.assembly.audit.wire.AuditCursor;
@@ -39,7 +38,14 @@ final class PageAudit {
   /** Staging reads them on its loop, which live writes share. */
   private static final int ROWS_PER_READ = 50;
 
+  private static final int BYTES_PER_READ = 1 << 20;
+
   private record Answer(NodeId node, DigestReply reply, String failure) {}
+
+  /**
+   * All that is kept of a row that was read again, since many whole rows would not fit the heap.
+   */
+  private record Later(long sequence, boolean isServed) {}
 
   private final Loop loop;
   private final Executor worker;
@@ -50,7 +56,7 @@ final class PageAudit {
   private final AuditCursor cursor;
   private final int limit;
   private final Predicate<ItemId> inShard;
-  private final Map<ItemId, Row> laterRows = new HashMap<>();
+  private final Map<ItemId, Later> laterRows = new HashMap<>();
 
   PageAudit(
       Loop loop,
@@ -129,14 +135,25 @@ final class PageAudit {
             .distinct()
             .filter(inShard)
             .toList();
-    CompletableFuture<Void> reads = CompletableFuture.allOf();
-    for (List<ItemId> some : Lists.partition(ids, ROWS_PER_READ)) {
-      reads =
-          reads
-              .thenCompose(_ -> staging.rows(cursor.getShard(), some))
-              .thenAccept(items -> items.forEach(item -> laterRows.put(item.id(), item.row())));
+    return readAgain(ids);
+  }
+
+  private CompletableFuture<Void> readAgain(List<ItemId> ids) {
+    if (ids.isEmpty()) {
+      return CompletableFuture.allOf();
     }
-    return reads;
+    return staging
+        .firstRows(
+            cursor.getShard(), ids.subList(0, Math.min(ids.size(), ROWS_PER_READ)), BYTES_PER_READ)
+        .thenCompose(items -> {
+          for (Staging.Item item : items) {
+            Row row = item.row();
+            laterRows.put(
+                item.id(),
+                new Later(row.sequence(), !row.isDeleted() && builder.whyHidden(row) == null));
+          }
+          return readAgain(List.copyOf(ids.subList(items.size(), ids.size())));
+        });
   }
 
   private static Stream<ItemId> lacking(Staging.Page page, DigestReply reply) {
@@ -185,7 +202,8 @@ final class PageAudit {
       boolean changedSince =
           absent
               ? reply.getSequence() > page.sequence()
-                  && laterRows.getOrDefault(id, Row.EMPTY).sequence() > page.sequence()
+                  && laterRows.containsKey(id)
+                  && laterRows.get(id).sequence() > page.sequence()
               : held.getSequence() > page.sequence() && held.getSequence() <= reply.getSequence();
       if (!changedSince) {
         verdict.setCompared(verdict.getCompared() + 1);
@@ -199,11 +217,10 @@ final class PageAudit {
       if (!inShard.test(id)) {
         continue; // A split has taken it, and no query sees it here.
       }
-      Row row = requireNonNull(laterRows.get(id));
+      Later row = requireNonNull(laterRows.get(id));
       if (row.sequence() == 0) {
         found.put(id, Difference.Kind.GHOST);
-      } else if (row.sequence() <= reply.getSequence()
-          && (row.isDeleted() || builder.whyHidden(row) != null)) {
+      } else if (row.sequence() <= reply.getSequence() && !row.isServed()) {
         found.putIfAbsent(id, Difference.Kind.WRONG_VISIBILITY);
       }
     }

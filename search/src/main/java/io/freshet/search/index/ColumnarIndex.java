@@ -114,7 +114,7 @@ final class ColumnarIndex implements ShardIndex {
         progress = new Progress(progress.oldest(), progress.newest(), description.fixed64());
       }
       fields.extendTo(configuration);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | InternalError e) {
       IOUtils.closeWhileHandlingException(this::closeParts);
       throw e;
     }
@@ -171,6 +171,8 @@ final class ColumnarIndex implements ShardIndex {
       throw fail(new UncheckedIOException(e));
     } catch (RuntimeException e) {
       throw fail(e);
+    } catch (InternalError e) {
+      throw fail(new IllegalStateException("a mapped file cannot be read", e));
     }
   }
 

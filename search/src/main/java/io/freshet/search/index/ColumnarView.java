@@ -13,6 +13,7 @@ import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.vector.VectorIndex;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +125,17 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
+  public @Nullable StoredKeywords storedKeywords(FieldRef field) {
+    KeywordIndex.View keywords = fields.keywords().get(field);
+    return keywords == null ? null : new StoredKeywords(this, field, keywords);
+  }
+
+  @Override
+  public void reportUnreadable(InternalError fault) {
+    onDamage.accept(new IllegalStateException("a mapped file cannot be read", fault));
+  }
+
+  @Override
   public int ordinalLimit() {
     return snapshot.items();
   }
@@ -204,6 +216,9 @@ final class ColumnarView implements SearchView {
     } catch (UncheckedIOException damage) {
       onDamage.accept(damage);
       throw damage;
+    } catch (InternalError fault) {
+      reportUnreadable(fault);
+      throw new UncheckedIOException(new IOException(fault));
     }
   }
 

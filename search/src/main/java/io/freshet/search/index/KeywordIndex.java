@@ -14,9 +14,12 @@ import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,19 @@ final class KeywordIndex {
   /** Keeps the field's table between queries, unless the heap is short. Any thread may call. */
   static final class Tables {
     private SoftReference<KeywordTable> kept = new SoftReference<>(new KeywordTable());
+
+    private final Map<Object, Long> bytesBySegment =
+        Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** What a segment on the disk adds to the table. It is measured once. */
+    long bytesFor(Object segment, LongSupplier measure) {
+      Long bytes = bytesBySegment.get(segment);
+      if (bytes == null) {
+        bytes = measure.getAsLong();
+        bytesBySegment.put(segment, bytes);
+      }
+      return bytes;
+    }
 
     synchronized KeywordTable of(List<SegmentView> rare) {
       KeywordTable table = kept.get();

@@ -130,7 +130,7 @@ final class KeywordTable {
     return number;
   }
 
-  private static long leadOf(BytesRef value) {
+  static long leadOf(BytesRef value) {
     long lead = 0;
     for (int i = 0; i < Long.BYTES; i++) {
       lead =

@@ -20,6 +20,10 @@ final class NodeResources {
 
   private static final int MIN_LOG_FILE_BYTES = 4 << 10;
   private static final int MAX_LOG_FILE_BYTES = 4 << 20;
+  private static final int LEAST_BUFFERS_PER_HEAP = 512;
+
+  /** An index has up to four logs, each with an open file and up to three that await the disk. */
+  private static final int BUFFERS_PER_HEAP_AND_INDEX = 16;
 
   final Lanes lanes;
   final Buffers logBuffers;
@@ -35,7 +39,14 @@ final class NodeResources {
     this.lanes = lanes;
     this.nanoTime = nanoTime;
     this.heapBytes = heapBytes;
-    logBuffers = new Buffers(Math.clamp(heapBytes / 512, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES));
+    logBuffers = new Buffers(this::logFileBytes);
+  }
+
+  /** Every log keeps a buffer, and the JVM allows only as much direct memory as it has heap. */
+  private int logFileBytes() {
+    long buffers =
+        Math.max(LEAST_BUFFERS_PER_HEAP, (long) BUFFERS_PER_HEAP_AND_INDEX * openIndexes.get());
+    return Math.clamp(heapBytes / buffers, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES);
   }
 
   /** How much the open overlays of one index may hold. They give way as its columns grow. */

@@ -44,6 +44,12 @@ public interface SearchView extends IndexView {
   /** For sorting and facets; null for a field that is newer than the view. */
   @Nullable KeywordReader keywords(FieldRef field);
 
+  /** The same field without a table. Null where {@link #keywords} is. */
+  @Nullable StoredKeywords storedKeywords(FieldRef field);
+
+  /** Has the replica rebuilt, because a read of one of its mapped files failed. */
+  void reportUnreadable(InternalError fault);
+
   /** Every ordinal is below this. */
   int ordinalLimit();
 

@@ -4,21 +4,25 @@ import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
+import io.freshet.search.query.execute.SearchMemory;
 import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardCut;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Ranks in the views of the search index. */
 public final class IndexRanker implements Ranker {
   private final SegmentCache cache;
+  private final SearchMemory memory;
 
   public IndexRanker(long heapBytes) {
     cache = new SegmentCache(heapBytes);
+    memory = new SearchMemory(heapBytes);
   }
 
   @Override
@@ -36,6 +40,34 @@ public final class IndexRanker implements Ranker {
             cut.getShard(), (_, view) -> ((SearchView) view).upTo(cut.getLastHash()));
       }
     }
-    new NodeSearch(search, own, cache, deadline).answer(reply);
+    try {
+      answer(search, own, deadline, reply);
+    } catch (InternalError fault) {
+      // A read of a mapped file has failed. Only the shards in which it fails again are given up.
+      for (Map.Entry<Integer, IndexView> shard : own.entrySet()) {
+        reportIfUnreadable(search, shard.getKey(), shard.getValue(), deadline);
+      }
+      throw new IOException("a file of the index cannot be read", fault);
+    }
+  }
+
+  private void answer(
+      Search search,
+      SortedMap<Integer, IndexView> views,
+      Deadline deadline,
+      QueryReply.Builder reply)
+      throws IOException {
+    try (SearchMemory.Claim claim = memory.open()) {
+      new NodeSearch(search, views, cache, claim, deadline).answer(reply);
+    }
+  }
+
+  private void reportIfUnreadable(Search search, int shard, IndexView view, Deadline deadline)
+      throws IOException {
+    try {
+      answer(search, new TreeMap<>(Map.of(shard, view)), deadline, QueryReply.newBuilder());
+    } catch (InternalError fault) {
+      ((SearchView) view).reportUnreadable(fault);
+    }
   }
 }

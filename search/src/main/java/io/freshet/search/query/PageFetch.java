@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class PageFetch {
   private final @Nullable SearchBatches batches;
   private final Attempt attempt;
   private final Reservation memory;
+  private final IntSupplier lease;
   private final Map<ByteString, FetchedItem> fetched = new HashMap<>();
   private long heldBytes;
   private long recordBytes;
@@ -49,12 +51,15 @@ final class PageFetch {
 
   /**
    * @param batches null if it fetches alone
+   * @param lease keeps the views while a round is slow, and gives what a call should ask for
    */
   PageFetch(
       ReplicaChooser replicas,
       @Nullable SearchBatches batches,
       Attempt attempt,
-      Reservation memory) {
+      Reservation memory,
+      IntSupplier lease) {
+    this.lease = lease;
     this.batches = batches;
     this.replicas = replicas;
     this.attempt = attempt;
@@ -113,11 +118,13 @@ final class PageFetch {
               part.addItems(item);
             }
           }
-          return QueryRequest.newBuilder().setFetch(part).setHoldMillis(holdMillis);
+          return QueryRequest.newBuilder().setFetch(part);
         };
+    Function<BitSet, QueryRequest.Builder> alone =
+        some -> question.apply(some).setHoldMillis(Math.max(holdMillis, lease.getAsInt()));
     return (batches != null && messageBytes == 0
-            ? batches.fetch(attempt, shards, question)
-            : new Scatter(replicas, attempt, question, /* partial= */ false).ask(shards))
+            ? batches.fetch(attempt, shards, question, alone)
+            : new Scatter(replicas, attempt, alone).ask(shards))
         .thenCompose(gathered -> {
           take(gathered.whole());
           return messageBytes == 0 ? completedFuture(this) : fetch(fetch, lacking);

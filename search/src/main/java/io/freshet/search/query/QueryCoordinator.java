@@ -322,7 +322,7 @@ public final class QueryCoordinator {
     int shard = attempt.map().shardOf(id);
     ShardItem item =
         ShardItem.newBuilder().setShard(shard).setId(ByteString.copyFrom(id.utf8())).build();
-    return new PageFetch(replicas, null, attempt, memory)
+    return new PageFetch(replicas, null, attempt, memory, () -> 0)
         .fetch(fetch, List.of(item))
         .thenApply(page -> {
           FetchedItem found = page.get(item.getId());

@@ -66,7 +66,7 @@ final class QueryRelay {
       return failedFuture(new UnavailableException("its map is not the gateway's"));
     }
     CompletableFuture<RelayedReplies> answer =
-        new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards(), false)
+        new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards())
             .ask(shards)
             .thenApply(gathered -> pack(gathered, request.getMergedDepth()));
     answer.whenComplete((_, _) -> attempt.calls().abandon());

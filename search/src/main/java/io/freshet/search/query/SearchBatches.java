@@ -46,12 +46,14 @@ final class SearchBatches {
 
   /**
    * @param alone makes its call for some of the shards
+   * @param shared makes its part of a batch of fetches
    * @param search null for a fetch
    */
   private record Member(
       Attempt attempt,
       BitSet shards,
       Function<BitSet, QueryRequest.Builder> alone,
+      Function<BitSet, QueryRequest.Builder> shared,
       @Nullable Search search,
       int mergedDepth,
       CompletableFuture<Gathered> answer) {}
@@ -82,12 +84,16 @@ final class SearchBatches {
       Function<BitSet, QueryRequest.Builder> alone) {
     return join(
         rankings,
-        new Member(attempt, shards, alone, search, mergedDepth, new CompletableFuture<>()));
+        new Member(attempt, shards, alone, alone, search, mergedDepth, new CompletableFuture<>()));
   }
 
   CompletableFuture<Gathered> fetch(
-      Attempt attempt, BitSet shards, Function<BitSet, QueryRequest.Builder> question) {
-    return join(fetches, new Member(attempt, shards, question, null, 0, new CompletableFuture<>()));
+      Attempt attempt,
+      BitSet shards,
+      Function<BitSet, QueryRequest.Builder> shared,
+      Function<BitSet, QueryRequest.Builder> alone) {
+    return join(
+        fetches, new Member(attempt, shards, alone, shared, null, 0, new CompletableFuture<>()));
   }
 
   private CompletableFuture<Gathered> join(IdentityHashMap<Fence, Batch> forming, Member member) {
@@ -109,7 +115,7 @@ final class SearchBatches {
   }
 
   private Scatter alone(Member member) {
-    return new Scatter(replicas, member.attempt(), member.alone(), /* partial= */ false);
+    return new Scatter(replicas, member.attempt(), member.alone());
   }
 
   private final class Batch {
@@ -170,16 +176,13 @@ final class SearchBatches {
               .build();
       ViewLeases.Lease lease = leases.new Lease(attempt, shards);
       return new Scatter(
-              replicas,
-              attempt,
-              _ -> call.toBuilder().setHoldMillis(lease.millisForCall()),
-              /* partial= */ false)
+              replicas, attempt, _ -> call.toBuilder().setHoldMillis(lease.millisForCall()))
           .askThroughRelays(shards)
           .whenComplete((_, _) -> lease.end());
     }
 
     private CompletableFuture<Gathered> fetch(Attempt attempt, BitSet shards) {
-      return new Scatter(replicas, attempt, this::fetchesIn, /* partial= */ false).ask(shards);
+      return new Scatter(replicas, attempt, this::fetchesIn).ask(shards);
     }
 
     private QueryRequest.Builder fetchesIn(BitSet shards) {
@@ -187,7 +190,7 @@ final class SearchBatches {
       for (int number = 0; number < members.size(); number++) {
         Member member = members.get(number);
         if (member.shards().intersects(shards)) {
-          batch.addMembers(member.alone().apply(shards).getFetch().toBuilder().setMember(number));
+          batch.addMembers(member.shared().apply(shards).getFetch().toBuilder().setMember(number));
         }
       }
       return QueryRequest.newBuilder().setFetchBatch(batch);

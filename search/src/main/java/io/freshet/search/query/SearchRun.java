@@ -49,6 +49,8 @@ final class SearchRun {
   private final BitSet shards;
   private final PageFetch fetched;
   private final ViewLeases.Lease lease;
+  private final Reservation memory;
+  private long arrivedBytes;
 
   /**
    * @param batches null if it makes its calls alone
@@ -66,8 +68,9 @@ final class SearchRun {
     this.batches = batches;
     this.attempt = attempt;
     this.shards = shards;
-    this.fetched = new PageFetch(replicas, batches, attempt, memory);
+    this.memory = memory;
     this.lease = means.leases().new Lease(attempt, shards);
+    this.fetched = new PageFetch(replicas, batches, attempt, memory, lease::millisForCall);
   }
 
   /** Of many nodes each is asked for a few hits, and only if that was too few, for all. */
@@ -83,9 +86,11 @@ final class SearchRun {
             .thenCompose(first ->
                 search.equals(request.search())
                     ? completedFuture(first)
-                    : deepen(first, new BitSet(), search.getDepth()))
-            .whenComplete((_, _) -> lease.end());
-    return times.time(Step.RANK, ranked).thenCompose(all -> times.time(Step.FETCH, fetchPage(all)));
+                    : deepen(first, new BitSet(), search.getDepth()));
+    return times
+        .time(Step.RANK, ranked)
+        .thenCompose(all -> times.time(Step.FETCH, fetchPage(all)))
+        .whenComplete((_, _) -> lease.end());
   }
 
   /**
@@ -116,7 +121,13 @@ final class SearchRun {
   }
 
   private Scatter scatter(Search search) {
-    return new Scatter(replicas, attempt, some -> callFor(search, some), request.partial());
+    return new Scatter(replicas, attempt, some -> callFor(search, some)).showing(this::reserve);
+  }
+
+  /** A large ranking is counted as it arrives, since it may wait long for the other nodes. */
+  private void reserve(QueryReply reply) {
+    arrivedBytes += reply.getSerializedSize();
+    memory.holdForReply(arrivedBytes);
   }
 
   private QueryRequest.Builder callFor(Search search, BitSet some) {
@@ -126,7 +137,9 @@ final class SearchRun {
     Fetch fetch = request.fetch();
     if (fetch != null && some.equals(shards) && !request.isHybrid()) {
       question.setFetch(fetch).setFirstHit(request.offset());
-    } else if (fetch != null) {
+    }
+    if (fetch != null || !search.equals(request.search())) {
+      // Another round may follow, however this one is asked.
       call.setHoldMillis(lease.millisForCall());
     }
     return call.setRank(question);

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class ServedCall {
   private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
 
+  /** No gateway has reserved room for a batch's reply. */
+  private static final int MOST_BYTES_OF_A_MEMBER = 256 << 10;
+
   /** What a node's calls share. */
   record Workshop(LongSupplier clock, CallQueue queue, Ranker ranker, RecentWaits waits) {}
 
@@ -151,7 +154,9 @@ final class ServedCall {
     whenEnded.run();
   }
 
-  /** A member that is costly or fails is turned down. Asked alone, it shows what is wrong. */
+  /**
+   * A member that is costly, large or fails is turned down. Asked alone, it shows what is wrong.
+   */
   private void runMember(int member, Deadline deadline, Work work) {
     QueryReply.Builder reply = QueryReply.newBuilder();
     int waited = began();
@@ -165,6 +170,9 @@ final class ServedCall {
       work.answer(reply);
     } catch (IOException | RuntimeException _) {
       reply.clear().setRefusal(Refusal.TOO_SLOW);
+    }
+    if (reply.build().getSerializedSize() > MOST_BYTES_OF_A_MEMBER) {
+      reply.clear().setRefusal(Refusal.TOO_LARGE);
     }
     reply.setMember(member).setWaitedMicros(waited).addAllShards(views.keySet());
     synchronized (this) {

@@ -13,7 +13,7 @@ public final class Shares {
   public static Search narrow(Search search, double share) {
     Search.Builder asked =
         search.toBuilder().setDepth(Rankings.depthForShare(search.getDepth(), share));
-    if (asked.hasVector() && share <= MOST_SHARE_OF_FEW_NEIGHBOURS) {
+    if (asked.hasVector() && search.getDepth() > 0 && share <= MOST_SHARE_OF_FEW_NEIGHBOURS) {
       asked.getVectorBuilder().setShare((float) share).setShown(search.getDepth());
     }
     return asked.build();

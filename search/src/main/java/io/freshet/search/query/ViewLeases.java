@@ -10,9 +10,9 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a replica of each shard keep its view while a slow search ranks. Without that its hits could
- * no longer be fetched, and it would start over, again and again. One for each gateway, on the
- * loop.
+ * Has a replica of each shard keep its view while a slow search ranks and fetches. Without that its
+ * hits could no longer be fetched, and it would start over, again and again. One for each gateway,
+ * on the loop.
  */
 final class ViewLeases {
   /** Well inside the time for which replicas keep a view unasked. */
@@ -37,7 +37,7 @@ final class ViewLeases {
     this.waryUntilNanos = loop.nanoTime();
   }
 
-  /** The leases of one search, from its first calls until it has ranked. */
+  /** The leases of one search, from its first calls until it has its page. */
   final class Lease {
     private final Attempt attempt;
     private final BitSet shards;
@@ -74,11 +74,7 @@ final class ViewLeases {
 
     private void renew(Duration last) {
       Duration next = last.multipliedBy(GROWTH);
-      new Scatter(
-              replicas,
-              attempt,
-              _ -> QueryRequest.newBuilder().setHoldMillis(withMargin(next)),
-              false)
+      new Scatter(replicas, attempt, _ -> QueryRequest.newBuilder().setHoldMillis(withMargin(next)))
           .ask(shards);
       timer = loop.schedule(next, () -> renew(next));
     }

@@ -1,6 +1,8 @@
 package io.freshet.search.replica;
 
+import com.google.common.base.Throwables;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
@@ -11,7 +13,6 @@ import io.freshet.search.replica.wire.Generation;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -47,20 +48,26 @@ final class SearchReplica {
   private final long indexNumber;
   private final ShardIndex.Factory indexes;
   private final Executor worker;
+  private final Shortage shortage;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
   // Only the worker touches these.
   private @Nullable ShardIndex index;
   private long incarnation;
   private boolean forked;
+
+  /** The index could not write. It takes nothing more, but its views and its files are sound. */
+  private boolean stalled;
+
   private long closedUntilNanos;
 
   /** The index forgets deleted items, so rows read before this sequence could bring one back. */
   private long lastDelete;
 
   SearchReplica(
-      Loop loop, int shard, long indexNumber, ShardIndex.Factory indexes, Executor worker) {
-    this.loop = loop;
+      Environment env, int shard, long indexNumber, ShardIndex.Factory indexes, Executor worker) {
+    this.loop = env.loop();
+    this.shortage = new Shortage(loop, env.disk()::freeBytes);
     this.shard = shard;
     this.indexNumber = indexNumber;
     this.indexes = indexes;
@@ -118,7 +125,10 @@ final class SearchReplica {
         worker,
         () -> {
           IndexFiles.Source files =
-              index == null || index.progress().oldest() == 0 || views.current().isEmpty()
+              index == null
+                      || stalled
+                      || index.progress().oldest() == 0
+                      || views.current().isEmpty()
                   ? null
                   : index.offerFiles();
           if (files == null) {
@@ -147,6 +157,14 @@ final class SearchReplica {
     if (loop.nanoTime() - closedUntilNanos < 0) {
       throw new UnavailableException("the search replica of shard " + shard + " is being rebuilt");
     }
+    if (stalled) {
+      if (!shortage.mayBeOver()) {
+        throw new UnavailableException(
+            "the search replica of shard " + shard + " cannot write its files");
+      }
+      quietly(this::closeIndex);
+      closedUntilNanos = loop.nanoTime();
+    }
     try {
       ShardIndex open = index != null ? index : openIndex(configuration);
       boolean accepted =
@@ -167,10 +185,19 @@ final class SearchReplica {
           .addAllViews(views.current())
           .setIncarnation(incarnation)
           .build();
-    } catch (RuntimeException e) {
-      LOG.error(
-          "The search replica of shard {} failed, and will be rebuilt from staging", shard, e);
-      dropIndex();
+    } catch (RuntimeException | InternalError e) {
+      // The JVM reports a failed read of a mapped file as an InternalError.
+      if (shortage.explains(e)) {
+        LOG.warn(
+            "The search replica of shard {} cannot write its files. It answers from what it has, and goes on once it can: {}",
+            shard,
+            Throwables.getRootCause(e).toString());
+        stalled = true;
+      } else {
+        LOG.error(
+            "The search replica of shard {} failed, and will be rebuilt from staging", shard, e);
+        dropIndex();
+      }
       throw new UnavailableException("the search replica of shard " + shard + " failed");
     }
   }
@@ -248,6 +275,7 @@ final class SearchReplica {
   private void closeIndex() {
     ShardIndex open = index;
     index = null;
+    stalled = false;
     incarnation++;
     closedUntilNanos = loop.nanoTime() + REOPEN_PAUSE.toNanos();
     views.clear();
@@ -257,13 +285,15 @@ final class SearchReplica {
   }
 
   private void dropIndex() {
-    for (Runnable step :
-        List.<Runnable>of(this::closeIndex, () -> indexes.delete(shard, indexNumber))) {
-      try {
-        step.run();
-      } catch (RuntimeException e) {
-        LOG.warn("The search index of shard {} was not cleanly removed: {}", shard, e.toString());
-      }
+    quietly(this::closeIndex);
+    quietly(() -> indexes.delete(shard, indexNumber));
+  }
+
+  private void quietly(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | InternalError e) {
+      LOG.warn("The search index of shard {} was not cleanly closed: {}", shard, e.toString());
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.freshet.search.replica;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.control.ClusterMap;
@@ -12,6 +13,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
@@ -150,8 +152,7 @@ public final class SearchReplicas implements Views {
   private void open(int shard, Configuration configuration) {
     Key key = new Key(shard, configuration.index());
     if (!replicas.containsKey(key)) {
-      SearchReplica replica =
-          new SearchReplica(env.loop(), shard, key.index(), indexes, workerOf(key));
+      SearchReplica replica = new SearchReplica(env, shard, key.index(), indexes, workerOf(key));
       replicas.put(key, replica);
       headStarts.put(key, new HeadStart(env, shard, key.index(), indexes, workerOf(key)));
       // Opens the index now, so that it can serve the cut even while no assembler runs.
@@ -194,6 +195,10 @@ public final class SearchReplicas implements Views {
     if (headStart.isUnderWay()) {
       return failedFuture(
           new UnavailableException(env.self() + " is copying the index of shard " + shard));
+    }
+    if (key.index() > present.index()
+        && indexes.heldBytes() > env.bytesFor(HeapShare.INDEXED_ITEMS_AND_RESERVE)) {
+      return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
     CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
     // Only the index that serves can let another node's replica go.

@@ -2,7 +2,6 @@ package io.freshet.search.vector;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,7 +49,7 @@ final class Merge {
   Run write(Path path, long end) throws IOException {
     Run old = source.run();
     if (old != null) {
-      MappedFiles.load(old.path());
+      old.check();
     }
     boolean keepsClusters = old != null && old.untilTraining > fromLog;
     Clusters clusters =

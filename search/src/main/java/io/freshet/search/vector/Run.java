@@ -85,6 +85,12 @@ final class Run implements Slots, Retired.Stored {
     }
   }
 
+  /** A merge calls this first, so that it never gives damage a new checksum. */
+  void check() throws IOException {
+    MappedFiles.load(path);
+    CodecUtil.checksumEntireFile(file);
+  }
+
   /** The slot of an item whose vector is here. */
   int slotOf(int ordinal) {
     return slots.getAtIndex(INT, ordinal);

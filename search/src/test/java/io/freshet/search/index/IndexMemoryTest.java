@@ -15,7 +15,10 @@ import io.freshet.model.Version;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +59,28 @@ class IndexMemoryTest {
       assertThat(List.of(count(view, "first"), count(view, "second"), count(view, "again")))
           .containsExactly(0, 100, 200);
     }
+  }
+
+  @Test
+  void theLogBuffersOfManyIndexesFitTheDirectMemoryOfTheirNode() throws IOException {
+    BufferPoolMXBean direct =
+        ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+            .filter(pool -> pool.getName().equals("direct"))
+            .findAny()
+            .orElseThrow();
+    long heapBytes = 128 << 20;
+    SteppedNode crowded = new SteppedNode(new Random(1), heapBytes);
+    List<ShardIndex> indexes = new ArrayList<>();
+    for (int shard = 0; shard < 200; shard++) {
+      indexes.add(crowded.open(root.resolve("shard" + shard)));
+    }
+    long before = direct.getTotalCapacity();
+    for (ShardIndex index : indexes) {
+      apply(index, 3, n -> titled("a long id ".repeat(6) + n, "first"));
+      apply(index, 3, n -> titled("a long id ".repeat(6) + n, "edited"));
+    }
+    assertThat(direct.getTotalCapacity() - before).isLessThan(heapBytes / 3);
+    indexes.forEach(ShardIndex::close);
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -141,6 +142,73 @@ class ReadPathTest {
         .containsOnly("old");
     cluster.world.runFor(Duration.ofSeconds(2));
     assertThat(first.tryRetain()).as("the lease ends with the search's time").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'limit':100}", "{'limit':100,'partial':true}"})
+  void aSlowNodeThatHasEveryShardSendsALargePageFromOneCut(String request) {
+    cluster = new TestCluster(7, folder, 1, 2, 1);
+    cluster.commit(allTitled("old ".repeat(3000)));
+    cluster.nodes.getFirst().queryTime = Duration.ofMillis(1500);
+    keepWriting();
+    assertThat(ids(cluster.search(request))).hasSize(ITEMS);
+  }
+
+  @Test
+  void aPageWhoseRecordsAreSlowToMakeComesFromOneCut() {
+    start(1);
+    cluster.commit(allTitled("old ".repeat(8000)));
+    cluster.search("{'fields':[]}");
+    // The ranking is quick, and only the rounds of records are slow.
+    cluster.nodes.get(1).queryTime = Duration.ofMillis(50);
+    cluster.world.schedule(
+        Duration.ofMillis(25), () -> cluster.nodes.getFirst().queryTime = Duration.ofMillis(1500));
+    keepWriting();
+    assertThat(cluster.search(EVERYTHING).findValuesAsString("title")).hasSize(ITEMS);
+    assertThat(steps(cluster.gateway(), "cut").count()).as("it never started over").isEqualTo(2);
+  }
+
+  @Test
+  void aSlowSearchForIdsIsAskedAgainAtItsCut() {
+    cluster = new TestCluster(7, folder, 3, 3, 1);
+    cluster.commit(IntStream.range(0, 600).mapToObj(i -> cluster.titled("i" + i, "old")).toList());
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofSeconds(1));
+    keepWriting();
+    assertThat(ids(cluster.search("{'limit':150,'fields':[]}"))).hasSize(150);
+  }
+
+  /** Moves the cut for ten seconds, and drops each view as late as a replica would. */
+  private void keepWriting() {
+    for (int round = 1; round < 25; round++) {
+      cluster.world.schedule(
+          Duration.ofMillis(400L * round),
+          () -> {
+            Fence cut = cluster.commit(List.of());
+            cluster.nodes.forEach(node ->
+                node.views
+                    .keySet()
+                    .forEach(shard -> node.dropViews(shard, at -> at < cut.sequence(shard))));
+          });
+    }
+  }
+
+  @Test
+  void aPartialSearchHasAllItsTimeWhileEveryNodeIsUp() {
+    start(2);
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofSeconds(3));
+    JsonNode reply = cluster.search("{'limit':100,'fields':[],'partial':true}");
+    assertThat(ids(reply)).hasSize(ITEMS);
+    assertThat(reply.has("partial")).isFalse();
+  }
+
+  @Test
+  void aVectorSearchMayAskForCountsAloneOfManyNodes() {
+    cluster = new TestCluster(7, folder, 4, 4, 1);
+    cluster.commit(List.of(cluster.record("a", Map.of("embedding.vector", new float[] {1, 0}))));
+    JsonNode reply =
+        cluster.search(
+            "{'vector':{'field':'embedding.vector','values':[1,1]},'count':true,'limit':0}");
+    assertThat(reply.get("total").asInt()).isEqualTo(1);
   }
 
   @Test

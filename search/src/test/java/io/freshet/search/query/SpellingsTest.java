@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.json.Json;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +92,81 @@ class SpellingsTest {
     }
     assertThat(found("かき\u3099")).containsExactly("かぎ");
     assertThat(found("ﾋﾟﾙ")).containsExactly("ピル");
+  }
+
+  @Test
+  void anUnwantedWordOfAnUnspacedScriptLeavesOutOnlyTheItemsThatHaveIt() {
+    titles("ネタバレあり", "バレエ教室", "タバコの害", "ネタとタバコとバレエ", "스포일러", "스포츠", "보일러");
+    cluster.commit(List.of(cluster.record("no phrases", Map.of("catalog.body", "ネタバレ注意"))));
+    assertThat(ids(cluster.search("{'without':'ネタバレ 스포일러'}")))
+        .containsOnly("バレエ教室", "タバコの害", "ネタとタバコとバレエ", "스포츠", "보일러");
+  }
+
+  @Test
+  void aWordInHalfWidthOrDecomposedIsSearchedWhole() {
+    titles("スポーツ", "ガラス", "한국어", "한강", "ﾊﾞｲｸの店");
+    assertThat(found("ｽﾎﾟｰﾂ")).containsExactly("スポーツ");
+    assertThat(found("\"スホ\u309Aーツ\"")).containsExactly("スポーツ");
+    assertThat(found(Normalizer.normalize("한국어", Normalizer.Form.NFD))).containsExactly("한국어");
+    assertThat(cluster.search("{'q':'イク','highlight':'catalog.title'}").findValuesAsString("text"))
+        .containsExactly("ﾊﾞ", "ｲｸ", "の店");
+  }
+
+  @Test
+  void anItemIsFoundAfterEveryKeyOfItsTitle() {
+    String[] titles = {"don't stop", "O'Brien", "python 3.14", "1,000 ways", "เชียงใหม่"};
+    titles(titles);
+    titles("sourdough");
+    for (String title : titles) {
+      for (int keys = 1; keys <= title.length(); keys++) {
+        assertThat(completed(title.substring(0, keys)))
+            .as(title.substring(0, keys))
+            .contains(title);
+      }
+    }
+    assertThat(completed("#sour")).containsExactly("sourdough");
+    assertThat(completed("sour. ")).isEmpty();
+  }
+
+  @Test
+  void aPhraseFindsAWordThatIsWrittenInJoinedParts() {
+    titles(
+        "my Wi-Fi setup guide",
+        "my wi fi setup",
+        "my wifi fast setup",
+        "mother-in-law suite",
+        "東京と大阪");
+    cluster.commit(
+        List.of(
+            cluster.record("two fields", Map.of("catalog.title", "Wi-Fi", "catalog.body", "setup")),
+            cluster.record("stemmed", Map.of("story.english", "Wi-Fi routers"))));
+    assertThat(found("\"wifi setup\"")).containsExactly("my Wi-Fi setup guide");
+    assertThat(found("\"my wifi setup guide\"")).containsExactly("my Wi-Fi setup guide");
+    assertThat(found("\"motherinlaw suite\"")).containsExactly("mother-in-law suite");
+    assertThat(found("\"wifi router\"")).containsExactly("stemmed");
+    assertThat(found("\"wi setup\"")).isEmpty();
+    assertThat(found("\"東京 大阪\"")).isEmpty();
+    assertThat(
+            cluster
+                .search("{'q':'`wifi setup`','highlight':'catalog.title'}")
+                .findValuesAsString("text"))
+        .containsExactly("my ", "Wi-Fi setup", " guide");
+  }
+
+  @Test
+  void aTextWithNoWordMatchesNothingButLeavesTheVectorItsNeighbours() {
+    cluster.commit(List.of(cluster.record("near", Map.of("embedding.vector", new float[] {1, 0}))));
+    assertThat(found("€ ?")).isEmpty();
+    JsonNode reply =
+        cluster.search(
+            "{'q':'€ ?','vector':{'field':'embedding.vector','values':[1,1]},'count':true,'boost':{'counts.views':{'max':9}}}");
+    assertThat(ids(reply)).containsExactly("near");
+    assertThat(reply.get("total").asInt()).isEqualTo(1);
+  }
+
+  private List<String> completed(String q) {
+    JsonNode request = Json.MAPPER.createObjectNode().put("q", q).put("prefix", true);
+    return ids(cluster.search(cluster.gateway(), request));
   }
 
   private void titles(String... titles) {

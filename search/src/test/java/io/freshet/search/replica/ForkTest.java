@@ -46,7 +46,7 @@ class ForkTest {
 
   private void open() {
     Environment env = world.node("a").restart();
-    replica = new SearchReplica(env.loop(), 0, 0, indexes, env.workers().serial("index"));
+    replica = new SearchReplica(env, 0, 0, indexes, env.workers().serial("index"));
   }
 
   private CompletableFuture<ReplicaState> publish(long after, long asOf, Map<Long, Long> marks) {

@@ -22,8 +22,7 @@ class OpeningTest {
     World world = new World(1);
     Environment env = world.node("a").environment();
     try (ShardIndexes indexes = new ShardIndexes(folder, 64 << 20)) {
-      SearchReplica replica =
-          new SearchReplica(env.loop(), 0, 0, indexes, env.workers().serial("index"));
+      SearchReplica replica = new SearchReplica(env, 0, 0, indexes, env.workers().serial("index"));
       for (int end = 1; end <= 6; end++) {
         Generation.Builder next =
             Generation.newBuilder().setAfter(end - 1).setThrough(end).setAsOf(end);

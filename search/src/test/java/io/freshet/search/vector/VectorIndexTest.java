@@ -1,6 +1,7 @@
 package io.freshet.search.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Columns;
@@ -9,7 +10,11 @@ import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,11 +74,15 @@ class VectorIndexTest {
     }
   }
 
+  private Path folder;
+
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
+    this.folder = folder;
     Lanes lanes =
         new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run);
-    index = new VectorIndex(new Workspace(folder, columns, lanes, retired, new Buffers(200_000)));
+    index =
+        new VectorIndex(new Workspace(folder, columns, lanes, retired, new Buffers(() -> 200_000)));
     index.open(null);
     IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());
   }
@@ -180,6 +189,20 @@ class VectorIndexTest {
     assertThat(index.checkpoint()).hasSize(ofEmpty);
     churn(Shape.UNSTRUCTURED, 3000, 700);
     assertHolds(index.view(columns.snapshot()), model);
+  }
+
+  @Test
+  void aMergeGivesDamageNoNewChecksum() throws IOException {
+    churn(Shape.CLUSTERED, ITEMS, 40_000);
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path run : files.filter(file -> file.toString().endsWith(".run")).toList()) {
+        try (FileChannel file = FileChannel.open(run, StandardOpenOption.WRITE)) {
+          file.write(ByteBuffer.allocate(64), file.size() / 2);
+        }
+      }
+    }
+    assertThatThrownBy(() -> churn(Shape.CLUSTERED, ITEMS, 40_000))
+        .hasMessageContaining("checksum failed");
   }
 
   private void churn(Shape shape, int items, int writes) throws IOException {

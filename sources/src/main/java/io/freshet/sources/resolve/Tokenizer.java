@@ -22,6 +22,12 @@ final class Tokenizer implements Endpoint.Transport<Staging.Debt, Fields> {
   private static final Pattern WORD =
       Pattern.compile("\\p{IsHan}|[\\p{L}\\p{N}\\p{M}&&[^\\p{IsHan}]]{1,255}");
 
+  /**
+   * Normalizing takes time by the square of the marks on one letter, so only a word's worth stay.
+   */
+  private static final Pattern STACKED_MARKS =
+      Pattern.compile("([\\p{M}\\uFF9E\\uFF9F]{255})[\\p{M}\\uFF9E\\uFF9F]*+");
+
   private final List<FieldSpec> inputs;
   private final FieldSpec output;
 
@@ -42,7 +48,8 @@ final class Tokenizer implements Endpoint.Transport<Staging.Debt, Fields> {
     values[output.id()] =
         inputs.stream()
             .<Object>flatMap(input -> texts(source.get(input.id())))
-            .map(text -> Normalizer.normalize(text.toString(), Normalizer.Form.NFKC))
+            .map(text -> STACKED_MARKS.matcher(text.toString()).replaceAll("$1"))
+            .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
             .flatMap(text -> WORD.matcher(text.toLowerCase(Locale.ROOT)).results())
             .map(MatchResult::group)
             .distinct()

@@ -9,6 +9,7 @@ import io.freshet.search.query.Shares;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
 import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.SearchMemory;
 import io.freshet.search.query.execute.SegmentCache;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
@@ -27,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 public final class LocalSearches {
   private final Configuration configuration;
   private final SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
+  private final SearchMemory memory = new SearchMemory(Runtime.getRuntime().maxMemory());
   private @Nullable WordTable table;
 
   public LocalSearches(Configuration configuration) {
@@ -66,7 +68,9 @@ public final class LocalSearches {
 
   QueryReply.Builder answer(Search search, SortedMap<Integer, IndexView> views) throws IOException {
     QueryReply.Builder reply = QueryReply.newBuilder();
-    new NodeSearch(search, views, cache, deadline()).answer(reply);
+    try (SearchMemory.Claim claim = memory.open()) {
+      new NodeSearch(search, views, cache, claim, deadline()).answer(reply);
+    }
     return reply;
   }
 

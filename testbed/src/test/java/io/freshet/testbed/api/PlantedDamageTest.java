@@ -65,6 +65,7 @@ class PlantedDamageTest {
   private final List<Environment> environments = new ArrayList<>();
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private final List<Integer> dropped = new CopyOnWriteArrayList<>();
+  private volatile long heldBytes;
 
   @AfterEach
   void stop() throws Exception {
@@ -124,6 +125,21 @@ class PlantedDamageTest {
     Thread.sleep(3000);
     assertThat(audits().problems().join()).singleElement().asString().contains("once another copy");
     assertThat(dropped).isEmpty();
+  }
+
+  @Test
+  void aSecondIndexForWhichANodeHasNoHeapIsGivenUp() throws InterruptedException {
+    start(1, 0);
+    heldBytes = environments.getFirst().heapBytes() / 2;
+    Node node = nodes.getFirst();
+    node.backend(environments.getFirst())
+        .rebuilds()
+        .apply(Caller.YAML.replace("[taken_down]", "[taken_down, blocked]"))
+        .join();
+    await(() -> node.control().admin().configuration().join().transition().second() == null);
+    assertThat(node.control().admin().configuration().join().transition().abandoned())
+        .contains("too little heap");
+    assertThat(served("sound")).isTrue();
   }
 
   private static List<ItemRecord> damage(ItemRecord record) {
@@ -245,6 +261,11 @@ class PlantedDamageTest {
     public void delete(int shard, long index) {
       dropped.add(node);
       real.delete(shard, index);
+    }
+
+    @Override
+    public long heldBytes() {
+      return heldBytes;
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -181,7 +182,8 @@ final class LogFile implements Retired.Stored {
   }
 
   UncheckedIOException damaged(int offset) {
-    return new UncheckedIOException(new IOException(path + " is damaged at byte " + offset));
+    return new UncheckedIOException(
+        new CorruptIndexException("it is damaged at byte " + offset, path.toString()));
   }
 
   /** Makes the first bytes durable. Any thread may call. */

@@ -6,6 +6,7 @@ import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import io.freshet.search.index.docs.DocBits;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** The docs that hold any of several terms, each with the highest of its codes. */
@@ -83,15 +84,29 @@ public final class BestOfTerms extends WeightedDocs {
     if (terms.stream().mapToLong(Postings::size).sum() <= maxDoc / DOCS_PER_LISTED_POSTING) {
       return listOf(terms, ceiling);
     }
+    return ofAll(
+        each ->
+            terms.forEach(term -> {
+              checkTime.run();
+              each.accept(term);
+            }),
+        maxDoc);
+  }
+
+  /**
+   * @param walk gives the terms one at a time, so that they need not fit the heap together
+   */
+  public static WeightedDocs ofAll(Consumer<Consumer<Postings>> walk, int maxDoc) {
     byte[] codes = codesFor(maxDoc);
-    for (Postings term : terms) {
-      checkTime.run();
+    int[] ceiling = {0};
+    walk.accept(term -> {
+      ceiling[0] = Math.max(ceiling[0], term.ceiling());
       term.forEachEntry(entry -> {
         int doc = entry >>> CODE_BITS;
         codes[doc] = (byte) Math.max(codes[doc] & CODE_MASK, entry & CODE_MASK);
       });
-    }
-    return new BestOfTerms(codes, ceiling);
+    });
+    return new BestOfTerms(codes, ceiling[0]);
   }
 
   /**

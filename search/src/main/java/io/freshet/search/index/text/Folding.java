@@ -31,4 +31,10 @@ final class Folding {
         ? SKIN_TONES.stripFrom(folded, /* matches= */ true)
         : folded;
   }
+
+  /** Whether the marks before this character and those after it stay apart when they are folded. */
+  static boolean keepsApart(int codePoint) {
+    return Normalizer2.getNFKCCasefoldInstance().hasBoundaryBefore(codePoint)
+        && ACCENTS.hasBoundaryBefore(codePoint);
+  }
 }

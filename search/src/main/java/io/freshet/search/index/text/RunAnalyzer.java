@@ -1,16 +1,20 @@
 package io.freshet.search.index.text;
 
 import com.google.common.base.CharMatcher;
+import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.cjk.CJKBigramFilter;
@@ -35,11 +39,6 @@ final class RunAnalyzer {
 
   private static final Analyzer ICU =
       new Analyzer() {
-        // Or a kana and its voicing mark, as some systems store them, would be two characters.
-        @Override
-        protected Reader initReader(String fieldName, Reader text) {
-          return new ICUNormalizer2CharFilter(text, Normalizer2.getNFCInstance());
-        }
 
         @Override
         protected TokenStreamComponents createComponents(String fieldName) {
@@ -57,6 +56,10 @@ final class RunAnalyzer {
               new CJKBigramFilter(new CJKWidthFilter(words), scripts, /* outputUnigrams= */ true));
         }
       };
+
+  private static final UnicodeSet HALF_WIDTH_KANA = new UnicodeSet(0xFF66, 0xFF9F).freeze();
+  private static final Normalizer2 WIDENING =
+      new FilteredNormalizer2(Normalizer2.getNFKCInstance(), HALF_WIDTH_KANA);
 
   private static final CharMatcher APOSTROPHE = CharMatcher.anyOf("'’‘ʼ＇");
   private static final CharMatcher JOINER = CharMatcher.anyOf("-‐‑–_.:/&·＿．：／－").or(APOSTROPHE);
@@ -81,25 +84,28 @@ final class RunAnalyzer {
   }
 
   /** In the order of their positions. */
-  static List<Term> termsOf(String run) {
+  static List<Term> termsOf(String written) {
+    String run = StackedMarks.limit(written);
     RunAnalyzer analyzer = new RunAnalyzer(run);
-    try (TokenStream tokens = ICU.tokenStream("", run)) {
+    CharFilter composed = composed(run);
+    // Offsets are put back only afterwards. The filter of pairs would otherwise give every
+    // character of a word that was composed the place of the whole word.
+    try (TokenStream tokens = ICU.tokenStream("", new FilterReader(composed) {})) {
       CharTermAttribute text = tokens.getAttribute(CharTermAttribute.class);
       OffsetAttribute place = tokens.getAttribute(OffsetAttribute.class);
       TypeAttribute type = tokens.getAttribute(TypeAttribute.class);
       tokens.reset();
       while (tokens.incrementToken()) {
+        int start = composed.correctOffset(place.startOffset());
+        int end = composed.correctOffset(place.endOffset());
         if (type.type().equals(DefaultICUTokenizerConfig.WORD_LETTER)
             || type.type().equals(DefaultICUTokenizerConfig.WORD_NUMBER)) {
-          analyzer.cut(place.startOffset(), place.endOffset());
+          analyzer.cut(start, end);
         } else {
           analyzer.endChain();
           boolean isPair = type.type().equals(CJKBigramFilter.DOUBLE_TYPE);
           analyzer.add(
-              Folding.fold(text.toString()),
-              isPair ? TermKind.PAIR : TermKind.WORD,
-              place.startOffset(),
-              place.endOffset());
+              Folding.fold(text.toString()), isPair ? TermKind.PAIR : TermKind.WORD, start, end);
         }
       }
       tokens.end();
@@ -108,6 +114,14 @@ final class RunAnalyzer {
     }
     analyzer.endChain();
     return analyzer.terms;
+  }
+
+  /** Or a kana and its voicing mark, as some systems store them, would be two characters. */
+  private static CharFilter composed(String run) {
+    Reader text = new StringReader(run);
+    return new ICUNormalizer2CharFilter(
+        HALF_WIDTH_KANA.containsSome(run) ? new ICUNormalizer2CharFilter(text, WIDENING) : text,
+        Normalizer2.getNFCInstance());
   }
 
   private void cut(int start, int end) {

@@ -60,13 +60,21 @@ import org.apache.lucene.analysis.tr.TurkishAnalyzer;
 public final class Stemmer {
   private static final char MARK = '\1';
   private static final int REMEMBERED_WORDS = 20_000;
+
+  /** Only a word with stacked marks is written longer. */
+  private static final int MOST_CHARS_READ = 2 * RunAnalyzer.MAX_WORD_CHARS;
+
+  /** A word counts once more for each so many of its characters. */
+  private static final int CHARS_PER_WEIGHT = 32;
+
   private static final Map<Language, Stemmer> BY_LANGUAGE = new ConcurrentHashMap<>();
 
   private final Language language;
   private final Analyzer analyzer;
   private final LoadingCache<String, String> stems =
       Caffeine.newBuilder()
-          .maximumSize(REMEMBERED_WORDS)
+          .maximumWeight(REMEMBERED_WORDS)
+          .<String, String>weigher((word, _) -> 1 + word.length() / CHARS_PER_WEIGHT)
           .executor(Runnable::run)
           .build(this::analyze);
 
@@ -84,6 +92,11 @@ public final class Stemmer {
     return stems.get(word);
   }
 
+  /** The stem of the word that is written in [start, end) of a text. */
+  String stem(String text, int start, int end) {
+    return stem(text.substring(start, Math.min(end, start + MOST_CHARS_READ)));
+  }
+
   /** Passes each word of a text on, followed by its stem. */
   @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
   WordSplitter.Sink addingStems(ByteBuffer utf8, WordSplitter.Sink sink) {
@@ -92,7 +105,7 @@ public final class Stemmer {
       sink.accept(term, from, to, kind, start, end);
       // A bare form has the same text as its word, and so the same stem.
       if (kind != TermKind.BARE) {
-        byte[] stem = stem(text.substring(start, end)).getBytes(UTF_8);
+        byte[] stem = stem(text, start, end).getBytes(UTF_8);
         sink.accept(stem, 0, stem.length, TermKind.STEM, start, end);
       }
     };

@@ -25,7 +25,7 @@ public record Token(String term, TermKind kind, int position, int start, int end
   /** The stem of this word of the text. */
   public Token stemmed(String text, String language) {
     Stemmer stemmer = Stemmer.of(Language.valueOf(language));
-    return new Token(stemmer.stem(text.substring(start, end)), TermKind.STEM, position, start, end);
+    return new Token(stemmer.stem(text, start, end), TermKind.STEM, position, start, end);
   }
 
   public boolean covers(Token other) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Job<T> {
   private @Nullable IOSupplier<T> work;
   private @Nullable T result;
-  private @Nullable Exception failure;
+  private @Nullable Throwable failure;
   private volatile boolean done;
   private volatile boolean hurried;
 
@@ -84,7 +84,8 @@ public final class Job<T> {
         PoliteThread.begin(this);
         result = task.get();
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | InternalError e) {
+      // The last is a failed read of a mapped file, which must cost only the index.
       failure = e;
     } finally {
       PoliteThread.end();

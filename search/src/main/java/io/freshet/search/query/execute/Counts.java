@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.collect.Comparators;
+import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
@@ -32,6 +33,7 @@ public final class Counts {
   private final List<DocBits.Builder> matches = new ArrayList<>();
 
   private long total;
+  private long answeredBytes;
 
   Counts(List<Facet> facets, ShardSet shards) {
     this.facets = facets;
@@ -72,7 +74,7 @@ public final class Counts {
     for (Facet facet : facets) {
       Tally tally =
           facet.getEdgesCount() == 0
-              ? new KeywordTally(facet, shards.deadline())
+              ? keywordTally(facet)
               : new RangeTally(facet, shards.deadline());
       for (Segment segment : shards.segments()) {
         DocBits docs = matches.get(segment.number()).freeze();
@@ -81,7 +83,19 @@ public final class Counts {
           tally.add(segment, docs);
         }
       }
-      reply.addFacets(tally.result());
+      FacetCounts counts = tally.result();
+      answeredBytes += counts.getSerializedSize();
+      reply.addFacets(counts);
     }
+  }
+
+  private Tally keywordTally(Facet facet) {
+    FrequentKeywords frequent =
+        new FrequentKeywords(
+            facet.getDepth(), bytes -> shards.memory().rankingHolds(answeredBytes + bytes));
+    FieldRef field = Segment.ref(facet.getField());
+    return shards.views().values().stream().allMatch(view -> shards.mayUseTable(view, field))
+        ? new KeywordTally(facet, shards.deadline(), frequent)
+        : new KeywordWalk(facet, shards, frequent);
   }
 }

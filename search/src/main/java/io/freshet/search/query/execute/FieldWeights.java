@@ -70,17 +70,17 @@ final class FieldWeights {
    * The weight of a word or a phrase in a doc. It is 0 only if no searched field has it.
    *
    * @param starts the rising positions at which it starts
-   * @param span from a phrase's first position to its last; 0 for a word
+   * @param inAnyField whether it counts in a field that allows no phrases
    */
-  long weigh(Layout doc, int[] starts, int count, int span) {
+  long weigh(Layout doc, int[] starts, int count, boolean inAnyField) {
     long weight = 0;
     for (int place = 0, at = 0; at < count; place++) {
       int occurrences = 0;
       for (int end = doc.end(place); at < count && starts[at] < end; at++) {
-        occurrences += starts[at] + span < end ? 1 : 0;
+        occurrences++;
       }
       int index = occurrences == 0 ? -1 : Arrays.binarySearch(keys, doc.field(place));
-      if (index >= 0 && (span == 0 || settings[index].getPhrases())) {
+      if (index >= 0 && (inAnyField || settings[index].getPhrases())) {
         double damping = Yardstick.damping(doc.length(place), fields[index].meanLength());
         weight +=
             (long) (fields[index].weight() * Yardstick.share(occurrences, damping) / UNIT) + 1;

@@ -2,6 +2,7 @@ package io.freshet.search.query.execute;
 
 import io.freshet.model.Fields;
 import io.freshet.model.Row;
+import io.freshet.search.index.text.TermKind;
 import io.freshet.search.index.text.Token;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Clause;
@@ -15,6 +16,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -70,6 +73,8 @@ final class Highlighter {
   private BitSet matchingChars(List<Token> tokens) {
     Map<Occurrence, Token> occurrences = new HashMap<>();
     tokens.forEach(token -> occurrences.put(new Occurrence(token.term(), token.position()), token));
+    NavigableMap<Integer, Integer> positionsByStart = new TreeMap<>();
+    tokens.forEach(token -> positionsByStart.put(token.start(), token.position()));
     BitSet marked = new BitSet();
     for (Token token : tokens) {
       if (loose.stream().anyMatch(word -> word.accepts(token.term()))) {
@@ -77,7 +82,7 @@ final class Highlighter {
       }
       for (Clause clause : clauses) {
         if (clause.getTerms(0).equals(token.term())) {
-          marked.set(token.start(), endOfClause(clause, token, occurrences));
+          marked.set(token.start(), endOfClause(clause, token, occurrences, positionsByStart));
         }
       }
     }
@@ -85,15 +90,25 @@ final class Highlighter {
   }
 
   /** Where the clause that starts with this token ends; at the token's start if it breaks off. */
-  private static int endOfClause(Clause clause, Token first, Map<Occurrence, Token> occurrences) {
+  private static int endOfClause(
+      Clause clause,
+      Token first,
+      Map<Occurrence, Token> occurrences,
+      NavigableMap<Integer, Integer> positionsByStart) {
     int end = first.end();
+    Token latest = first;
     for (int i = 1; i < clause.getTermsCount(); i++) {
-      Token next =
-          occurrences.get(
-              new Occurrence(clause.getTerms(i), first.position() + clause.getPositions(i)));
+      int step = clause.getPositions(i) - clause.getPositions(i - 1);
+      Token next = occurrences.get(new Occurrence(clause.getTerms(i), latest.position() + step));
+      Map.Entry<Integer, Integer> lastPart = positionsByStart.lowerEntry(latest.end());
+      if (next == null && latest.kind() != TermKind.PAIR && lastPart != null) {
+        // The next word follows the last part of a joined one.
+        next = occurrences.get(new Occurrence(clause.getTerms(i), lastPart.getValue() + step));
+      }
       if (next == null) {
         return first.start();
       }
+      latest = next;
       end = Math.max(end, next.end());
     }
     return end;

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -28,9 +27,11 @@ final class KeywordTally implements Counts.Tally {
 
   private final Facet facet;
   private final Deadline deadline;
+  private final FrequentKeywords frequent;
   private final Map<Integer, ShardCounts> shards = new LinkedHashMap<>();
 
-  KeywordTally(Facet facet, Deadline deadline) {
+  KeywordTally(Facet facet, Deadline deadline, FrequentKeywords frequent) {
+    this.frequent = frequent;
     this.deadline = deadline;
     this.facet = facet;
   }
@@ -128,11 +129,7 @@ final class KeywordTally implements Counts.Tally {
     for (ShardCounts shard : shards.values()) {
       shard.finish();
     }
-    // One more than is sent, to tell whether any was left out.
-    int kept = facet.getDepth() + 1;
-    PriorityQueue<Map.Entry<String, Long>> worstFirst =
-        new PriorityQueue<>(Counts.MOST_FREQUENT_FIRST.reversed());
-    long least = 1;
+
     for (ShardCounts shard : shards.values()) {
       for (int i = 0; i < shard.seen.length(); i++) {
         if (i % MatchCollector.BATCH == 0) {
@@ -140,26 +137,14 @@ final class KeywordTally implements Counts.Tally {
         }
         int number = shard.seen.intAt(i);
         // A keyword that reaches a total has at least an equal share of it in some shard.
-        if ((long) shard.counts[number] * shards.size() < least) {
+        if ((long) shard.counts[number] * shards.size() < frequent.least()) {
           continue;
         }
         BytesRef keyword = shard.keywords.value(number);
-        long total = takeTotal(keyword);
-        if (total >= least) {
-          worstFirst.add(Map.entry(keyword.utf8ToString(), total));
-          if (worstFirst.size() > kept) {
-            worstFirst.remove();
-            least = worstFirst.element().getValue();
-          }
-        }
+        frequent.offer(keyword, takeTotal(keyword));
       }
     }
-    FacetCounts.Builder result = FacetCounts.newBuilder().setTruncated(worstFirst.size() == kept);
-    worstFirst.stream()
-        .sorted(Counts.MOST_FREQUENT_FIRST)
-        .limit(facet.getDepth())
-        .forEach(count -> result.addKeywords(count.getKey()).addCounts(count.getValue()));
-    return result.build();
+    return frequent.result();
   }
 
   private long takeTotal(BytesRef keyword) {

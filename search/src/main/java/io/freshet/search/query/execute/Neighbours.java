@@ -56,7 +56,7 @@ final class Neighbours {
     if (near.getShown() > 0 && filter.isListed(shards.segments())) {
       scan.stayWithin(reach(filter.estimate(shards.segments()) / scan.size()));
     }
-    TopHits top = new TopHits(wanted, PageCursor.getDefaultInstance());
+    TopHits top = new TopHits(wanted, PageCursor.getDefaultInstance(), shards.memory());
     for (Candidate candidate : scan.bestFirst()) {
       // An exact value is in a record, which may be on the disk.
       if (candidate.highestCosine() < top.worstScore()) {

@@ -32,11 +32,15 @@ public final class NodeSearch {
    * @param views by shard; the caller holds them until the answer is made
    */
   public NodeSearch(
-      Search search, SortedMap<Integer, IndexView> views, SegmentCache cache, Deadline deadline) {
+      Search search,
+      SortedMap<Integer, IndexView> views,
+      SegmentCache cache,
+      SearchMemory.Claim memory,
+      Deadline deadline) {
     this.search = search;
     this.cache = cache;
     hasWords = search.getWords().getWantedCount() > 0;
-    shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), deadline);
+    shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), memory, deadline);
     words = new WordQuery(search, shards, cache);
     boosts = new Boosts(search.getBoostsList());
     FilterConditions filters = new FilterConditions(deadline);
@@ -70,7 +74,7 @@ public final class NodeSearch {
   }
 
   private TopHits rank(Matcher matcher) throws IOException {
-    TopHits top = new TopHits(search.getDepth(), search.getAfter());
+    TopHits top = new TopHits(search.getDepth(), search.getAfter(), shards.memory());
     if (hasWords && search.getSortCount() == 0) {
       new WordRanking(shards, words, matcher, boosts, new Contenders(top, search.getDepth())).run();
       return top;
@@ -94,7 +98,8 @@ public final class NodeSearch {
   private MatchCollector collector(Segment segment, TopHits top) {
     return search.getSortCount() == 0
         ? new BoostCollector(segment, top, boosts, batch)
-        : new SortCollector(segment, top, search.getSortList(), doc -> score(segment, doc), batch);
+        : new SortCollector(
+            shards, segment, top, search.getSortList(), doc -> score(segment, doc), batch);
   }
 
   /** For a sort that has the score among its keys. */

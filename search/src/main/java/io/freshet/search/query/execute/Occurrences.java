@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -86,12 +88,12 @@ abstract class Occurrences {
       return isThere;
     }
 
-    long weigh(int doc, int span) {
-      return query.fields.weigh(layout.at(doc), starts.ints(), starts.length(), span);
+    long weigh(int doc, boolean inAnyField) {
+      return query.fields.weigh(layout.at(doc), starts.ints(), starts.length(), inAnyField);
     }
 
     long weigh(Postings term, int doc) {
-      return read(term, doc, starts) ? weigh(doc, 0) : 0;
+      return read(term, doc, starts) ? weigh(doc, /* inAnyField= */ true) : 0;
     }
   }
 
@@ -128,7 +130,7 @@ abstract class Occurrences {
     Dictionary dictionary = reader.segment.contents().dictionary();
     if (form.loose() != null) {
       LooseWord.Spellings found = form.loose().in(reader.segment, reader.query);
-      return found.docs() == null ? null : new Loose(reader, found.terms(), found.docs(), form);
+      return found.docs() == null ? null : new Loose(reader, found, found.docs(), form);
     }
     Postings[] terms = new Postings[form.terms().length];
     for (int i = 0; i < terms.length; i++) {
@@ -170,13 +172,15 @@ abstract class Occurrences {
   private static final class Phrase extends Occurrences {
     private final Reader reader;
     private final Postings[] terms;
-    private final int[] offsets;
+    private final PhraseFinder finder;
+    private final boolean isOneWord;
 
     Phrase(Reader reader, Postings[] terms, WordQuery.Form form) {
       super(reader, rarest(terms), form.factor());
       this.reader = reader;
       this.terms = terms;
-      this.offsets = form.offsets();
+      this.finder = new PhraseFinder(reader, terms, form);
+      this.isOneWord = form.spelling().getIsOneWord();
     }
 
     private static Postings rarest(Postings[] terms) {
@@ -196,45 +200,22 @@ abstract class Occurrences {
 
     @Override
     long weight(int doc) {
-      if (!reader.read(terms[0], doc, reader.starts)) {
-        return 0;
-      }
-      for (int i = 1; i < terms.length; i++) {
-        if (!reader.read(terms[i], doc, reader.positions) || !keepFollowed(offsets[i])) {
-          return 0;
-        }
-      }
-      return reader.weigh(doc, offsets[offsets.length - 1]);
-    }
-
-    /** Keeps the starts that a position follows at this distance, and says if there are any. */
-    private boolean keepFollowed(int offset) {
-      int[] starts = reader.starts.ints();
-      int[] positions = reader.positions.ints();
-      int kept = 0;
-      for (int i = 0, j = 0; i < reader.starts.length() && j < reader.positions.length(); ) {
-        int start = starts[i];
-        int other = positions[j] - offset;
-        if (start == other) {
-          starts[kept++] = start;
-        }
-        i += start <= other ? 1 : 0;
-        j += other <= start ? 1 : 0;
-      }
-      reader.starts.setLength(kept);
-      return kept > 0;
+      return finder.findStarts(doc) ? reader.weigh(doc, isOneWord) : 0;
     }
   }
 
   /** Of several completions or near spellings in a doc, the best counts. */
   private static final class Loose extends Occurrences {
     private final Reader reader;
-    private final List<Postings> terms;
+    private final LooseWord word;
+    private final LooseWord.Spellings found;
+    private long best;
 
-    Loose(Reader reader, List<Postings> highestFirst, WeightedDocs docs, WordQuery.Form form) {
+    Loose(Reader reader, LooseWord.Spellings found, WeightedDocs docs, WordQuery.Form form) {
       super(reader, docs, form.factor());
       this.reader = reader;
-      this.terms = highestFirst;
+      this.word = requireNonNull(form.loose());
+      this.found = found;
     }
 
     @Override
@@ -244,16 +225,28 @@ abstract class Occurrences {
 
     @Override
     long weight(int doc) {
-      long best = 0;
-      for (int i = bounds.contains(doc) ? 0 : terms.size(); i < terms.size(); i++) {
-        int ceiling = terms.get(i).ceiling();
-        float most = reader.query.fields.worth(reader.worth, ceiling) * ceiling;
-        if (most < best * FieldWeights.UNIT * Contenders.SLACK) {
+      if (!bounds.contains(doc)) {
+        return 0;
+      }
+      best = 0;
+      for (Postings term : found.terms()) {
+        if (!mayBeatBest(term.ceiling())) {
           break;
         }
-        best = Math.max(best, reader.weigh(terms.get(i), doc));
+        best = Math.max(best, reader.weigh(term, doc));
+      }
+      if (found.unlistedCeiling() > 0 && mayBeatBest(found.unlistedCeiling())) {
+        word.forEach(
+            reader.segment,
+            reader.query.deadline,
+            term -> best = Math.max(best, reader.weigh(term, doc)));
       }
       return best;
+    }
+
+    private boolean mayBeatBest(int ceiling) {
+      float most = reader.query.fields.worth(reader.worth, ceiling) * ceiling;
+      return most >= best * FieldWeights.UNIT * Contenders.SLACK;
     }
   }
 }

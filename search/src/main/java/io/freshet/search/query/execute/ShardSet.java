@@ -1,6 +1,8 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.index.terms.SegmentView;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,9 +12,11 @@ import java.util.SortedMap;
 final class ShardSet {
   private final SortedMap<Integer, SearchView> views;
   private final Deadline deadline;
+  private final SearchMemory.Claim memory;
   private final List<Segment> segments = new ArrayList<>();
 
-  ShardSet(SortedMap<Integer, SearchView> views, Deadline deadline) {
+  ShardSet(SortedMap<Integer, SearchView> views, SearchMemory.Claim memory, Deadline deadline) {
+    this.memory = memory;
     this.views = views;
     this.deadline = deadline;
     views.forEach((shard, view) -> {
@@ -25,6 +29,16 @@ final class ShardSet {
 
   SortedMap<Integer, SearchView> views() {
     return views;
+  }
+
+  SearchMemory.Claim memory() {
+    return memory;
+  }
+
+  /** Whether the heap has room for what {@link SearchView#keywords} builds. */
+  boolean mayUseTable(SearchView view, FieldRef field) {
+    StoredKeywords keywords = view.storedKeywords(field);
+    return keywords == null || memory.mayUseTable(keywords, deadline);
   }
 
   Deadline deadline() {

@@ -177,7 +177,7 @@ final class Shortcuts {
   }
 
   private TopHits rankAmong(Condition among) throws IOException {
-    TopHits top = new TopHits(search.getDepth(), search.getAfter());
+    TopHits top = new TopHits(search.getDepth(), search.getAfter(), shards.memory());
     for (Segment segment : shards.segments()) {
       matcher.search(
           segment,

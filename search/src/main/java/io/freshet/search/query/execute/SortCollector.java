@@ -1,14 +1,18 @@
 package io.freshet.search.query.execute;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.Numbers;
+import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.SortKey;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.apache.lucene.util.BytesRef;
@@ -54,7 +58,12 @@ final class SortCollector implements MatchCollector {
    * @param scores by doc
    */
   SortCollector(
-      Segment segment, TopHits top, List<SortKey> sort, IntToDoubleFunction scores, Batch batch) {
+      ShardSet shards,
+      Segment segment,
+      TopHits top,
+      List<SortKey> sort,
+      IntToDoubleFunction scores,
+      Batch batch) {
     this.batch = batch;
     this.scores = scores;
     this.segment = segment;
@@ -67,14 +76,30 @@ final class SortCollector implements MatchCollector {
           switch (by.getKind()) {
             case SCORE -> new Scores(flip);
             case NUMBER -> new Values(segment.view().numbers(Segment.ref(by.getField())), flip);
-            case KEYWORD ->
-                new Keywords(
-                    segment.view().keywords(Segment.ref(by.getField())),
-                    by.getDescending() ? -1 : 0);
+            case KEYWORD -> keywords(shards, by);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("a sort key of a newer release");
           };
     }
+  }
+
+  private Column keywords(ShardSet shards, SortKey by) {
+    FieldRef field = Segment.ref(by.getField());
+    int flip = by.getDescending() ? -1 : 0;
+    return shards.mayUseTable(segment.view(), field)
+        ? new Keywords(segment.view().keywords(field), flip)
+        : new KeywordsOfRecords(
+            requireNonNull(segment.view().storedKeywords(field)), flip, shards.deadline());
+  }
+
+  /** UTF-8 never uses the highest byte, so adding one frees zero to end the keyword. */
+  private static byte[] encode(BytesRef utf8, int flip) {
+    byte[] encoded = new byte[utf8.length + 1];
+    for (int i = 0; i < utf8.length; i++) {
+      encoded[i] = (byte) ((utf8.bytes[utf8.offset + i] + 1) ^ flip);
+    }
+    encoded[utf8.length] = (byte) flip;
+    return encoded;
   }
 
   /** The lead of an item that has this number. */
@@ -241,23 +266,13 @@ final class SortCollector implements MatchCollector {
       }
       values.read(new int[] {segment.ordinal(doc)}, 1);
       for (int index = 0; index < values.end(0); index++) {
-        byte[] encoded = encode(values.value(values.number(index)));
+        byte[] encoded = encode(values.value(values.number(index)), flip);
         if (index == 0 || Arrays.compareUnsigned(encoded, first) < 0) {
           first = encoded;
           lead = values.lead(values.number(index)) ^ flip;
         }
       }
       return values.end(0) > 0;
-    }
-
-    /** UTF-8 never uses the highest byte, so adding one frees zero to end the keyword. */
-    private byte[] encode(BytesRef utf8) {
-      byte[] encoded = new byte[utf8.length + 1];
-      for (int i = 0; i < utf8.length; i++) {
-        encoded[i] = (byte) ((utf8.bytes[utf8.offset + i] + 1) ^ flip);
-      }
-      encoded[utf8.length] = (byte) flip;
-      return encoded;
     }
 
     @Override
@@ -268,6 +283,46 @@ final class SortCollector implements MatchCollector {
     @Override
     public byte[] key() {
       return first;
+    }
+  }
+
+  /** As {@link Keywords}, where their table has no room. It reads the record of every match. */
+  private final class KeywordsOfRecords implements Column {
+    private final StoredKeywords values;
+    private final int flip;
+    private final Deadline deadline;
+    private BytesRef first = new BytesRef();
+
+    KeywordsOfRecords(StoredKeywords values, int flip, Deadline deadline) {
+      this.values = values;
+      this.flip = flip;
+      this.deadline = deadline;
+    }
+
+    @Override
+    public void leads(int[] ordinals, int count, long[] into) {
+      Arrays.fill(into, 0, count, 0);
+    }
+
+    @Override
+    public boolean advance(int doc) {
+      deadline.check();
+      List<BytesRef> all =
+          values.valuesOf(segment.ordinal(doc)).stream().map(BytesRef::new).toList();
+      if (!all.isEmpty()) {
+        first = flip == 0 ? Collections.min(all) : Collections.max(all);
+      }
+      return !all.isEmpty();
+    }
+
+    @Override
+    public long lead() {
+      return StoredKeywords.leadOf(first) ^ flip;
+    }
+
+    @Override
+    public byte[] key() {
+      return encode(first, flip);
     }
   }
 }

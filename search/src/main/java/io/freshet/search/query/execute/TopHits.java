@@ -46,13 +46,16 @@ final class TopHits {
   private final byte[] afterKey;
   private final byte[] afterId;
   private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(ORDER.reversed());
+  private final SearchMemory.Claim memory;
+  private long keyBytes;
   private long worstLead = -1;
   private float worstScore = Float.NEGATIVE_INFINITY;
 
   /**
    * @param after only hits past it count; the default instance lies before every hit
    */
-  TopHits(int depth, PageCursor after) {
+  TopHits(int depth, PageCursor after, SearchMemory.Claim memory) {
+    this.memory = memory;
     this.depth = depth;
     this.afterKey = after.getKey().toByteArray();
     this.afterId = after.getId().toByteArray();
@@ -79,9 +82,11 @@ final class TopHits {
       return;
     }
     worstFirst.add(hit);
+    keyBytes += hit.key().length;
     if (worstFirst.size() > depth) {
-      worstFirst.remove();
+      keyBytes -= worstFirst.remove().key().length;
     }
+    memory.rankingHolds(keyBytes);
     if (worstFirst.size() == depth) {
       worstLead = worstFirst.element().lead();
       worstScore = worstFirst.element().score();

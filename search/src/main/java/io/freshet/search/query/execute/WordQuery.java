@@ -37,8 +37,10 @@ final class WordQuery {
    *
    * @param offsets each term's position, counted from the first
    * @param factor what multiplies its weight in a score
+   * @param spelling the words of which its terms may be the stems
    */
-  record Form(Term[] terms, int[] offsets, @Nullable LooseWord loose, double factor) {}
+  record Form(
+      Term[] terms, int[] offsets, Clause spelling, @Nullable LooseWord loose, double factor) {}
 
   final FieldWeights fields;
   final boolean any;
@@ -60,6 +62,7 @@ final class WordQuery {
   final @Nullable WholeFields wholeFields;
   final SegmentCache cache;
   final Deadline deadline;
+  final SearchMemory.Claim memory;
   private final @Nullable SegmentWords[] bySegment;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
@@ -79,6 +82,7 @@ final class WordQuery {
     spansFit = cache.hasRoomFor(spans);
     this.cache = cache;
     deadline = shards.deadline();
+    memory = shards.memory();
     bySegment = new SegmentWords[shards.segments().size()];
     fields = new FieldWeights(words, statistics);
     any = words.getAny();
@@ -87,11 +91,13 @@ final class WordQuery {
     for (Clause clause : words.getWantedList()) {
       List<Form> forms = new ArrayList<>();
       int times = 1 + clause.getRepeats();
+      Clause spelling = clause;
       for (Clause form : Forms.of(List.of(clause))) {
-        forms.add(exact(form, times * (double) next(rarities)));
+        spelling = spellingOf(form, spelling);
+        forms.add(exact(form, spelling, times * (double) next(rarities)));
         if (Forms.isLoose(form)) {
           double factor = times * LOOSE_SHARE * next(rarities);
-          forms.add(new Form(new Term[0], new int[0], new LooseWord(form), factor));
+          forms.add(new Form(new Term[0], new int[0], form, new LooseWord(form), factor));
         }
       }
       wanted.add(forms);
@@ -99,10 +105,15 @@ final class WordQuery {
     }
     // A segment that lacks a plain word is then spared the search for completions and spellings.
     wanted.sort(Comparator.comparing(WordQuery::hasLoose));
+    Clause spelling = Clause.getDefaultInstance();
     for (Clause form : Forms.of(words.getUnwantedList())) {
-      unwanted.add(exact(form, 0));
+      spelling = spellingOf(form, spelling);
+      unwanted.add(exact(form, spelling, 0));
     }
-    whole = words.hasWhole() ? exact(words.getWhole(), WHOLE_FIELD_SHARE * allWords) : null;
+    whole =
+        words.hasWhole()
+            ? exact(words.getWhole(), words.getWhole(), WHOLE_FIELD_SHARE * allWords)
+            : null;
     wholeFields = whole == null ? null : new WholeFields(whole.terms);
     touchTerms(shards.segments(), statistics.getRaritiesCount() > 0);
   }
@@ -136,14 +147,19 @@ final class WordQuery {
     return rarities.hasNext() ? rarities.next() : 0;
   }
 
-  private static Form exact(Clause clause, double factor) {
+  /** Stemmed forms follow the form whose words they stem. */
+  private static Clause spellingOf(Clause form, Clause lastSpelling) {
+    return lastSpelling.getStemmedList().contains(form) ? lastSpelling : form;
+  }
+
+  private static Form exact(Clause clause, Clause spelling, double factor) {
     Term[] terms = new Term[clause.getTermsCount()];
     int[] offsets = new int[terms.length];
     for (int i = 0; i < terms.length; i++) {
       terms[i] = new Term(clause.getTerms(i));
       offsets[i] = clause.getPositions(i);
     }
-    return new Form(terms, offsets, null, factor);
+    return new Form(terms, offsets, spelling, null, factor);
   }
 
   SegmentWords in(Segment segment) {

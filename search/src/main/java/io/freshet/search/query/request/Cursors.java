@@ -12,7 +12,10 @@ import java.util.Base64;
 
 /** Writes and checks the text that leads from one page to the next. */
 public final class Cursors {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** Of release 0.3.0. Like the one before, it does not say whether a sort key is a timestamp. */
+  private static final int FORMAT_WITHOUT_TIMESTAMPS = 2;
 
   /** Up to release 0.2.0. Its keys still hold where no words are scored. */
   private static final int FORMAT_OF_OTHER_SCORES = 1;
@@ -47,10 +50,15 @@ public final class Cursors {
     }
     Search search = into.build();
     if (cursor.getFormat() != FORMAT
+        && cursor.getFormat() != FORMAT_WITHOUT_TIMESTAMPS
         && (cursor.getFormat() != FORMAT_OF_OTHER_SCORES || Forms.areScored(search))) {
       throw notACursor(text);
     }
-    if (cursor.getOrderHash() != orderHash(search)) {
+    Search.Builder asWritten = search.toBuilder();
+    if (cursor.getFormat() != FORMAT) {
+      asWritten.getSortBuilderList().forEach(key -> key.clearIsTimestamp());
+    }
+    if (cursor.getOrderHash() != orderHash(asWritten.build())) {
       throw text.refuse(
           "this cursor is from a search with other words, boosts or sort keys, or the configuration has since changed their order; start again from the first page");
     }

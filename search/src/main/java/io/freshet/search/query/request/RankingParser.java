@@ -81,6 +81,7 @@ final class RankingParser {
     if (!byScore) {
       NamedField field = NamedField.indexed(configuration, parts[0], NamedField.COMPARABLE, key);
       parsed.setIsDouble(field.spec().type() == FieldType.DOUBLE);
+      parsed.setIsTimestamp(field.spec().type() == FieldType.TIMESTAMP);
       boolean keyword = field.spec().type() == FieldType.KEYWORD;
       parsed.setField(field.id()).setKind(keyword ? SortKey.Kind.KEYWORD : SortKey.Kind.NUMBER);
     }

@@ -10,8 +10,6 @@ import io.freshet.search.query.request.SearchRequest.FacetRequest;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FieldChoice;
 import io.freshet.search.query.wire.FieldId;
-import io.freshet.search.query.wire.Filter;
-import io.freshet.search.query.wire.Filters;
 import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.TextField;
@@ -81,11 +79,7 @@ public final class RequestParser {
     body.optional("filter")
         .map(new FilterParser(configuration)::parse)
         .ifPresent(search::setFilter);
-    if (words.getWantedCount() == 0
-        && body.optional("q").filter(q -> !q.text().isBlank()).isPresent()) {
-      // Only punctuation was typed, which no item holds as a word.
-      search.setFilter(Filter.newBuilder().setAny(Filters.getDefaultInstance()));
-    }
+
     RankingParser ranking = new RankingParser(configuration);
     body.optional("boost").map(ranking::boosts).ifPresent(search::addAllBoosts);
     body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);

@@ -1,6 +1,8 @@
 package io.freshet.search.query.request;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import com.ibm.icu.text.UnicodeSet;
 import io.freshet.search.index.text.TermKind;
 import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.Clause;
@@ -10,6 +12,14 @@ import java.util.List;
 
 /** Text without quotes, as clauses that find it however an item writes it. */
 final class TypedText {
+  /**
+   * Scripts whose words a dictionary finds. It cuts an unfinished word into those that it knows.
+   */
+  private static final UnicodeSet BY_DICTIONARY =
+      new UnicodeSet("[:LineBreak=Complex_Context:]").freeze();
+
+  private static final int MOST_PIECES_OF_A_WORD = 4;
+
   private final String text;
   private final List<String> languages = new ArrayList<>();
 
@@ -59,13 +69,19 @@ final class TypedText {
    */
   List<Clause> words(boolean prefix) {
     List<Clause> clauses = new ArrayList<>();
+    List<Token> unfinished = prefix ? unfinishedWords() : List.of();
     for (Token word : words) {
       Clause.Builder clause = stemmed(List.of(word)).setPrefix(prefix && endsText(word));
       for (Token variant : variants) {
         if (variant.kind() == TermKind.BARE && variant.position() == word.position()) {
-          clause.addVariants(plain(List.of(variant)));
+          clause.addVariants(plain(List.of(variant)).setPrefix(prefix && endsText(variant)));
         } else if (variant.kind() == TermKind.JOINED && overlap(variant, word)) {
           clause.addVariants(stemmed(List.of(variant)).setPrefix(prefix && endsText(variant)));
+        }
+      }
+      for (Token start : unfinished) {
+        if (start.covers(word)) {
+          clause.addVariants(plain(List.of(start)).setPrefix(true));
         }
       }
       clauses.add(clause.build());
@@ -73,9 +89,42 @@ final class TypedText {
     return clauses;
   }
 
-  /** One clause for each word, or for each group of joined words, which its parts do not meet. */
+  /** The last two words as one, the last three, and so on, if a dictionary told them apart. */
+  private List<Token> unfinishedWords() {
+    List<Token> starts = new ArrayList<>();
+    if (words.isEmpty() || !endsText(words.getLast())) {
+      return starts;
+    }
+    Token whole = words.getLast();
+    for (Token word : words.reversed().stream().limit(MOST_PIECES_OF_A_WORD).skip(1).toList()) {
+      String term = word.term() + whole.term();
+      if (word.end() != whole.start() || !BY_DICTIONARY.containsAll(term)) {
+        break;
+      }
+      whole = new Token(term, TermKind.JOINED, word.position(), word.start(), whole.end());
+      starts.add(whole);
+    }
+    return starts;
+  }
+
+  /**
+   * One clause for each word, for each group of joined words, and for each stretch of an unspaced
+   * script. Their parts do not meet it.
+   */
   List<Clause> exactly() {
-    return joined().stream().map(word -> stemmed(List.of(word)).build()).toList();
+    List<List<Token>> wholes = new ArrayList<>();
+    for (Token word : joined()) {
+      if (word.kind() != TermKind.PAIR
+          || wholes.isEmpty()
+          || !overlap(wholes.getLast().getLast(), word)) {
+        wholes.add(new ArrayList<>());
+      }
+      wholes.getLast().add(word);
+    }
+    return wholes.stream()
+        .map(whole ->
+            whole.size() == 1 ? stemmed(whole).build() : plain(whole).setIsOneWord(true).build())
+        .toList();
   }
 
   Clause phrase() {
@@ -126,8 +175,10 @@ final class TypedText {
     return one.start() < other.end() && other.start() < one.end();
   }
 
+  /** Punctuation may follow it, since the word may go on after an apostrophe or a point. */
   private boolean endsText(Token token) {
-    return token.end() == text.length();
+    return token.end() >= words.getLast().end()
+        && CharMatcher.whitespace().indexIn(text, token.end()) < 0;
   }
 
   private Clause.Builder stemmed(List<Token> tokens) {

@@ -15,6 +15,7 @@ import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
 import io.freshet.search.query.wire.WordsOrBuilder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ final class WordsParser {
   private static final int LETTERS_FOR_ONE_TYPO = 5;
   private static final int LETTERS_FOR_TWO_TYPOS = 9;
   private static final int MOST_LETTERS_FOR_TYPOS = 40;
+
+  /** Stands for a text of only punctuation. No item meets it, since no term holds a tab. */
+  private static final Clause NO_WORD = Clause.newBuilder().addTerms("\t").addPositions(0).build();
 
   private final Configuration configuration;
 
@@ -84,6 +88,10 @@ final class WordsParser {
         }
       }
     }
+    // Or a file that only lists them in another order would end every cursor.
+    fields.sort(
+        Comparator.comparingInt((TextField text) -> text.getField().getGroup())
+            .thenComparingInt(text -> text.getField().getField()));
     return fields;
   }
 
@@ -181,6 +189,9 @@ final class WordsParser {
     if (clauses.elementSet().stream().filter(clause -> clause.getTypos() > 0).count()
         > Limits.LOOSE_WORDS) {
       throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");
+    }
+    if (clauses.isEmpty() && !q.text().isBlank()) {
+      clauses.add(NO_WORD);
     }
     clauses.forEachEntry(
         (clause, times) -> words.addWanted(clause.toBuilder().setRepeats(times - 1)));

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
+import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,22 +53,24 @@ public final class Scatter {
   private final Loop loop;
   private final Attempt attempt;
   private final Function<BitSet, QueryRequest.Builder> question;
-  private final boolean partial;
+
+  private Consumer<QueryReply> arrivals = _ -> {};
 
   /**
    * @param question makes the call for some of the shards
-   * @param partial whether to give up on a node early enough to answer without it
    */
   public Scatter(
-      ReplicaChooser replicas,
-      Attempt attempt,
-      Function<BitSet, QueryRequest.Builder> question,
-      boolean partial) {
+      ReplicaChooser replicas, Attempt attempt, Function<BitSet, QueryRequest.Builder> question) {
     this.replicas = replicas;
     this.loop = replicas.loop();
     this.attempt = attempt;
     this.question = question;
-    this.partial = partial;
+  }
+
+  /** Shows each reply to a listener as it arrives. What that throws fails the question. */
+  public Scatter showing(Consumer<QueryReply> listener) {
+    arrivals = listener;
+    return this;
   }
 
   /** Fails only if the question itself is too costly to answer. */
@@ -80,7 +84,7 @@ public final class Scatter {
    */
   public CompletableFuture<Gathered> askThroughRelays(BitSet shards) {
     List<Call> calls = plan(shards, List.of());
-    if (calls.size() > MOST_DIRECT_CALLS && !partial && attempt.earlierFailures() == 0) {
+    if (calls.size() > MOST_DIRECT_CALLS && attempt.earlierFailures() == 0) {
       int width = IntMath.sqrt(calls.size(), RoundingMode.CEILING);
       calls = Lists.partition(calls, width).stream().map(this::relayOf).toList();
     }
@@ -153,7 +157,7 @@ public final class Scatter {
 
     CompletableFuture<Gathered> start(Siblings siblings) {
       outcome.thenRun(() -> siblings.finished(waited()));
-      Duration timeout = partial ? remaining().dividedBy(4) : remaining();
+      Duration timeout = remaining();
       QueryRequest.Builder request =
           question
               .apply(shards)
@@ -194,6 +198,7 @@ public final class Scatter {
     }
 
     private CompletableFuture<Gathered> takeRelayed(RelayedReplies relayed) {
+      relayed.getRepliesList().forEach(arrivals);
       BitSet missing = new BitSet();
       relayed.getMissingShardsList().forEach(missing::set);
       Gathered gathered = new Gathered(relayed.getRepliesList(), new BitSet(), Obstacle.NO_REPLICA);
@@ -202,11 +207,18 @@ public final class Scatter {
 
     private CompletableFuture<Gathered> take(QueryReply reply) {
       return switch (reply.getRefusal()) {
-        case NONE -> askForMissing(reply);
+        case NONE -> {
+          arrivals.accept(reply);
+          yield askForMissing(reply);
+        }
         case BUSY -> askOthers(new Obstacle(node.id() + " has too many queries waiting", true));
         case TOO_SLOW ->
             failedFuture(
                 new UnavailableException("the query reached its time limit on " + node.id()));
+        case TOO_LARGE ->
+            failedFuture(
+                new InvalidInputException(
+                    "the keywords by which the hits are sorted, or those of the facets, are too large: a search may hold 1/32 of a node's heap of them, and at most 24 MiB. Page with 'after', or lower 'limit' or the facets' 'size'"));
         case UNRECOGNIZED -> throw new IllegalStateException("an unknown refusal");
       };
     }

@@ -264,7 +264,7 @@ public final class WordTables {
         QueryRequest.newBuilder()
             .setRank(RankQuestion.newBuilder().setSearch(Search.newBuilder().setCountWords(true)))
             .build();
-    return new Scatter(replicas, own, _ -> call.toBuilder(), /* partial= */ false)
+    return new Scatter(replicas, own, _ -> call.toBuilder())
         .ask(asked)
         .thenCompose(gathered -> {
           int counted = wanted - gathered.missing().cardinality();

@@ -2,9 +2,13 @@ package io.freshet.search.index.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenTest {
   @Test
@@ -48,6 +52,28 @@ class TokenTest {
           .map(at -> new RunAnalyzer.Term(at.term(), at.kind(), at.start() - 4, at.end() - 4))
           .isEqualTo(RunAnalyzer.termsOf(text));
     }
+  }
+
+  /** Sorting a megabyte of marks takes minutes. The limit is on this thread's own work. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\u0301\u0316",
+        "\u0301\u034F\u0316\u200D",
+        "\u20D0\u20D2",
+        "\u0301\uFF9E",
+        "\u0F73\u0F71"
+      })
+  void stackedMarksTakeTimeInProportionToTheText(String marks) {
+    String text = "a" + marks.repeat(500_000 / marks.length()) + " end";
+    long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    List<Token> tokens = Token.allOf(text);
+    tokens.forEach(token -> token.stemmed(text, "ENGLISH"));
+    assertThat(
+            Duration.ofNanos(
+                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before))
+        .isLessThan(Duration.ofSeconds(15));
+    assertThat(tokens.getLast().start()).isEqualTo(text.length() - 3);
   }
 
   private static List<String> terms(String text) {

@@ -52,6 +52,20 @@ class CursorsTest {
     assertThatThrownBy(() -> parse(scored, PLAIN)).hasMessageContaining("from this release");
   }
 
+  @Test
+  void aCursorDoesNotPassFromLongsToTimestamps() {
+    assertThatThrownBy(() -> follow("{'sort':['catalog.rank']}", "title: text, rank: timestamp"))
+        .hasMessageContaining("the configuration has since changed");
+  }
+
+  @Test
+  void aCursorOfAnEarlierReleaseByATimestampIsAccepted() throws IOException {
+    assertThat(
+            parse(withEarlierCursor("{'sort':['catalog.rank']}"), "title: text, rank: timestamp")
+                .hasAfter())
+        .isTrue();
+  }
+
   private static ObjectNode withEarlierCursor(String text) throws IOException {
     ObjectNode request = json(text);
     PageCursor earlier =

@@ -1,0 +1,129 @@
+package io.freshet.search.query.execute;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.search.index.StoredKeywords;
+import io.freshet.search.query.wire.QueryReply.Refusal;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Bounds the heap that a node's running searches hold. Any thread may call. */
+public final class SearchMemory {
+  /** So little is not counted, since only as many searches run as there are threads. */
+  private static final long FREE_BYTES = 64 << 10;
+
+  private static final long LEAST_RANKING_LIMIT = 4 << 20;
+
+  /** Sort keys and facets together must fit in one message between nodes. */
+  private static final long MOST_RANKING_LIMIT = 24 << 20;
+
+  /** How many searches can each list as many completions as they may. */
+  private static final int LISTS_AT_ONCE = 5;
+
+  private static final class Shared {
+    long bytes;
+    int users;
+  }
+
+  private final long tableLimit;
+  private final long rankingLimit;
+  private final long limitOfAllRankings;
+  private final Map<Object, Shared> shared = new HashMap<>();
+  private long tableBytes;
+  private long rankingBytes;
+
+  public SearchMemory(long heapBytes) {
+    tableLimit = HeapShare.SEARCH_TABLES.of(heapBytes);
+    rankingLimit =
+        Math.clamp(HeapShare.RANKINGS.of(heapBytes) / 2, LEAST_RANKING_LIMIT, MOST_RANKING_LIMIT);
+    limitOfAllRankings = Math.max(2 * rankingLimit, HeapShare.RANKINGS.of(heapBytes));
+  }
+
+  public Claim open() {
+    return new Claim();
+  }
+
+  /** What one search holds. For one thread. */
+  public final class Claim implements AutoCloseable {
+    private final Map<Object, Boolean> tables = new HashMap<>();
+    private long listed;
+    private long ranked;
+
+    private Claim() {}
+
+    /** Whether there is room for so many more bytes of a list, without which it is only slower. */
+    boolean tryList(long bytes) {
+      synchronized (SearchMemory.this) {
+        boolean fits =
+            tableBytes + bytes <= tableLimit && listed + bytes <= tableLimit / LISTS_AT_ONCE;
+        if (fits) {
+          tableBytes += bytes;
+          listed += bytes;
+        }
+        return fits;
+      }
+    }
+
+    /** Whether there is room for the field's table. Searches that use one table count it once. */
+    boolean mayUseTable(StoredKeywords field, Deadline deadline) {
+      return tables.computeIfAbsent(
+          field.tableKey(), key -> share(key, field.tableBytes(deadline::check)));
+    }
+
+    private boolean share(Object key, long bytes) {
+      synchronized (SearchMemory.this) {
+        Shared table = shared.getOrDefault(key, new Shared());
+        long more = bytes <= FREE_BYTES ? 0 : Math.max(0, bytes - table.bytes);
+        if (tableBytes + more > tableLimit) {
+          return false;
+        }
+        tableBytes += more;
+        table.bytes += more;
+        table.users++;
+        shared.put(key, table);
+        return true;
+      }
+    }
+
+    /**
+     * Notes that its sort keys, or the values of its facets, now come to so many bytes.
+     *
+     * @throws RefusedException if they may not
+     */
+    void rankingHolds(long bytes) {
+      if (bytes <= ranked + FREE_BYTES) {
+        return;
+      }
+      if (bytes > rankingLimit) {
+        throw new RefusedException(Refusal.TOO_LARGE);
+      }
+      synchronized (SearchMemory.this) {
+        if (rankingBytes + bytes - ranked > limitOfAllRankings) {
+          throw new RefusedException(Refusal.BUSY);
+        }
+        rankingBytes += bytes - ranked;
+        ranked = bytes;
+      }
+    }
+
+    @Override
+    public void close() {
+      if (listed + ranked == 0 && tables.isEmpty()) {
+        return;
+      }
+      synchronized (SearchMemory.this) {
+        tableBytes -= listed;
+        rankingBytes -= ranked;
+        for (Object key : Maps.filterValues(tables, used -> used).keySet()) {
+          Shared table = requireNonNull(shared.get(key));
+          if (--table.users == 0) {
+            tableBytes -= table.bytes;
+            shared.remove(key);
+          }
+        }
+      }
+    }
+  }
+}
