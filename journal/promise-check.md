@@ -433,7 +433,7 @@ and a broker on 8 cores, the margin depends on the machine.
 
 The simulator passed 2,052 of 2,052 seeds on d1bf6f5c, and **2,320 of 2,322** others on 834171c0. On 100cc25f it passed 2,000 of 2,000, which did not include seed 801309. Seed 800520 (`ambush`, 7 nodes) stopped a node that read a closed store, which 100cc25f mends.
 In seed 801309 (`random`, 5 nodes) one node still lacked the newest map 90 s after the faults had ended. One node's control store was damaged, and the only peer that could have given it a copy was behind it.
-The two nodes that could have brought that peer up to date were waiting for the damaged one to witness their disks. So with every node up, only `vouch` ends it. **That is not mended.**
+The two nodes that could have brought that peer up to date were waiting for the damaged one to witness their disks. That diagnosis proved wrong, and the fault is mended: see [repair-asks-one-donor](bugs/repair-asks-one-donor.md).
 
 ## What it does not show
 

@@ -1,17 +1,21 @@
 package io.freshet.consensus;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Joiner;
+import com.google.protobuf.BoolValue;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.GroupState;
+import io.freshet.consensus.wire.LossInquiry;
 import io.freshet.consensus.wire.Standing;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +28,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,12 @@ import org.slf4j.LoggerFactory;
 public final class Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final Pattern GROUP_NAME = Pattern.compile("[a-z0-9-]{1,64}");
+
+  /**
+   * A disk that is vouched for skips so many terms, which it may have seen and forgotten. Entries
+   * of two histories then differ in their terms, by which a fork is noticed.
+   */
+  private static final int FORGOTTEN_TERMS = 10_000;
 
   private final Environment env;
   private final Services services;
@@ -60,7 +69,6 @@ public final class Consensus {
     this.log = services.log();
     log.groups().forEach(group -> inherited.put(group.name(), group.state().getIncarnation()));
     if (log.isDamaged()) {
-      refuseToLoseOnlyCopies();
       LOG.error("The log is damaged, so every replica here will join its group anew");
       startAfresh();
     }
@@ -74,15 +82,6 @@ public final class Consensus {
     services.check().advance(peers());
     log.sync().thenRun(this::showStamp);
     this.ticker = env.loop().repeat(Limits.TICK, this::tick);
-  }
-
-  private void refuseToLoseOnlyCopies() {
-    for (StoredGroup group : log.groups()) {
-      if (group.hasJoined() && group.nodes().allMatch(env.self()::equals)) {
-        throw new IllegalStateException(
-            "raft/log is damaged, and holds the only copy of " + group.name());
-      }
-    }
   }
 
   private void serve() {
@@ -105,6 +104,7 @@ public final class Consensus {
                   ? failedFuture(new UnavailableException("the group is not open here"))
                   : replica.page(from, request);
             });
+    env.rpc().serve(LastVoter.IS_LOST, this::isLost);
     services
         .links()
         .listen(
@@ -136,10 +136,19 @@ public final class Consensus {
    * may come late, and a replica that has joined since the start has lost nothing.
    */
   private void startAfresh() {
-    for (StoredGroup group : log.groups()) {
-      if (!Objects.equals(inherited.get(group.name()), group.state().getIncarnation())) {
-        continue;
-      }
+    List<StoredGroup> doubtful =
+        log.groups().stream()
+            .filter(group ->
+                Objects.equals(inherited.get(group.name()), group.state().getIncarnation()))
+            .toList();
+    for (StoredGroup group : doubtful) {
+      checkState(
+          !group.isOnlyCopy(env.self()),
+          "this disk is an old copy, or has lost the end of its log, and holds the only copy of %s",
+          group.name());
+    }
+    log.setAside();
+    for (StoredGroup group : doubtful) {
       GroupReplica<?, ?> replica = replicas.get(group.name());
       if (replica != null) {
         replica.startOver(group.state().getHeld());
@@ -150,6 +159,25 @@ public final class Consensus {
       }
     }
     services.check().startAfresh();
+  }
+
+  /**
+   * Whether this disk is without the replica that the asker knows, and that is a loss. A replica
+   * that was removed, or whose node wants the asker out, means that the asker is behind the times.
+   */
+  private CompletableFuture<BoolValue> isLost(NodeId asker, LossInquiry inquiry) {
+    GroupReplica<?, ?> replica = replicas.get(inquiry.getGroup());
+    boolean lost =
+        services.check().hasPassed()
+            && (replica == null || replica.wants(asker))
+            && log.groups().stream()
+                .filter(group -> group.name().equals(inquiry.getGroup()))
+                .map(StoredGroup::state)
+                .allMatch(state ->
+                    state.getHistory() == 0
+                        && state.getIncarnation() != inquiry.getIncarnation()
+                        && (state.getIncarnation() != 0 || !state.getHeld()));
+    return log.sync().thenApply(_ -> BoolValue.of(lost));
   }
 
   /**
@@ -222,15 +250,26 @@ public final class Consensus {
     return replica != null && !replica.hearsLeader();
   }
 
-  /** For an operator: whom this node and its peers wait for, and which of its stores are bad. */
+  /** For an operator: whom this node and its peers wait for, and what is wrong with its disk. */
   public List<String> problems() {
     SortedMap<NodeId, List<NodeId>> waiting = services.links().waitingPeers();
     waiting.put(env.self(), awaitedWitnesses());
     waiting.values().removeIf(List::isEmpty);
-    return Stream.concat(
-            waiting.entrySet().stream().map(wait -> describe(wait.getKey(), wait.getValue())),
-            badStores().stream())
-        .toList();
+    List<String> problems = new ArrayList<>();
+    waiting.forEach((node, awaited) -> problems.add(describe(node, awaited)));
+    if (isDiskFailing()) {
+      problems.add(
+          "the disk of "
+              + env.self()
+              + " fails or does not finish its writes, so its replicas take none");
+    }
+    problems.addAll(badStores());
+    return problems;
+  }
+
+  /** Whether writes to the log end in errors, or do not end. */
+  public boolean isDiskFailing() {
+    return log.isFailing();
   }
 
   /** What is wrong with each store that is failing or damaged. */
@@ -258,7 +297,14 @@ public final class Consensus {
   public void vouchForDisk() {
     if (services.check().wantsVerdicts()) {
       LOG.warn("Taking this disk as current without the word of {}", awaitedWitnesses());
-      services.check().waive();
+      replicas().forEach(GroupReplica::halt);
+      for (StoredGroup group : log.groups()) {
+        if (group.hasJoined()) {
+          log.write(
+              group.edit().setTerm(group.state().getTerm() + FORGOTTEN_TERMS).clearVotedFor());
+        }
+      }
+      services.check().vouch();
     }
   }
 
@@ -269,6 +315,7 @@ public final class Consensus {
 
   private void tick() {
     ticks++;
+    log.tick();
     List<GroupReplica<?, ?>> open = replicas();
     long budget = services.limits().heapLogBytes();
     long spare = budget - open.stream().mapToLong(GroupReplica::heapLogBytes).sum();
@@ -283,6 +330,7 @@ public final class Consensus {
       showStamp();
     }
     if (ticks % 5 == 0 && services.check().hasPassed()) {
+      log.dropSetAsideIfReplaced();
       for (StoredGroup due : log.shorten()) {
         GroupReplica<?, ?> replica = replicas.get(due.name());
         if (replica != null) {

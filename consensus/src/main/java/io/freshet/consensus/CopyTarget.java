@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ final class CopyTarget {
   private final Environment env;
   private final Stores stores;
   private final Counter copies;
-  private boolean busy;
+  private @Nullable String copying;
 
   CopyTarget(Environment env, Stores stores) {
     this.env = env;
@@ -46,35 +47,52 @@ final class CopyTarget {
   }
 
   boolean isBusy() {
-    return busy;
+    return copying != null;
+  }
+
+  boolean isCopying(String group) {
+    return group.equals(copying);
   }
 
   /**
    * Starts a copy, which hands over its result or, on any failure, leaves nothing behind.
    *
    * @param wanted asked before each page, and before the handover
+   * @param arrived sees each page before it is written
    */
-  void start(NodeId source, PageRequest request, BooleanSupplier wanted, Consumer<Copy> receiver) {
-    busy = true;
+  void start(
+      NodeId source,
+      PageRequest request,
+      BooleanSupplier wanted,
+      Consumer<Page> arrived,
+      Consumer<Copy> receiver) {
+    copying = request.getGroup();
     Outcomes.handle(
         env.loop(),
         stores.open(request.getGroup(), request.getCopy(), 0),
-        store -> new Transfer(source, store, wanted, receiver).fetch(request, 1),
+        store -> new Transfer(source, store, wanted, arrived, receiver).fetch(request, 1),
         failure -> giveUp(request.getGroup(), failure));
   }
 
   private void giveUp(String group, Throwable failure) {
     LOG.warn("A copy of {} was abandoned: {}", group, failure.getMessage());
-    env.loop().schedule(REST_AFTER_FAILURE, () -> busy = false);
+    env.loop().schedule(REST_AFTER_FAILURE, () -> copying = null);
   }
 
   private final class Transfer {
     private final NodeId source;
     private final Stores.Open store;
     private final BooleanSupplier wanted;
+    private final Consumer<Page> arrived;
     private final Consumer<Copy> receiver;
 
-    Transfer(NodeId source, Stores.Open store, BooleanSupplier wanted, Consumer<Copy> receiver) {
+    Transfer(
+        NodeId source,
+        Stores.Open store,
+        BooleanSupplier wanted,
+        Consumer<Page> arrived,
+        Consumer<Copy> receiver) {
+      this.arrived = arrived;
       this.source = source;
       this.store = store;
       this.wanted = wanted;
@@ -89,12 +107,14 @@ final class CopyTarget {
       Outcomes.handle(
           env.loop(),
           env.rpc().call(source, CopySource.PAGE, request, PAGE_TIMEOUT),
-          page ->
-              Outcomes.handle(
-                  env.loop(),
-                  stores.worker().call(() -> write(page)),
-                  next -> proceed(request.toBuilder().setFrom(next).build(), page, began),
-                  this::abandon),
+          page -> {
+            arrived.accept(page);
+            Outcomes.handle(
+                env.loop(),
+                stores.worker().call(() -> write(page)),
+                next -> proceed(request.toBuilder().setFrom(next).build(), page, began),
+                this::abandon);
+          },
           failure -> {
             if (attempt == ATTEMPTS_FOR_A_PAGE) {
               abandon(failure);
@@ -141,7 +161,7 @@ final class CopyTarget {
 
     private void finish(Checkpoint checkpoint) {
       if (isWanted()) {
-        busy = false;
+        copying = null;
         copies.increment();
         receiver.accept(new Copy(store, checkpoint));
       }

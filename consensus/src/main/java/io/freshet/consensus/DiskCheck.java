@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import com.google.common.collect.Iterables;
 import io.freshet.consensus.wire.DiskState;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.PeerState;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A start with a {@link DiskProof} waits for nobody. That proof knows only this machine, so
  * every other start takes a higher tenure, which witnesses fsync before they answer. If a copy of
- * the folder has run elsewhere meanwhile, each majority thus has a node that refuses this one.
+ * the folder has run elsewhere meanwhile, each majority thus has a node that refuses this one. That
+ * copy may only have waited, so a higher tenure alone condemns no disk: it voids the proof.
  */
 final class DiskCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
@@ -46,15 +49,15 @@ final class DiskCheck {
   private Stamp stamp;
   private boolean passed;
 
-  /** The batch that holds the tenure. */
-  private final long firstWrite;
+  /** The batch that holds the tenure and the vouches. */
+  private long firstWrite;
 
   private long lastWrite;
 
   /** The first batch with which the disk is known to lack nothing, so that it deserves a proof. */
   private long currentFrom = Long.MAX_VALUE;
 
-  DiskCheck(Environment env, SharedLog log) {
+  DiskCheck(Environment env, SharedLog log, DiskProof proof) {
     this.env = env;
     this.log = log;
     this.testimony = new Testimony(log);
@@ -64,7 +67,7 @@ final class DiskCheck {
           "this data folder belongs to node " + disk.getAddress() + ", not to " + env.self());
     }
     disk.getPeersList().forEach(peer -> peers.put(new NodeId(peer.getAddress()), peer.toBuilder()));
-    DiskProof proof = new DiskProof(env);
+
     passed = proof.holdsFor(log);
     stamp =
         newRun(
@@ -77,7 +80,11 @@ final class DiskCheck {
       }
     });
     decide();
-    persist(stamp.getCount());
+    persistBeforeShowing();
+  }
+
+  private void persistBeforeShowing() {
+    persist(Math.max(stamp.getCount(), log.disk().getCount()));
     firstWrite = lastWrite;
   }
 
@@ -93,6 +100,8 @@ final class DiskCheck {
         .setStart(count)
         .setCount(count)
         .setStartPosition(log.position())
+        .setStartTenure(log.disk().getTenure())
+        .setVouches(log.disk().getVouches())
         .build();
   }
 
@@ -106,8 +115,20 @@ final class DiskCheck {
     return !passed || !testimony.isSettled();
   }
 
-  /** Passes without a witness. A peer that knows better can still condemn the disk. */
-  void waive() {
+  /**
+   * Passes without a witness. The replicas will vote and acknowledge on the strength of that, so no
+   * peer may condemn them later for what it knew before.
+   */
+  void vouch() {
+    stamp =
+        newRun(stamp.getDisk(), stamp.getTenure(), stamp.getCount()).toBuilder()
+            .setVouches(stamp.getVouches() + 1)
+            .build();
+    waive();
+    persistBeforeShowing();
+  }
+
+  private void waive() {
     passed = true;
     testimony.clear();
   }
@@ -150,6 +171,7 @@ final class DiskCheck {
             .setAddress(env.self().address())
             .setDisk(disk)
             .setTenure(stamp.getTenure())
+            .setVouches(stamp.getVouches())
             .setCount(count);
     peers.values().forEach(state::addPeers);
     lastWrite = log.write(state);
@@ -165,40 +187,49 @@ final class DiskCheck {
         });
   }
 
-  /** Judges a peer's stamp and, unless it is old, remembers it. */
-  boolean isOld(NodeId from, Stamp shown) {
+  /** Judges a peer's stamp. It gives a verdict against it, or else remembers it and gives null. */
+  @Nullable Verdict objectTo(NodeId from, Stamp shown) {
     PeerState.Builder peer = peers.get(from);
     if (peer == null) {
-      return false;
+      return null;
     }
-    boolean newTenure = true;
-    for (int i = peer.getSeenCount() - 1; i >= 0; i--) {
-      Stamp known = peer.getSeen(i);
-      if (known.getDisk() != shown.getDisk()) {
-        continue;
+    int place = Iterables.indexOf(peer.getSeenList(), seen -> seen.getDisk() == shown.getDisk());
+    Stamp known = place < 0 ? Stamp.getDefaultInstance() : peer.getSeen(place);
+    boolean comparable = known.getVouches() == shown.getVouches();
+    if (known.getRun() == shown.getRun()) {
+      if (known.getCount() >= shown.getCount()
+          && known.getPosition() >= shown.getPosition()
+          && known.getTenure() >= shown.getTenure()) {
+        return null;
       }
-      if (known.getRun() == shown.getRun()) {
-        if (known.getCount() >= shown.getCount() && known.getPosition() >= shown.getPosition()) {
-          return false;
-        }
-      } else if (isPastTheStartOf(known, shown) && env.has(Defence.DISK_CHECK)) {
-        return true;
+    } else if (env.has(Defence.DISK_CHECK)) {
+      Verdict.Builder verdict = Verdict.newBuilder().setRun(shown.getRun());
+      if (comparable ? isPastTheStartOf(known, shown) : known.getVouches() > shown.getVouches()) {
+        return verdict.setOld(true).build();
       }
-      newTenure = known.getTenure() != shown.getTenure();
-      peer.removeSeen(i);
+      if (comparable && known.getTenure() > shown.getTenure()) {
+        return verdict.setRivalTenure(known.getTenure()).build();
+      }
     }
-    peer.addSeen(shown);
+    if (place >= 0) {
+      peer.removeSeen(place);
+    }
+    long passedBefore = comparable ? known.getPassedTenure() : 0;
+    peer.addSeen(
+        shown.toBuilder()
+            .setPassedTenure(
+                shown.getCount() > shown.getStart() ? shown.getTenure() : passedBefore));
     if (peer.getSeenCount() > DISKS_KEPT_FOR_A_PEER) {
       peer.removeSeen(0);
     }
-    if (newTenure) {
+    if (known.getTenure() != shown.getTenure() || !comparable) {
       persist(log.disk().getCount());
     }
-    return false;
+    return null;
   }
 
   private static boolean isPastTheStartOf(Stamp known, Stamp shown) {
-    return known.getTenure() > shown.getTenure()
+    return known.getPassedTenure() > shown.getStartTenure()
         || known.getCount() > shown.getStart()
         || known.getPosition() > shown.getStartPosition();
   }
@@ -208,7 +239,8 @@ final class DiskCheck {
    * it shares with the peer and could lead. It completes once they and the tenure are fsynced.
    */
   CompletableFuture<Verdict> confirm(NodeId peer, Stamp shown) {
-    Verdict.Builder verdict = Verdict.newBuilder().setRun(shown.getRun());
+    Verdict.Builder verdict =
+        Verdict.newBuilder().setRun(shown.getRun()).setTenure(shown.getTenure());
     log.groups().stream()
         .filter(group -> group.isVoter(env.self()) && group.nodes().anyMatch(peer::equals))
         .forEach(group -> verdict.addEnds(group.end()));
@@ -224,6 +256,13 @@ final class DiskCheck {
       LOG.error("This disk is an old copy: {} has seen a later state of it", from);
       return true;
     }
+    if (verdict.getRivalTenure() > stamp.getTenure()) {
+      LOG.warn("{} has seen another copy of this disk, so this one needs its witnesses", from);
+      askAgainAbove(verdict.getRivalTenure());
+    }
+    if (verdict.getTenure() != stamp.getTenure()) {
+      return false;
+    }
     if (testimony.isFrom(from)) {
       testimony.amend(from, verdict.getEndsList());
     } else if (!passed) {
@@ -231,6 +270,15 @@ final class DiskCheck {
     }
     decide();
     return false;
+  }
+
+  /** The run stays the same, so it is still judged by what it found on the disk. */
+  private void askAgainAbove(long rivalTenure) {
+    stamp = stamp.toBuilder().setTenure(tenureAfter(rivalTenure)).build();
+    passed = false;
+    currentFrom = Long.MAX_VALUE;
+    testimony.clear();
+    persistBeforeShowing();
   }
 
   /** Whether a replica here may be given a message. */
@@ -253,7 +301,8 @@ final class DiskCheck {
   private Stream<NodeId> silentWitnesses() {
     Predicate<NodeId> silent = node -> !node.equals(env.self()) && !testimony.isFrom(node);
     return log.groups().stream()
-        .filter(group -> group.isQuorum(silent.or(env.self()::equals)))
+        .map(testimony::members)
+        .filter(members -> StoredGroup.isQuorum(members, silent.or(env.self()::equals)))
         .flatMap(StoredGroup::nodes)
         .filter(silent);
   }

@@ -1,9 +1,9 @@
 package io.freshet.consensus;
 
-import io.freshet.consensus.wire.DiskState;
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.Environment;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * Lets a process that has merely restarted prove that its disk is the one that last ran on this
@@ -21,12 +21,21 @@ final class DiskProof {
 
   /** Whether a log that has just been recovered is current. */
   boolean holdsFor(SharedLog log) {
-    DiskState disk = log.disk();
+    return notedBatch(log).filter(log::isDurable).isPresent();
+  }
+
+  /** Whether what looks like a torn write at the end of such a log had in fact been fsynced. */
+  boolean showsDamageTo(SharedLog log) {
+    return log.wasTorn() && notedBatch(log).filter(batch -> !log.isDurable(batch)).isPresent();
+  }
+
+  private Optional<Long> notedBatch(SharedLog log) {
     ByteBuffer noted = ByteBuffer.wrap(note.read());
     return noted.remaining() == BYTES
-        && noted.getLong() == disk.getDisk()
-        && noted.getLong() == disk.getTenure()
-        && log.isDurable(noted.getLong());
+            && noted.getLong() == log.disk().getDisk()
+            && noted.getLong() == log.disk().getTenure()
+        ? Optional.of(noted.getLong())
+        : Optional.empty();
   }
 
   void renew(long disk, long tenure, long batch) {

@@ -39,10 +39,17 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
    */
   private static final int PROBE_TICKS = 3;
 
+  /**
+   * For so long a copy that ran short of room is a problem. It outlasts the next attempt's start.
+   */
+  private static final int CRAMPED_TICKS = 300;
+
   private final Services services;
   private final StoredGroup stored;
   private final Enrolment enrolment;
   private final StoreTrouble trouble;
+  private final LastVoter lastVoter;
+  private final VoterLag lag = new VoterLag();
   private final Function<KeyValueStore, M> machines;
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -55,6 +62,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   private CompletableFuture<Void> steps = completedFuture(null);
 
   private boolean leading;
+  private int crampedTicks;
 
   /** A probe that fails is itself reported as a break. */
   private boolean probedThisTick;
@@ -70,6 +78,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     this.stored = stored;
     this.enrolment = new Enrolment(services, stored, founders);
     this.trouble = new StoreTrouble(services, stored);
+    this.lastVoter = new LastVoter(services, stored);
     this.machines = machines;
   }
 
@@ -142,6 +151,16 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   @Override
+  public List<NodeId> lagging() {
+    return isLeader() ? lag.lagging() : List.of();
+  }
+
+  /** Whether a node should be a voter, as far as this one knows. */
+  boolean wants(NodeId node) {
+    return desired.isEmpty() || desired.contains(node);
+  }
+
+  @Override
   public void reconcile(List<NodeId> nodes) {
     desired = nodes.stream().distinct().toList();
   }
@@ -166,6 +185,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
 
   void tick(long tick, long heapBudget) {
     probedThisTick = false;
+    crampedTicks = Math.max(0, crampedTicks - 1);
     if (running == null) {
       advance();
       return;
@@ -175,6 +195,9 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       return;
     }
     running.tick(heapBudget);
+    if (running != null && lag.tick(running.raft())) {
+      changed();
+    }
     if (watch != null) {
       watch.tick();
       if (watch.isVerified()) {
@@ -187,12 +210,22 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (tick % 10 == 0
         && running != null
         && running.raft().isServing()
-        && (services.log().isNearlyFull() || running.isFull())) {
+        && (services.log().isNearlyFull() || services.log().isStuck() || running.isFull())) {
       handOver(_ -> true);
+    }
+    if (tick % 10 == 0 && !hearsLeader() && wants(services.env().self())) {
+      lastVoter.inquire(this::goOnAlone);
     }
     NodeId leader = leader();
     if (running != null && leader != null && running.raft().silentTicks() == PROBE_TICKS) {
       probeIfLeader(leader);
+    }
+  }
+
+  private void goOnAlone() {
+    if (running != null && wants(services.env().self())) {
+      halt();
+      lastVoter.removeOther();
     }
   }
 
@@ -321,7 +354,11 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
 
   /** What is wrong with its store, for an operator; null if nothing is. */
   @Nullable String problem() {
-    return trouble.exists() ? trouble.describe() : null;
+    if (crampedTicks > 0) {
+      return "the disk of %s has no room for the copy of %s that it needs"
+          .formatted(services.env().self(), stored.name());
+    }
+    return trouble.exists() || trouble.isChronic() ? trouble.describe() : null;
   }
 
   void deliver(NodeId from, GroupMessage message) {
@@ -357,7 +394,10 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       return;
     }
     LOG.info("Copying {} from {}", stored.name(), source);
-    then(this::deleteOldStores, _ -> {});
+    // What a newcomer finds on its disk may be the last copy, until this one has arrived.
+    if (stored.hasJoined()) {
+      then(() -> deleteStoresBut(store), _ -> {});
+    }
     PageRequest request =
         PageRequest.newBuilder()
             .setGroup(stored.name())
@@ -366,7 +406,33 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
             .setLeast(stored.checkpoint())
             .setCopy(Ids.fresh(services.loop()))
             .build();
-    services.copyTarget().start(source, request, wanted, copy -> install(history, copy));
+    services
+        .copyTarget()
+        .start(
+            source,
+            request,
+            wanted,
+            page -> {
+              if (services.log().isShortOfRoom() && wanted.getAsBoolean()) {
+                makeRoom(page.getOthersSuffice());
+              }
+            },
+            copy -> install(history, copy));
+  }
+
+  /**
+   * Gives up the stores that a copy will replace, if the group can do without them. The log and the
+   * vote stay, since an acknowledged entry may be on only one other disk.
+   */
+  private void makeRoom(boolean othersSuffice) {
+    crampedTicks = CRAMPED_TICKS;
+    if (othersSuffice && steps.isDone()) {
+      if (stored.hasJoined()) {
+        trouble.giveWay();
+        halt();
+      }
+      then(() -> deleteStoresBut(0), _ -> {});
+    }
   }
 
   private void install(long history, CopyTarget.Copy copy) {
@@ -378,6 +444,8 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     halt();
     enrolment.join(history, copy.store().id(), at);
     trouble.end();
+    trouble.verified();
+    crampedTicks = 0;
     then(() -> services.log().sync().thenCompose(_ -> run(copy.store())), _ -> {});
   }
 
@@ -391,7 +459,25 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   CompletableFuture<Page> page(NodeId from, PageRequest request) {
     return running == null || request.getHistory() != stored.state().getHistory()
         ? failedFuture(new UnavailableException(stored.name() + " is not running here"))
-        : services.copySource().serve(from, request, running);
+        : services
+            .copySource()
+            .serve(from, request, running)
+            .thenApply(page -> page.toBuilder().setOthersSuffice(canDoWithout(from)).build());
+  }
+
+  /** Whether this replica leads, and a majority without a node has sound stores that keep up. */
+  private boolean canDoWithout(NodeId node) {
+    if (running == null || !isLeader() || trouble.exists()) {
+      return false;
+    }
+    RaftDriver raft = running.raft();
+    long reach = raft.heapLog().oldest().getIndex();
+    long sound =
+        raft.voters().stream()
+            .filter(voter -> !voter.node().equals(node) && raft.isResponsive(voter))
+            .filter(voter -> voter.equals(raft.self()) || raft.matchIndex(voter) >= reach)
+            .count();
+    return 2 * sound > raft.voters().size();
   }
 
   CompletableFuture<Standing> standing(StandingRequest request) {
@@ -401,7 +487,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     return enrolment.standing();
   }
 
-  /** Gives up this incarnation. Its store stays on the disk until a leader offers another. */
+  /** Gives up this incarnation. Its store stays on the disk until a copy has taken its place. */
   void startOver() {
     startOver(true);
   }
@@ -413,6 +499,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   void startOver(boolean held) {
     halt();
     trouble.forget();
+    trouble.verified();
     services.log().write(Enrolment.newcomer(services.loop(), stored.name(), held));
   }
 
@@ -436,7 +523,8 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     return steps;
   }
 
-  private void halt() {
+  /** Stops running, until {@link #advance} starts it again from what the log holds. */
+  void halt() {
     RunningReplica<M, R> old = running;
     if (old != null) {
       running = null;
@@ -448,12 +536,12 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     }
   }
 
-  private CompletableFuture<Void> deleteOldStores() {
-    long current = stored.state().getStore();
+  /** A store that is open, as an arriving copy is, stays too. */
+  private CompletableFuture<Void> deleteStoresBut(long store) {
     return services
         .log()
         .sync()
-        .thenCompose(_ -> services.stores().deleteAllBut(stored.name(), current));
+        .thenCompose(_ -> services.stores().deleteAllBut(stored.name(), store));
   }
 
   private void then(Supplier<CompletableFuture<Void>> step, Consumer<Throwable> onFailure) {

@@ -1,6 +1,7 @@
 package io.freshet.consensus;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.freshet.consensus.wire.Envelope;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.Stamp;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Carries the messages of all groups, one envelope to a peer for each turn of the loop. Envelopes
@@ -53,6 +55,10 @@ final class Links {
 
   private final Set<NodeId> full = new HashSet<>();
   private final Set<NodeId> confirming = new HashSet<>();
+
+  /** Who was heard while this disk waited. Some may have joined its groups in its absence. */
+  private final Set<NodeId> callers = new TreeSet<>();
+
   private final Map<NodeId, Wait> waits = new TreeMap<>();
 
   /** The stamp in the last envelope that carried messages to each peer. */
@@ -82,13 +88,13 @@ final class Links {
   }
 
   private void receive(NodeId from, Envelope envelope, Receiver receiver) {
-    if (check.isOld(from, envelope.getStamp())) {
-      env.rpc()
-          .send(
-              from,
-              VERDICT,
-              Verdict.newBuilder().setRun(envelope.getStamp().getRun()).setOld(true).build());
+    Verdict objection = check.objectTo(from, envelope.getStamp());
+    if (objection != null) {
+      env.rpc().send(from, VERDICT, objection);
       return;
+    }
+    if (!check.hasPassed()) {
+      callers.add(from);
     }
     if (envelope.getChecking()) {
       confirm(from, envelope);
@@ -158,7 +164,10 @@ final class Links {
    */
   void showStamp(Set<NodeId> peers, List<NodeId> awaited) {
     shown.keySet().retainAll(peers);
-    for (NodeId peer : peers) {
+    if (!check.wantsVerdicts()) {
+      callers.clear();
+    }
+    for (NodeId peer : Sets.union(peers, callers)) {
       if (!check.wantsVerdicts()
           && awaited.isEmpty()
           && check.mayShowStamp()
@@ -188,6 +197,9 @@ final class Links {
     flushDue = false;
     outgoing.forEach((to, next) -> {
       if (next.due && check.mayShowStamp()) {
+        if (!check.hasPassed()) {
+          next.envelope.clearMessages();
+        }
         next.envelope.setStamp(check.stamp()).setDiskFull(log.isNearlyFull());
         if (next.envelope.getMessagesCount() > 0) {
           shown.put(to, next.envelope.getStamp());

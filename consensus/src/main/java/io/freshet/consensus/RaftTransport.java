@@ -58,6 +58,8 @@ final class RaftTransport implements Transport {
   private final Map<RaftEndpoint, LastAppend> lastAppends = new HashMap<>();
 
   private boolean beating;
+  private int termOfStart;
+  private long termStart;
   private int held;
   private long leaderSaysEveryoneHas;
   private long acceptedThisTick = -1;
@@ -98,7 +100,8 @@ final class RaftTransport implements Transport {
     long batch = storage.lastWrite();
     switch (out.getKindCase()) {
       case APPEND -> {
-        Append.Builder append = out.getAppendBuilder().setEveryoneHas(everyoneHas());
+        Append.Builder append =
+            out.getAppendBuilder().setEveryoneHas(everyoneHas()).setTermStart(termStart());
         long last = lastEntryFor(target);
         while (append.getEntriesCount() > 0
             && append.getEntries(append.getEntriesCount() - 1).getIndex() > last) {
@@ -139,6 +142,20 @@ final class RaftTransport implements Transport {
     if (!isBarredCandidacy(built)) {
       sendAfter(batch, target, built);
     }
+  }
+
+  /** On a leader: where its own term's entries begin. They are few when this is first asked. */
+  private long termStart() {
+    RaftState state = node.get().state();
+    if (termOfStart != state.term()) {
+      termOfStart = state.term();
+      termStart = state.log().lastLogOrSnapshotIndex() + 1;
+      while (state.log().containsLogEntry(termStart - 1)
+          && state.log().getLogEntry(termStart - 1).getTerm() == termOfStart) {
+        termStart--;
+      }
+    }
+    return termStart;
   }
 
   /**
@@ -270,7 +287,7 @@ final class RaftTransport implements Transport {
       return false;
     }
     boolean current = in.getTerm() >= raft.state().term();
-    if (current && undoesACommit(append)) {
+    if (current && undoesACommit(in.getTerm(), append)) {
       scheduler.stop();
       services
           .loop()
@@ -295,9 +312,13 @@ final class RaftTransport implements Transport {
   }
 
   /** Every leader holds all that is committed. The library would overwrite it without a word. */
-  private boolean undoesACommit(Append append) {
+  private boolean undoesACommit(int term, Append append) {
     long commit = Math.max(node.get().state().commitIndex(), stored.commit());
     HeapLog log = heapLog.get();
+    // It would also accept any append from below its commit, in the name of entries that it lacks.
+    if (append.getTermStart() <= commit && log.entry(commit).getTerm() < term) {
+      return true;
+    }
     if (append.getPreviousIndex() > commit) {
       return false;
     }
@@ -324,6 +345,12 @@ final class RaftTransport implements Transport {
   /** The library steps back one entry for each refusal. This jumps to the follower's last one. */
   private static GroupMessage skipBack(FollowerState follower, GroupMessage in) {
     AppendReply refusal = in.getRefused();
+    if (in.hasRefused()
+        && refusal.getIndex() == follower.nextIndex()
+        && refusal.getLastIndex() < follower.matchIndex()) {
+      // An old disk that was vouched for. The library would never go back so far.
+      follower.matchIndex(0);
+    }
     long next = Math.max(refusal.getLastIndex(), follower.matchIndex()) + 2;
     if (!in.hasRefused()
         || refusal.getIndex() != follower.nextIndex()

@@ -119,7 +119,8 @@ final class Reconciler {
       long history = answer.getValue().getHistory();
       boolean belongs =
           members.contains(found) && (history == 0 || history == stored.state().getHistory());
-      if (!belongs && learners.size() < MAX_LEARNERS) {
+      // A learner that could never be committed would keep the last of two voters from going on.
+      if (!belongs && learners.size() < MAX_LEARNERS && hasMajority(voters)) {
         return admit(found);
       }
     }

@@ -43,6 +43,9 @@ public interface Replica<M extends StateMachine<R>, R> {
   /** The committed membership as far as this node knows. Empty until it has joined. */
   Members members();
 
+  /** While it leads: the voters that lack entries which were committed seconds ago, sorted. */
+  List<NodeId> lagging();
+
   /**
    * Sets the nodes that should be the voters. While this replica leads, it works towards them one
    * safe step at a time: it adds a node that has opened the group as a learner, promotes it once it
@@ -57,6 +60,9 @@ public interface Replica<M extends StateMachine<R>, R> {
    */
   CompletableFuture<Void> transferLeadership(NodeId to);
 
-  /** Runs a listener, as a loop task, after the machine, the leader or the members change. */
+  /**
+   * Runs a listener, as a loop task, after the machine, the leader, the members or those that lag
+   * change.
+   */
   void onChange(Runnable listener);
 }

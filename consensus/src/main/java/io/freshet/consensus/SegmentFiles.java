@@ -11,6 +11,7 @@ import io.freshet.consensus.wire.Batch;
 import io.freshet.consensus.wire.Entry;
 import io.freshet.runtime.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -32,12 +33,25 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFiles {
   /** The salt keys the checksums, so that no entry's content can pass for a frame. */
   record Segment(long number, long salt) {
+    String name() {
+      return String.format(Locale.ROOT, "%016x-%016x", number, salt);
+    }
+
     String file() {
-      return String.format(Locale.ROOT, "%s/%016x-%016x", FOLDER, number, salt);
+      return FOLDER + "/" + name();
     }
   }
 
   record Frame(Segment segment, long number, Batch batch) {}
+
+  /**
+   * What a segment holds.
+   *
+   * @param frames the whole ones, in order
+   * @param torn whether bytes follow the last of them
+   * @param readable false if the disk failed to give some of its blocks
+   */
+  record Content(List<Frame> frames, boolean torn, boolean readable) {}
 
   private static final String FOLDER = "raft/log";
   private static final int MAGIC = 0xF5E5_4E70;
@@ -72,12 +86,23 @@ final class SegmentFiles {
         .toList();
   }
 
-  /** The whole frames of a segment, in order. */
-  List<Frame> read(Segment segment) {
-    byte[] bytes = requireNonNullElse(disk.read(segment.file()), new byte[0]);
+  Content read(Segment segment) {
+    try {
+      return parse(segment, requireNonNullElse(disk.read(segment.file()), new byte[0]), true);
+    } catch (UncheckedIOException failure) {
+      Disk.Salvage salvage = disk.salvage(segment.file());
+      if (salvage.whole()) {
+        throw failure;
+      }
+      return parse(segment, salvage.bytes(), false);
+    }
+  }
+
+  private static Content parse(Segment segment, byte[] bytes, boolean readable) {
     ByteBuffer view = ByteBuffer.wrap(bytes);
     List<Frame> frames = new ArrayList<>();
     int at = 0;
+    int end = 0;
     while (at + HEADER_BYTES <= bytes.length) {
       if (!isFrame(segment, bytes, view, at)) {
         at++;
@@ -91,15 +116,16 @@ final class SegmentFiles {
         throw new IllegalStateException(segment.file() + " has an unreadable frame at " + at, e);
       }
       at += HEADER_BYTES + length;
+      end = at;
     }
-    return frames;
+    return new Content(frames, end < bytes.length, readable);
   }
 
   /** The last entry that a group wrote at each index. Any thread may call this. */
   NavigableMap<Long, Entry> entriesOf(String group, List<Segment> segments) {
     NavigableMap<Long, Entry> entries = new TreeMap<>();
     for (Segment segment : segments) {
-      read(segment).stream()
+      read(segment).frames().stream()
           .flatMap(frame -> frame.batch().getRecordsList().stream())
           .filter(record -> record.getEntries().getGroup().equals(group))
           .flatMap(record -> record.getEntries().getEntriesList().stream())

@@ -1,5 +1,7 @@
 package io.freshet.consensus;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 
@@ -20,7 +22,17 @@ record Services(
     Limits limits = Limits.forHeap(env.heapBytes());
     SharedLog log = new SharedLog(env, limits);
     Stores stores = new Stores(env);
-    DiskCheck check = new DiskCheck(env, log);
+    DiskProof proof = new DiskProof(env);
+    // Before anything is written, so that the next start finds the same.
+    if (log.isDamaged() || proof.showsDamageTo(log)) {
+      for (StoredGroup group : log.groups()) {
+        checkState(
+            !group.isOnlyCopy(env.self()),
+            "raft/log is damaged, and holds the only copy of %s",
+            group.name());
+      }
+    }
+    DiskCheck check = new DiskCheck(env, log, proof);
     return new Services(
         env,
         limits,

@@ -38,16 +38,25 @@ import org.slf4j.LoggerFactory;
 final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
 
+  /**
+   * A batch that has taken so long counts as failing. It is also the most that a proposal waits.
+   */
+  private static final int HUNG_TICKS = 50;
+
+  private static final int STUCK_TICKS = 10;
+
   private final Environment env;
   private final Limits limits;
   private final SegmentFiles files;
   private final DiskWorker worker;
   private final SegmentSweeper sweeper;
+  private final SetAsideLogs setAside;
   private final Counter fsyncs;
 
   private final TreeMap<String, StoredGroup> groups = new TreeMap<>();
   private DiskState disk = DiskState.getDefaultInstance();
   private boolean damaged;
+  private boolean torn;
   private boolean closed;
 
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
@@ -69,7 +78,13 @@ final class SharedLog {
   private final TreeMap<Long, List<Runnable>> waiters = new TreeMap<>();
   private LongConsumer onDurable = _ -> {};
   private boolean writing;
+  private int writingTicks;
   private boolean failing;
+
+  /** The segments that must be set aside before the open batch is written. */
+  private List<Segment> toSetAside = List.of();
+
+  private boolean hasSetAside;
   private long freeBytes;
 
   /** Recovers the log, which blocks. */
@@ -79,11 +94,17 @@ final class SharedLog {
     this.files = new SegmentFiles(env.disk());
     this.worker = new DiskWorker(env, "raft-log");
     this.sweeper = new SegmentSweeper(env, files);
+    this.setAside = new SetAsideLogs(env.disk());
+    this.hasSetAside = setAside.exist();
     this.fsyncs = env.meters().counter("freshet.raft.fsyncs");
     this.freeBytes = env.disk().freeBytes();
     for (Segment segment : files.list()) {
       segments.add(segment);
-      files.read(segment).forEach(this::replay);
+      SegmentFiles.Content content = files.read(segment);
+      content.frames().forEach(this::replay);
+      torn = content.torn();
+      // At the log's end such a block would pass for a torn write.
+      damaged |= !content.readable();
     }
     damaged |= !groups.values().stream().allMatch(StoredGroup::hasAllEntries);
     durable = latest;
@@ -128,6 +149,11 @@ final class SharedLog {
     return damaged;
   }
 
+  /** Whether recovery found the remains of a frame after the last whole one. */
+  boolean wasTorn() {
+    return torn;
+  }
+
   StoredGroup group(String name) {
     return groups.computeIfAbsent(name, StoredGroup::new);
   }
@@ -169,15 +195,43 @@ final class SharedLog {
     open = batch;
     latest++;
     if (segmentBytes >= limits.segmentBytes()) {
-      long number = segments.isEmpty() ? 1 : segments.getLast().number() + 1;
-      segments.add(new Segment(number, Ids.fresh(env.loop())));
-      segmentBytes = 0;
-      batch.addRecords(
-          LogRecord.newBuilder().setDisk(disk.toBuilder().setPosition(writtenPosition)));
-      groups.values().forEach(g -> batch.addRecords(LogRecord.newBuilder().setState(g.edit())));
+      beginSegment(batch);
     }
     if (!writing) {
       env.loop().execute(this::flush);
+    }
+  }
+
+  private void beginSegment(Batch.Builder batch) {
+    long number = segments.isEmpty() ? 1 : segments.getLast().number() + 1;
+    segments.add(new Segment(number, Ids.fresh(env.loop())));
+    segmentBytes = 0;
+    batch.addRecords(LogRecord.newBuilder().setDisk(disk.toBuilder().setPosition(writtenPosition)));
+    groups.values().forEach(g -> batch.addRecords(LogRecord.newBuilder().setState(g.edit())));
+  }
+
+  /** Keeps the files as they are now, whatever is written from here on. */
+  void setAside() {
+    toSetAside = List.copyOf(segments);
+    hasSetAside = true;
+    if (open == null) {
+      openBatch();
+    }
+    beginSegment(requireNonNull(open));
+  }
+
+  /** Deletes the logs that were set aside, once every group that existed here has a store again. */
+  void dropSetAsideIfReplaced() {
+    if (hasSetAside && groups.values().stream().noneMatch(StoredGroup::awaitsCopy)) {
+      hasSetAside = false;
+      sync()
+          .thenRun(() -> {
+            // Unless another has been set aside meanwhile.
+            if (!hasSetAside) {
+              Outcomes.handle(
+                  env.loop(), worker.run(setAside::deleteAll), _ -> {}, _ -> hasSetAside = true);
+            }
+          });
     }
   }
 
@@ -200,10 +254,12 @@ final class SharedLog {
       obsolete.add(segments.removeFirst());
     }
     writing = true;
-    attempt(frame, obsolete);
+    List<Segment> kept = toSetAside;
+    toSetAside = List.of();
+    attempt(frame, kept, obsolete);
   }
 
-  private void attempt(Frame frame, List<Segment> obsolete) {
+  private void attempt(Frame frame, List<Segment> kept, List<Segment> obsolete) {
     if (closed) {
       // Appending would create the last segment anew, in place of all that it holds.
       return;
@@ -213,6 +269,7 @@ final class SharedLog {
     long knownFree = freeBytes;
     CompletableFuture<Long> written =
         worker.call(() -> {
+          setAside.keep(kept, frame.segment());
           files.append(frame);
           if (env.has(Defence.FSYNC_BEFORE_ACK) || !onlyEntries) {
             files.sync();
@@ -232,7 +289,7 @@ final class SharedLog {
             LOG.error("Cannot write the log, and will keep trying: {}", failure.getMessage());
           }
           failing = true;
-          env.loop().schedule(Limits.TICK.multipliedBy(5), () -> attempt(frame, obsolete));
+          env.loop().schedule(Limits.TICK.multipliedBy(5), () -> attempt(frame, kept, obsolete));
         });
   }
 
@@ -245,10 +302,36 @@ final class SharedLog {
     freeBytes = free;
     failing = false;
     writing = false;
+    writingTicks = 0;
     flush();
     while (!waiters.isEmpty() && waiters.firstKey() <= batch) {
       waiters.pollFirstEntry().getValue().forEach(Runnable::run);
     }
+  }
+
+  /** Times the batch on its way in ticks, so that a pause of the process is not held against it. */
+  void tick() {
+    if (writing && ++writingTicks == HUNG_TICKS && !failing) {
+      LOG.error(
+          "The disk has not finished a write of the log for {} s",
+          Limits.TICK.multipliedBy(HUNG_TICKS).toSeconds());
+      failing = true;
+    }
+  }
+
+  /** Whether writes to the log end in errors, or do not end. */
+  boolean isFailing() {
+    return failing;
+  }
+
+  /** Whether a leader refuses writes for a disk that stands still, while its followers keep up. */
+  boolean isStuck() {
+    return isBacklogged() && writingTicks >= STUCK_TICKS;
+  }
+
+  /** Whether a copy that goes on arriving would soon stop the writes of every group. */
+  boolean isShortOfRoom() {
+    return freeBytes < 4 * limits.reserveBytes();
   }
 
   /** Tells of each fsynced batch, before anything that depends on it runs. */

@@ -4,7 +4,10 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.StoreException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class StoreTrouble {
   private static final Logger LOG = LoggerFactory.getLogger(StoreTrouble.class);
   private static final int FAILURES_BEFORE_A_COPY = 10;
+
+  /** A store that fails again each time it has been opened probably has an unreadable sector. */
+  private static final int RELAPSES_BEFORE_A_COPY = 3;
+
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Services services;
@@ -28,11 +35,17 @@ final class StoreTrouble {
   /** Since the store was last verified whole. */
   private int failures;
 
+  private int relapses;
+  private boolean deleted;
+
   private long nextOpenAt;
   private long nextCopyAt;
-  private boolean copying;
-  private int copiesTried;
-  private @Nullable NodeId heard;
+
+  /** The peers whose replicas evidently ran during the trouble. */
+  private final Set<NodeId> heard = new LinkedHashSet<>();
+
+  /** Those that were asked for a copy in this round. */
+  private final Set<NodeId> asked = new HashSet<>();
 
   StoreTrouble(Services services, StoredGroup stored) {
     this.services = services;
@@ -52,10 +65,18 @@ final class StoreTrouble {
     failures++;
     if (isNew) {
       episodes.increment();
+      relapses++;
     }
     if (isNew || damaged) {
       LOG.error("{}", describe());
     }
+  }
+
+  /** The store is being deleted to make room for its copy. */
+  void giveWay() {
+    reason = "the disk has no room for both";
+    damaged = true;
+    deleted = true;
   }
 
   /** The replica runs again, on the same store or another. */
@@ -70,10 +91,20 @@ final class StoreTrouble {
   void forget() {
     reason = null;
     damaged = false;
+    deleted = false;
+    heard.clear();
+    asked.clear();
   }
 
+  /** The store has been read whole, or is a fresh copy. */
   void verified() {
     failures = 0;
+    relapses = 0;
+  }
+
+  /** Whether it has failed again and again, and has not been read whole since. */
+  boolean isChronic() {
+    return relapses > 1;
   }
 
   boolean exists() {
@@ -89,10 +120,13 @@ final class StoreTrouble {
     return sources().isEmpty();
   }
 
-  /** Whether it is time to open the store again, which the caller then does. */
+  /**
+   * Whether it is time to open the store again, which the caller then does. That would end a copy.
+   */
   boolean takeTurnToOpen() {
     long now = services.loop().nanoTime();
-    boolean due = !damaged && now - nextOpenAt >= 0;
+    boolean due =
+        !damaged && !services.copyTarget().isCopying(stored.name()) && now - nextOpenAt >= 0;
     if (due) {
       nextOpenAt = now + PAUSE_NANOS;
     }
@@ -101,32 +135,34 @@ final class StoreTrouble {
 
   /** Notes a peer whose replica evidently runs. */
   void heardFrom(NodeId peer) {
-    heard = peer;
+    heard.add(peer);
   }
 
   /**
    * The peer from which the caller is to copy now, or null. A pause follows the end of each
    * attempt, so that a group which cannot be copied leaves the node's one copy at a time to the
-   * others.
+   * others. Every peer has its turn: one that is heard may be behind, and one that can help silent.
    */
   @Nullable NodeId takeTurnToCopy() {
     long now = services.loop().nanoTime();
-    boolean busy = services.copyTarget().isBusy();
-    copying &= busy;
-    if (copying) {
+    if (services.copyTarget().isCopying(stored.name())) {
       nextCopyAt = now + PAUSE_NANOS;
     }
-    List<NodeId> sources = sources();
-    if (busy
+    if (services.copyTarget().isBusy()
         || now - nextCopyAt < 0
-        || sources.isEmpty()
-        || (!damaged && failures < FAILURES_BEFORE_A_COPY)) {
+        || isOnlyCopy()
+        || (!damaged && failures < FAILURES_BEFORE_A_COPY && relapses < RELAPSES_BEFORE_A_COPY)) {
       return null;
     }
-    copying = true;
-    NodeId source = heard != null ? heard : sources.get(copiesTried++ % sources.size());
-    heard = null;
-    return source;
+    Set<NodeId> donors = new LinkedHashSet<>(heard);
+    donors.addAll(sources());
+    if (asked.containsAll(donors)) {
+      asked.clear();
+    }
+    donors.removeAll(asked);
+    NodeId donor = donors.iterator().next();
+    asked.add(donor);
+    return donor;
   }
 
   private List<NodeId> sources() {
@@ -135,13 +171,22 @@ final class StoreTrouble {
 
   /** For an operator. */
   String describe() {
-    String remedy =
-        !damaged
-            ? "fails, and is being opened again"
-            : isOnlyCopy()
-                ? "is damaged, and has no other copy; restore a backup into a new cluster"
-                : "is damaged, and is being copied from a peer";
-    return "the store of %s on %s %s (%s)"
-        .formatted(stored.name(), services.env().self(), remedy, reason);
+
+    String store = "the store of " + stored.name() + " on " + services.env().self();
+    return reason == null
+        ? store + " has failed several times, and is being verified"
+        : "%s %s (%s)".formatted(store, remedy(), reason);
+  }
+
+  private String remedy() {
+    if (!damaged) {
+      return "fails, and is being opened again";
+    }
+    if (deleted) {
+      return "has made way for a copy from a peer";
+    }
+    return isOnlyCopy()
+        ? "is damaged, and has no other copy; restore a backup into a new cluster"
+        : "is damaged, and is being copied from a peer";
   }
 }

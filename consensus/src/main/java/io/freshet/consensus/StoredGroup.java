@@ -10,6 +10,7 @@ import io.freshet.consensus.wire.Membership;
 import io.freshet.runtime.NodeId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,6 +25,7 @@ final class StoredGroup {
   private long lastIndex;
   private int lastEntryTerm;
   private long commit;
+  private long applied;
 
   /** The furthest that a peer's log was seen to reach when this node started. */
   private LogEnd witnessedEnd = LogEnd.getDefaultInstance();
@@ -48,6 +50,7 @@ final class StoredGroup {
     memberships.headMap(checkpoint, true).clear();
     segments.values().removeIf(last -> last <= checkpoint);
     commit = Math.clamp(commit, checkpoint, lastIndex);
+    applied = Math.min(applied, lastIndex);
   }
 
   void apply(Entries record, long segment) {
@@ -96,6 +99,16 @@ final class StoredGroup {
     return state.getHistory() != 0;
   }
 
+  /** Whether the group exists, and this replica has yet to get its data. */
+  boolean awaitsCopy() {
+    return state.getIncarnation() != 0 && state.getHeld() && !hasJoined();
+  }
+
+  /** Whether no other node votes. A learner is no copy: it may lack what was acknowledged. */
+  boolean isOnlyCopy(NodeId self) {
+    return hasJoined() && voters().allMatch(self::equals);
+  }
+
   long lastIndex() {
     return lastIndex;
   }
@@ -110,6 +123,7 @@ final class StoredGroup {
   }
 
   void applied(long index) {
+    applied = index;
     unapplied.headMap(index, true).clear();
   }
 
@@ -138,8 +152,11 @@ final class StoredGroup {
 
   /** The nodes of the latest membership, committed or not. */
   Stream<NodeId> nodes() {
-    Membership latest = latestMembership();
-    return Stream.concat(latest.getVotersList().stream(), latest.getLearnersList().stream())
+    return nodes(latestMembership());
+  }
+
+  static Stream<NodeId> nodes(Membership members) {
+    return Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
         .map(endpoint -> new NodeId(endpoint.getAddress()));
   }
 
@@ -151,6 +168,7 @@ final class StoredGroup {
     return LogEnd.newBuilder()
         .setGroup(name())
         .setHistory(state.getHistory())
+        .setMembers(committedMembership())
         .setIndex(lastIndex)
         .setTerm(lastIndex == checkpoint().getIndex() ? checkpoint().getTerm() : lastEntryTerm)
         .build();
@@ -191,13 +209,20 @@ final class StoredGroup {
    * Whether these nodes could have acknowledged an entry among themselves. Half of four or more
    * voters could: they are a majority of the group without one of the others, and may commit that.
    */
-  boolean isQuorum(Predicate<NodeId> among) {
-    List<NodeId> voters = voters().toList();
+  static boolean isQuorum(Membership members, Predicate<NodeId> among) {
+    List<NodeId> voters =
+        members.getVotersList().stream().map(voter -> new NodeId(voter.getAddress())).toList();
     long count = voters.stream().filter(among).count();
     return 2 * count > voters.size() || (2 * count == voters.size() && count > 1);
   }
 
-  private Membership latestMembership() {
+  /** The last membership that is known to be committed. */
+  Membership committedMembership() {
+    Map.Entry<Long, Membership> last = memberships.floorEntry(Math.max(commit, applied));
+    return last == null ? checkpoint().getMembers() : last.getValue();
+  }
+
+  Membership latestMembership() {
     return memberships.isEmpty() ? checkpoint().getMembers() : memberships.lastEntry().getValue();
   }
 }

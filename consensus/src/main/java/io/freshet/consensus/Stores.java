@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The stores of a node's replicas. Methods that block say so, and are for {@link #worker} only. */
 final class Stores {
@@ -48,18 +49,21 @@ final class Stores {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Opens or creates a store. It fails if the store does not reflect the checkpoint. */
+  /**
+   * Opens a store, or at checkpoint 0 creates it. One that does not reflect the checkpoint is
+   * refused before it is opened, which would delete the tables that it has lost track of.
+   */
   CompletableFuture<Open> open(String group, long id, long checkpoint) {
     return worker.call(() -> {
       String name = name(group, id);
+      long reached = checkpoint == 0 ? 0 : index(disk.peek(FOLDER + "/" + name, CHECKPOINT_KEY));
+      if (reached < checkpoint) {
+        String why = name + " ends at entry " + reached + ", not " + checkpoint;
+        throw new StoreException(why, new IOException(why), true);
+      }
       KeyValueStore data = disk.openStore(FOLDER + "/" + name);
       try {
         data.check();
-        long reached = index(data, CHECKPOINT_KEY);
-        if (reached < checkpoint) {
-          String why = name + " ends at entry " + reached + ", not " + checkpoint;
-          throw new StoreException(why, new IOException(why), true);
-        }
       } catch (UncheckedIOException e) {
         data.close();
         throw e;
@@ -71,7 +75,10 @@ final class Stores {
 
   /** The index stored under a key, or 0. It blocks. */
   static long index(KeyValueStore data, byte[] key) {
-    byte[] value = data.get(key);
+    return index(data.get(key));
+  }
+
+  private static long index(byte @Nullable [] value) {
     return value == null ? 0 : Longs.fromByteArray(value);
   }
 

@@ -2,6 +2,7 @@ package io.freshet.consensus;
 
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.LogEnd;
+import io.freshet.consensus.wire.Membership;
 import io.freshet.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,16 +43,39 @@ final class Testimony {
 
   /**
    * Takes a witness's later word where it asks for less. Both logs hold all that was committed, and
-   * the earlier one may have ended in entries that nobody has any longer.
+   * the earlier one may have ended in entries that nobody has any longer. News of the members
+   * counts only with the log that brought it.
    */
   void amend(NodeId witness, List<LogEnd> ends) {
-    List<LogEnd> lower = new ArrayList<>();
-    for (LogEnd earlier : unreached.getOrDefault(witness, List.of())) {
-      ends.stream()
-          .filter(end -> end.getGroup().equals(earlier.getGroup()))
-          .forEach(end -> lower.add(BY_REACH.compare(end, earlier) < 0 ? end : earlier));
+    List<LogEnd> amended = new ArrayList<>();
+    for (LogEnd end : ends) {
+      if (log.groups().stream().anyMatch(group -> hasLaterMembers(end, group))) {
+        amended.add(end);
+      } else {
+        unreached.getOrDefault(witness, List.of()).stream()
+            .filter(earlier -> earlier.getGroup().equals(end.getGroup()))
+            .forEach(earlier -> amended.add(BY_REACH.compare(end, earlier) < 0 ? end : earlier));
+      }
     }
-    add(witness, lower);
+    add(witness, amended);
+  }
+
+  /**
+   * A group's members, by this disk or by a witness that has seen later ones committed. Its log
+   * holds all that earlier members acknowledged, so those need not be asked.
+   */
+  Membership members(StoredGroup group) {
+    return ends()
+        .filter(end -> hasLaterMembers(end, group))
+        .map(LogEnd::getMembers)
+        .max(Comparator.comparingLong(Membership::getIndex))
+        .orElseGet(group::latestMembership);
+  }
+
+  private static boolean hasLaterMembers(LogEnd end, StoredGroup group) {
+    return end.getGroup().equals(group.name())
+        && end.getHistory() == group.state().getHistory()
+        && end.getMembers().getIndex() > group.latestMembership().getIndex();
   }
 
   /** Drops the ends that have been reached, and binds the groups to the rest. */

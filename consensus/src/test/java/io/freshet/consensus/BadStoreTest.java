@@ -73,6 +73,21 @@ class BadStoreTest {
   }
 
   @Test
+  void repairTurnsFromAPeerThatIsHeardButCannotHelpToOneThatIsSilent() {
+    NodeId damaged = cluster.followers().getFirst();
+    NodeId heard = cluster.leader();
+    cluster
+        .world
+        .network()
+        .drop(message ->
+            message.to().equals(heard) && message.header().name().equals(CopySource.PAGE.name()));
+    cluster.node(damaged).disk().damageStores(STORES);
+
+    awaitProblem(damaged, "is damaged");
+    assertHeals();
+  }
+
+  @Test
   void groupWithoutASoundStoreThatKeptUpStaysDownAndHoldsUpNoOther() {
     cluster = new TestCluster(new World(1), 3, "a-lost", GROUP);
     cluster.write(1);
@@ -133,5 +148,19 @@ class BadStoreTest {
     cluster.start(id(0));
     assertThatThrownBy(() -> cluster.world.runFor(ofSeconds(5)))
         .hasStackTraceContaining("has no other copy");
+  }
+
+  @Test
+  void onlyStoreThatIsMissingIsNotMadeAnew() {
+    cluster = new TestCluster(new World(1), 1, GROUP);
+    cluster.write(500);
+    cluster.world.runFor(ofSeconds(2));
+    cluster.node(id(0)).restart().disk().delete(STORES);
+    cluster.world.onNodeFailure(
+        (_, cause) -> assertThat(cause).hasMessageContaining("has no other copy"));
+    cluster.start(id(0));
+    cluster.world.runUntil(() -> !cluster.node(id(0)).isUp());
+
+    assertThat(cluster.node(id(0)).restart().disk().list(STORES)).isEmpty();
   }
 }

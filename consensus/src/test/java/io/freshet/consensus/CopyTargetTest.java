@@ -44,7 +44,7 @@ class CopyTargetTest {
                       .build());
             });
     PageRequest request = PageRequest.newBuilder().setGroup("g").setCopy(1).build();
-    target.start(source.self(), request, () -> true, copies::add);
+    target.start(source.self(), request, () -> true, _ -> {}, copies::add);
     world.runUntil(() -> !target.isBusy());
   }
 

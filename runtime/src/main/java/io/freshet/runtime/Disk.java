@@ -33,11 +33,25 @@ public interface Disk {
     void write(byte[] content);
   }
 
+  /**
+   * What could be read of a file.
+   *
+   * @param whole false if zeros stand in for blocks that cannot be read
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is handed on, and never compared.
+  record Salvage(byte[] bytes, boolean whole) {}
+
   /** Creates an empty file, in place of any of that name. */
   AppendFile create(String name);
 
   /** The whole file, or null if there is none. What an earlier run left is durable once read. */
   byte @Nullable [] read(String name);
+
+  /** Reads a file block by block, going on past those that fail. */
+  Salvage salvage(String name);
+
+  /** Durably gives a file a second name, unless that is taken or the file is missing. */
+  void link(String name, String second);
 
   /** Replaces a small file atomically and durably. */
   void replace(String name, byte[] content);
@@ -50,6 +64,12 @@ public interface Disk {
 
   /** Opens the store of this name, or creates it. */
   KeyValueStore openStore(String name);
+
+  /**
+   * Reads a key of a closed store. Unlike opening it, this changes none of its files. A store that
+   * is missing counts as damaged.
+   */
+  byte @Nullable [] peek(String store, byte[] key);
 
   /** A real folder for a library that does its own I/O. The simulator has none. */
   Path folder(String name);

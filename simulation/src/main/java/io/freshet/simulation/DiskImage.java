@@ -18,4 +18,9 @@ public final class DiskImage {
     stores.forEach((name, store) -> left.stores.put(name, store.afterCrash(random)));
     return left;
   }
+
+  long bytes() {
+    return files.values().stream().distinct().mapToLong(FileContent::length).sum()
+        + stores.values().stream().mapToLong(StoreContent::bytes).sum();
+  }
 }

@@ -12,6 +12,9 @@ final class FileContent {
   private int synced;
   private boolean named;
 
+  /** From here on the file cannot be read. */
+  int unreadableFrom = Integer.MAX_VALUE;
+
   /** A durable file. */
   static FileContent of(byte[] content) {
     FileContent file = new FileContent();
@@ -34,6 +37,10 @@ final class FileContent {
     named = true;
   }
 
+  int length() {
+    return length;
+  }
+
   byte[] read() {
     return Arrays.copyOf(bytes, length);
   }
@@ -50,6 +57,8 @@ final class FileContent {
       int hole = random.nextInt(synced, kept);
       Arrays.fill(left, hole, random.nextInt(hole, kept) + 1, (byte) 0);
     }
-    return of(left);
+    FileContent file = of(left);
+    file.unreadableFrom = unreadableFrom;
+    return file;
   }
 }

@@ -1,6 +1,7 @@
 package io.freshet.simulation;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The disk as one process sees it. Once that process is gone, every call fails. */
 final class MountedDisk implements Disk {
-  private static final long FREE_BYTES = 100L << 30;
 
   private final SimulatedDisk device;
   private final DiskImage image;
@@ -51,6 +52,9 @@ final class MountedDisk implements Disk {
       @Override
       public void sync() {
         beforeUse();
+        if (device.doSyncsFail()) {
+          throw failure("Input/output error");
+        }
         file.sync();
       }
 
@@ -72,7 +76,25 @@ final class MountedDisk implements Disk {
   public byte @Nullable [] read(String name) {
     checkMounted();
     FileContent file = image.files.get(name);
+    if (file != null && file.unreadableFrom < file.length()) {
+      throw failure("Input/output error");
+    }
     return file == null ? null : file.read();
+  }
+
+  @Override
+  public Salvage salvage(String name) {
+    checkMounted();
+    FileContent file = requireNonNull(image.files.get(name), name);
+    byte[] bytes = file.read();
+    Arrays.fill(bytes, Math.min(file.unreadableFrom, bytes.length), bytes.length, (byte) 0);
+    return new Salvage(bytes, file.unreadableFrom >= bytes.length);
+  }
+
+  @Override
+  public void link(String name, String second) {
+    beforeWrite();
+    image.files.computeIfAbsent(second, _ -> image.files.get(name));
   }
 
   @Override
@@ -114,13 +136,24 @@ final class MountedDisk implements Disk {
   }
 
   @Override
+  public byte @Nullable [] peek(String store, byte[] key) {
+    checkMounted();
+    if (!image.stores.containsKey(store)) {
+      throw new StoreException(store + " is missing", new IOException(), true);
+    }
+    try (KeyValueStore open = openStore(store)) {
+      return open.get(key);
+    }
+  }
+
+  @Override
   public Path folder(String name) {
     throw new UnsupportedOperationException("a simulated disk has no real folders");
   }
 
   @Override
   public long freeBytes() {
-    return device.isFull() ? 0 : FREE_BYTES;
+    return device.freeBytes();
   }
 
   @Override

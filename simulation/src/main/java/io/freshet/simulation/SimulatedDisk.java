@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's disk as a test sees it: its faults, and its content from one process to the next. */
 public final class SimulatedDisk {
   private static final Duration HEALTHY_LATENCY = Duration.ofMillis(1);
+  private static final long FREE_BYTES = 100L << 30;
 
   private final RandomGenerator random;
   private final Runnable cutPower;
@@ -22,6 +23,9 @@ public final class SimulatedDisk {
   private Duration latency = HEALTHY_LATENCY;
   private boolean full;
   private boolean storesBroken;
+  private boolean syncsFail;
+  private boolean hung;
+  private long capacity = Long.MAX_VALUE;
   private int writesUntilCrash;
 
   SimulatedDisk(RandomGenerator random, Runnable cutPower) {
@@ -37,6 +41,31 @@ public final class SimulatedDisk {
   /** Makes every write that needs space fail. Deletes still work. */
   public void fill() {
     full = true;
+  }
+
+  /** Gives the disk a size, for good. */
+  public void leaveFree(long bytes) {
+    capacity = image.bytes() + bytes;
+  }
+
+  /** Keeps the node's serial workers from ending another task. */
+  public void hang() {
+    hung = true;
+  }
+
+  /** Makes every sync of a file fail. */
+  public void failSyncs() {
+    syncsFail = true;
+  }
+
+  /** Makes a file unreadable from an offset on, for good. */
+  public void spoil(String file, int offset) {
+    requireNonNull(image.files.get(file), file).unreadableFrom = offset;
+  }
+
+  /** Gives each present store an unreadable sector, which only its scrub meets. */
+  public void spoilStores() {
+    image.stores.values().forEach(store -> store.unreadable = true);
   }
 
   /** Makes every write to a store fail, as RocksDB's do after an error in the background. */
@@ -59,6 +88,8 @@ public final class SimulatedDisk {
     latency = HEALTHY_LATENCY;
     full = false;
     storesBroken = false;
+    syncsFail = false;
+    hung = false;
     writesUntilCrash = 0;
   }
 
@@ -109,8 +140,8 @@ public final class SimulatedDisk {
     return "byte %d of %d in %s".formatted(offset, sizeOf(file), file);
   }
 
-  private int sizeOf(String file) {
-    return requireNonNull(image.files.get(file)).read().length;
+  public int sizeOf(String file) {
+    return requireNonNull(image.files.get(file)).length();
   }
 
   Disk mount() {
@@ -149,8 +180,23 @@ public final class SimulatedDisk {
     return storesBroken;
   }
 
+  boolean doSyncsFail() {
+    return syncsFail;
+  }
+
+  boolean isHung() {
+    return hung;
+  }
+
   boolean isFull() {
-    return full;
+    return freeBytes() == 0;
+  }
+
+  long freeBytes() {
+    if (full) {
+      return 0;
+    }
+    return capacity == Long.MAX_VALUE ? FREE_BYTES : Math.max(0, capacity - image.bytes());
   }
 
   /** How much of an append fits on a full disk. */

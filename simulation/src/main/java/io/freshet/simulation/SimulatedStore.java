@@ -110,6 +110,9 @@ final class SimulatedStore implements KeyValueStore {
   @Override
   public long scrub() {
     checkIntact();
+    if (content.unreadable) {
+      throw new StoreException("Input/output error", new IOException(), false);
+    }
     return 0;
   }
 

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 /** Workers whose tasks each wait a random while, and then run in one step. */
 final class SimulatedWorkers implements Workers {
   private static final long MAX_QUERY_NANOS = 500_000;
+  private static final Duration HUNG_PAUSE = Duration.ofMillis(50);
 
   private final SimulatedLoop loop;
   private final SimulatedDisk disk;
@@ -63,6 +64,11 @@ final class SimulatedWorkers implements Workers {
     }
 
     private void runNext() {
+      if (disk.isHung()) {
+        spend(HUNG_PAUSE);
+        scheduleNext();
+        return;
+      }
       tasks.element().run();
       tasks.remove();
       if (!tasks.isEmpty()) {

@@ -21,6 +21,9 @@ final class StoreContent {
   /** Every read of a damaged store fails. */
   boolean damaged;
 
+  /** The scrub of such a store fails, though not as damage. */
+  boolean unreadable;
+
   /** The entries at one moment. The next write copies them if any such view is still open. */
   static final class Frozen {
     private final NavigableMap<byte[], byte[]> entries;
@@ -53,6 +56,10 @@ final class StoreContent {
     return copyOf(entries.get(key));
   }
 
+  long bytes() {
+    return entries.values().stream().mapToLong(value -> value.length).sum();
+  }
+
   Frozen freeze() {
     readers.incrementAndGet();
     return new Frozen(entries, readers);
@@ -80,6 +87,7 @@ final class StoreContent {
     StoreContent left = new StoreContent();
     left.entries = new TreeMap<>(entries);
     left.damaged = damaged;
+    left.unreadable = unreadable;
     int kept = random.nextBoolean() ? 0 : random.nextInt(undo.size() + 1);
     for (List<Write> inverse : undo.subList(kept, undo.size()).reversed()) {
       inverse.reversed().forEach(write -> left.set(write.key(), write.value()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -39,5 +40,18 @@ public final class DurableFiles {
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(parent(file));
+  }
+
+  /** See {@link io.freshet.runtime.Disk#link}. A file system without hard links gets a copy. */
+  static void link(Path file, Path second) throws IOException {
+    createFolders(parent(second));
+    if (Files.exists(file) && !Files.exists(second)) {
+      try {
+        Files.createLink(second, file);
+      } catch (FileSystemException | UnsupportedOperationException noLinks) {
+        replace(second, Files.readAllBytes(file));
+      }
+    }
+    sync(parent(second));
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A data folder on a real file system. Names that start with a dot are its own. */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final String TRASH = ".trash";
+  private static final int BLOCK_BYTES = 4096;
 
   private final Path root;
   private final FolderClaim claim;
@@ -93,6 +94,47 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public Salvage salvage(String name) {
+    Path file = resolve(name);
+    return Io.call(
+        "read",
+        file,
+        () -> {
+          try (FileChannel channel = FileChannel.open(file)) {
+            byte[] bytes = new byte[Math.toIntExact(channel.size())];
+            boolean whole = true;
+            for (int at = 0; at < bytes.length; at += BLOCK_BYTES) {
+              whole &=
+                  readBlock(
+                      channel,
+                      ByteBuffer.wrap(bytes, at, Math.min(BLOCK_BYTES, bytes.length - at)));
+            }
+            return new Salvage(bytes, whole);
+          }
+        });
+  }
+
+  /** Fills a buffer whose position is also the place in the file, and says whether it could. */
+  private static boolean readBlock(FileChannel channel, ByteBuffer block) {
+    try {
+      while (block.hasRemaining()) {
+        if (channel.read(block, block.position()) < 0) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  @Override
+  public void link(String name, String second) {
+    Path file = resolve(name);
+    Io.run("link", file, () -> DurableFiles.link(file, resolve(second)));
+  }
+
+  @Override
   public void replace(String name, byte[] content) {
     Path file = resolve(name);
     Io.run("write", file, () -> DurableFiles.replace(file, content));
@@ -137,6 +179,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public KeyValueStore openStore(String name) {
     return stores.open(folder(name));
+  }
+
+  @Override
+  public byte @Nullable [] peek(String store, byte[] key) {
+    return stores.peek(resolve(store), key);
   }
 
   @Override

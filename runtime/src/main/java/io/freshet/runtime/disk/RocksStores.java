@@ -2,6 +2,7 @@ package io.freshet.runtime.disk;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.runtime.BackgroundThreads;
+import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -145,17 +147,33 @@ final class RocksStores implements AutoCloseable {
     }
   }
 
+  /** See {@link io.freshet.runtime.Disk#peek}. */
+  synchronized byte @Nullable [] peek(Path folder, byte[] key) {
+    if (Files.notExists(folder.resolve("CURRENT"))) {
+      String why = folder + " has no file CURRENT";
+      throw new StoreException(why, new IOException(why), true);
+    }
+    return Io.<byte @Nullable []>call(
+        "read the store",
+        folder,
+        () -> {
+          try (RocksDB database = RocksDB.openReadOnly(usableOptions(), folder.toString())) {
+            return database.get(key);
+          }
+        });
+  }
+
+  private Options usableOptions() throws IOException {
+    if (closed) {
+      throw new IOException("the disk is closed");
+    }
+    return options;
+  }
+
+  /** It deletes the tables that the store's manifest does not name. */
   synchronized RocksStore open(Path folder) {
     RocksDB database =
-        Io.call(
-            "open the store",
-            folder,
-            () -> {
-              if (closed) {
-                throw new IOException("the disk is closed");
-              }
-              return RocksDB.open(options, folder.toString());
-            });
+        Io.call("open the store", folder, () -> RocksDB.open(usableOptions(), folder.toString()));
     RocksStore store = new RocksStore(folder, database, options, open::remove);
     open.add(store);
     return store;

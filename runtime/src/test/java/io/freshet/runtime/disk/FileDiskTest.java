@@ -110,6 +110,43 @@ class FileDiskTest {
   }
 
   @Test
+  void peekChangesNoFileOfAStoreThatHasLostTrackOfItsTables() throws IOException {
+    try (KeyValueStore store = disk.openStore("rows")) {
+      store.write(List.of(put(1, 2)));
+      store.sync();
+    }
+    assertThat(disk.peek("rows", bytes(1))).containsExactly(2);
+    Path rows = folder.resolve("rows");
+    Path manifest = rows.resolve(Files.readString(rows.resolve("CURRENT")).strip());
+    try (FileChannel file = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 20);
+    }
+    List<String> files = disk.list("rows");
+
+    assertThat(disk.peek("rows", bytes(1))).isNull();
+    assertThat(disk.list("rows")).isEqualTo(files).anyMatch(name -> name.endsWith(".sst"));
+
+    Files.delete(rows.resolve("CURRENT"));
+    assertThatExceptionOfType(StoreException.class)
+        .isThrownBy(() -> disk.peek("rows", bytes(1)))
+        .matches(StoreException::isDamage);
+    assertThat(disk.list("rows")).hasSize(files.size() - 1);
+  }
+
+  @Test
+  void linkKeepsAFileThatIsDeleted() {
+    disk.replace("log/a", bytes(1));
+    disk.link("log/a", "aside/a");
+    disk.delete("log/a");
+    disk.link("log/a", "aside/a");
+
+    assertThat(disk.salvage("aside/a"))
+        .matches(Disk.Salvage::whole)
+        .extracting(Disk.Salvage::bytes)
+        .isEqualTo(bytes(1));
+  }
+
+  @Test
   void filesAndStoresOutliveTheNode() {
     try (Disk.AppendFile file = disk.create("raft/log/1")) {
       file.append(ByteBuffer.wrap(bytes(1)));

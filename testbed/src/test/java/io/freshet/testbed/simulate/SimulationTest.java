@@ -47,6 +47,11 @@ class SimulationTest {
   }
 
   @Test
+  void theSeedThatOnceNeverConvergedDoes() {
+    assertThat(new Trial(Scenario.RANDOM, 5, 801309).run().violation()).isNull();
+  }
+
+  @Test
   void aSeedReplaysIdenticallyAndAnotherDoesNot() {
     Set<String> digests = new HashSet<>();
     for (long seed = 1; seed <= 4; seed++) {
