@@ -8,6 +8,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
@@ -37,6 +38,7 @@ final class IndexLinks {
   private final int shard;
   private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
   private List<String> misfits = List.of();
+  private boolean wouldReveal;
 
   IndexLinks(ClusterView cluster, int shard, long index) {
     this.cluster = cluster;
@@ -87,7 +89,8 @@ final class IndexLinks {
 
   /**
    * The records of a reply's rows. Null if the index cannot take them: then its replicas never get
-   * past those rows, so an index that is whole holds every value.
+   * past those rows, so an index that is whole holds every value, and reveals nothing without a
+   * yes.
    */
   Generation.@Nullable Builder build(long after, FetchReply reply) {
     Configuration configuration = configuration().ofIndex(index);
@@ -96,6 +99,10 @@ final class IndexLinks {
     }
     Misfits found = isBeingBuilt() ? new Misfits(configuration) : null;
     RecordBuilder builder = new RecordBuilder(configuration);
+    RecordBuilder serving =
+        isBeingBuilt() && configuration().transition().mustNotReveal()
+            ? new RecordBuilder(configuration())
+            : null;
     RecordBatch records = new RecordBatch(reply.getRows().size() * 33 / 32 + 16);
     for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
       ItemId id = ItemId.fromUtf8(in.sized());
@@ -103,7 +110,14 @@ final class IndexLinks {
       if (found != null) {
         found.check(id, row);
       }
-      records.add(builder.build(id, row));
+      ItemRecord record = builder.build(id, row);
+      if (serving != null
+          && record.visibility() == ItemRecord.Visibility.VISIBLE
+          && serving.whyHidden(row) != null) {
+        wouldReveal = true;
+        return null;
+      }
+      records.add(record);
     }
     if (found != null && !found.examples().isEmpty()) {
       misfits = found.examples();
@@ -131,6 +145,7 @@ final class IndexLinks {
         .setShare(share)
         .setReady(share == 1)
         .addAllMisfits(misfits)
+        .setWouldReveal(wouldReveal)
         .addAllOutOfHeap(
             Maps.filterValues(links, ReplicaLink::isOutOfHeap).keySet().stream()
                 .map(NodeId::address)

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,10 +46,9 @@ public final class Rebuilds {
    *
    * @param share from 0 to 1
    * @param shardsReady how many shards could be switched
-   * @param outOfHeap the nodes that cannot hold it
+   * @param obstacle why it cannot be finished, if so
    */
-  public record Standing(
-      double share, int shardsReady, int shards, List<String> misfits, List<String> outOfHeap) {}
+  public record Standing(double share, int shardsReady, int shards, @Nullable String obstacle) {}
 
   private final Environment env;
   private final ClusterView cluster;
@@ -127,8 +127,37 @@ public final class Rebuilds {
         shards.stream().mapToDouble(BuildStanding::getShare).average().orElse(0),
         (int) shards.stream().filter(BuildStanding::getReady).count(),
         shards.size(),
-        shards.stream().flatMap(shard -> shard.getMisfitsList().stream()).toList(),
-        shards.stream().flatMap(shard -> shard.getOutOfHeapList().stream()).toList());
+        obstacleIn(shards));
+  }
+
+  private static @Nullable String obstacleIn(List<BuildStanding> shards) {
+    List<String> misfits =
+        shards.stream().flatMap(shard -> shard.getMisfitsList().stream()).toList();
+    if (!misfits.isEmpty()) {
+      return Misfits.describe(misfits);
+    }
+    if (shards.stream().anyMatch(BuildStanding::getWouldReveal)) {
+      return "it would reveal an item that was hidden while its index was built. If that is meant, confirm it with --yes, or with ?reveal=true";
+    }
+    return shards.stream()
+        .flatMap(shard -> shard.getOutOfHeapList().stream())
+        .findFirst()
+        .map(node ->
+            node
+                + " has too little heap for the new index beside the present one. Give the search nodes more heap, or add machines")
+        .orElse(null);
+  }
+
+  /** Why a build was given up, without the ids and values that may follow the reason. */
+  public static String withoutExamples(String why) {
+    return why.split(": ", 2)[0];
+  }
+
+  /** The same plan, whose build is given up if it would serve an item that is hidden by then. */
+  public static Plan revealingNothing(Plan plan) {
+    return plan.next().building() != null && Reveals.loosens(plan.next(), plan.target())
+        ? new Plan(Transition.revealingNothing(plan.next()), plan.steps())
+        : plan;
   }
 
   private CompletableFuture<BuildStanding> ask(Placement placement, long index) {
@@ -206,15 +235,9 @@ public final class Rebuilds {
   private CompletableFuture<Void> finishBuild(Configuration present, Configuration target) {
     return standing(target.index())
         .thenCompose(standing -> {
-          if (!standing.misfits().isEmpty()) {
-            LOG.warn("index {} is given up: stored values do not fit it", target.index());
-            return admin.install(Transition.abandon(present, Misfits.describe(standing.misfits())));
-          }
-          if (!standing.outOfHeap().isEmpty()) {
-            String why =
-                standing.outOfHeap().getFirst()
-                    + " has too little heap for the new index beside the present one. Give the search nodes more heap, or add machines";
-            LOG.warn("index {} is given up: {}", target.index(), why);
+          String why = standing.obstacle();
+          if (why != null) {
+            LOG.warn("index {} is given up: {}", target.index(), withoutExamples(why));
             return admin.install(Transition.abandon(present, why));
           }
           if (standing.shardsReady() < standing.shards()) {

@@ -70,12 +70,17 @@ public final class Reveals {
       Configuration present,
       Configuration target,
       Collection<Integer> shards) {
-    if (present.groups().stream().noneMatch(was -> hidesLess(was, target.group(was.id())))) {
+    if (!loosens(present, target)) {
       return completedFuture(Count.NONE);
     }
     Reveals reveals = new Reveals(loop, staging, present, target, shards);
     return Futures.all(Stream.generate(reveals::nextShard).limit(SHARDS_AT_ONCE).toList())
         .thenApply(_ -> new Count(reveals.items, reveals.exact));
+  }
+
+  /** Whether there could be an item that the one hides and the other serves. */
+  static boolean loosens(Configuration present, Configuration target) {
+    return present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.id())));
   }
 
   private static boolean hidesLess(GroupSpec was, @Nullable GroupSpec now) {

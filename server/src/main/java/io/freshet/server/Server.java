@@ -112,7 +112,10 @@ public final class Server implements AutoCloseable {
     Backend backend = node.backend(environment);
     own(backend.sources());
 
-    Keys keys = adminDigest == null ? null : new Keys(environment, backend.metadata(), adminDigest);
+    Keys keys =
+        adminDigest == null
+            ? null
+            : new Keys(environment, node.control().view(), backend.metadata(), adminDigest);
     Warming warmUp = own(new Warming(backend));
     List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);

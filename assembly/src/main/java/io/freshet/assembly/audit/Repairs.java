@@ -28,11 +28,20 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rebuilds the replicas that differed, one of a shard at a time. It lives on the loop. */
+/**
+ * Rebuilds the replicas that differed, one of a shard at a time. Until its turn, such a replica
+ * answers only if no other can. It lives on the loop.
+ */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
   private static final Rpc.Method<ReplicaName, Empty> DROP =
       new Rpc.Method<>("audit.drop", ReplicaName.parser(), Empty.parser());
+  private static final Rpc.Method<ReplicaName, Empty> MUTE =
+      new Rpc.Method<>("audit.mute", ReplicaName.parser(), Empty.parser());
+
+  /** Longer than a round of {@link #mend} can take. Each round renews it. */
+  private static final Duration MUTED_FOR = Duration.ofSeconds(30);
+
   private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -63,6 +72,13 @@ final class Repairs {
                 replicas
                     .rebuild(name.getShard(), name.getIndex())
                     .thenApply(_ -> Empty.getDefaultInstance()));
+    env.rpc()
+        .serve(
+            MUTE,
+            (_, name) -> {
+              replicas.mute(name.getShard(), name.getIndex(), MUTED_FOR);
+              return completedFuture(Empty.getDefaultInstance());
+            });
     env.rpc().serve(Audits.FINDINGS, (_, _) -> completedFuture(findings()));
   }
 
@@ -94,7 +110,7 @@ final class Repairs {
                         node,
                         damage.dropped()
                             ? "is being rebuilt"
-                            : "will be rebuilt once another copy, and every live one, is up to date"))));
+                            : "will be rebuilt once every live copy is up to date"))));
     return findings.build();
   }
 
@@ -111,6 +127,7 @@ final class Repairs {
       return;
     }
     List<NodeId> live = placed.stream().filter(map::isAlive).toList();
+    muteIfOthersCanAnswer(shard, replicas, live);
     Futures.guard(
         env.loop(),
         upToDate(shard, configuration, live)
@@ -119,11 +136,26 @@ final class Repairs {
                   .entrySet()
                   .removeIf(
                       entry -> entry.getValue().dropped() && current.contains(entry.getKey()));
-              return current.size() > 1 && current.size() == live.size()
+              muteIfOthersCanAnswer(shard, replicas, live);
+              return current.size() == live.size()
                   ? dropOne(shard, replicas, current)
                   : CompletableFuture.allOf();
             })
             .whenComplete((_, _) -> env.loop().schedule(PAUSE, () -> mend(shard))));
+  }
+
+  private void muteIfOthersCanAnswer(int shard, Map<NodeId, Damage> replicas, List<NodeId> live) {
+    if (!replicas.keySet().containsAll(live)) {
+      replicas.forEach((node, damage) -> {
+        if (!damage.dropped()) {
+          env.rpc().call(node, MUTE, nameOf(shard, damage), DROP_TIMEOUT);
+        }
+      });
+    }
+  }
+
+  private static ReplicaName nameOf(int shard, Damage damage) {
+    return ReplicaName.newBuilder().setShard(shard).setIndex(damage.index()).build();
   }
 
   private CompletableFuture<List<NodeId>> upToDate(
@@ -153,10 +185,9 @@ final class Repairs {
     for (NodeId node : current) {
       Damage damage = replicas.get(node);
       if (damage != null) {
-        ReplicaName name =
-            ReplicaName.newBuilder().setShard(shard).setIndex(damage.index()).build();
+
         return env.rpc()
-            .call(node, DROP, name, DROP_TIMEOUT)
+            .call(node, DROP, nameOf(shard, damage), DROP_TIMEOUT)
             .thenRun(() -> replicas.put(node, new Damage(damage.index(), true)));
       }
     }

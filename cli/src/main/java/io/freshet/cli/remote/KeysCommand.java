@@ -75,7 +75,15 @@ public final class KeysCommand extends CommandGroup {
     protected int run(FreshetClient client) {
       return print(
           client.call(Request.of("DELETE", "/v1/keys/%s", name)),
-          _ -> say("Revoked " + name + "."));
+          reply -> {
+            say("Revoked " + name + ".");
+            reply
+                .path("unconfirmed")
+                .forEach(node ->
+                    say(
+                        node.asString()
+                            + " did not confirm it. If it is running, it may take the key until it reaches the control group or a node that knows."));
+          });
     }
   }
 }

@@ -14,10 +14,33 @@ import org.jspecify.annotations.Nullable;
  * @param second that of the index being built, or of the one being retired
  * @param previous the one that a rollback returns to
  * @param abandoned why the last build was given up; empty if it was not
+ * @param mustNotReveal nobody has confirmed that the index being built may serve a hidden item
  */
 public record Transition(
-    @Nullable Configuration second, @Nullable Configuration previous, String abandoned) {
+    @Nullable Configuration second,
+    @Nullable Configuration previous,
+    String abandoned,
+    boolean mustNotReveal) {
   static final Transition NONE = new Transition(null, null, "");
+
+  // What is stored before a configuration that may be absent.
+  private static final int ABSENT = 0;
+  private static final int PRESENT = 1;
+  private static final int PRESENT_AND_MUST_NOT_REVEAL = 2;
+
+  private Transition(
+      @Nullable Configuration second, @Nullable Configuration previous, String abandoned) {
+    this(second, previous, abandoned, false);
+  }
+
+  /** The same beginning of a build, which is given up if its index would serve a hidden item. */
+  public static Configuration revealingNothing(Configuration begun) {
+    Transition build = begun.transition();
+    return begun.at(
+        begun.version(),
+        begun.indexing(),
+        new Transition(requireNonNull(begun.building()), build.previous, "", true));
+  }
 
   /** The configuration that serves {@code present} while the index of {@code target} is built. */
   static Configuration begin(Configuration present, Configuration target) {
@@ -61,21 +84,27 @@ public record Transition(
   }
 
   static Transition readFrom(ByteReader in, long epoch) {
-    return new Transition(readOptional(in, epoch), readOptional(in, epoch), in.string());
+    long second = in.varint();
+    return new Transition(
+        readOptional(second, in, epoch),
+        readOptional(in.varint(), in, epoch),
+        in.string(),
+        second == PRESENT_AND_MUST_NOT_REVEAL);
   }
 
   void writeTo(ByteWriter out) {
-    writeOptional(out, second);
-    writeOptional(out, previous);
+    writeOptional(out, second, mustNotReveal ? PRESENT_AND_MUST_NOT_REVEAL : PRESENT);
+    writeOptional(out, previous, PRESENT);
     out.string(abandoned);
   }
 
-  private static @Nullable Configuration readOptional(ByteReader in, long epoch) {
-    return in.varint() == 0 ? null : Configuration.readFrom(in, epoch);
+  private static @Nullable Configuration readOptional(long mark, ByteReader in, long epoch) {
+    return mark == ABSENT ? null : Configuration.readFrom(in, epoch);
   }
 
-  private static void writeOptional(ByteWriter out, @Nullable Configuration configuration) {
-    out.varint(configuration == null ? 0 : 1);
+  private static void writeOptional(
+      ByteWriter out, @Nullable Configuration configuration, int mark) {
+    out.varint(configuration == null ? ABSENT : mark);
     if (configuration != null) {
       configuration.writeTo(out);
     }

@@ -43,6 +43,8 @@ final class SearchReplica {
 
   final ViewShelf views = new ViewShelf();
 
+  private volatile long mutedUntilNanos;
+
   private final Loop loop;
   private final int shard;
   private final long indexNumber;
@@ -74,6 +76,7 @@ final class SearchReplica {
     this.worker = worker;
     this.incarnation = loop.random().nextLong(1, Long.MAX_VALUE / 2);
     this.closedUntilNanos = loop.nanoTime();
+    this.mutedUntilNanos = closedUntilNanos;
   }
 
   CompletableFuture<ReplicaState> receive(Publication publication, Configuration configuration) {
@@ -108,6 +111,16 @@ final class SearchReplica {
     return arrival.applied;
   }
 
+  /** For so long it answers no query and gives no files, though it goes on indexing. */
+  void mute(Duration time) {
+    mutedUntilNanos = loop.nanoTime() + time.toNanos();
+  }
+
+  /** Any thread may call. */
+  boolean isMuted() {
+    return loop.nanoTime() - mutedUntilNanos < 0;
+  }
+
   /** Keeps the index on disk. */
   CompletableFuture<Void> close() {
     return Futures.run(loop, worker, this::closeIndex);
@@ -115,7 +128,7 @@ final class SearchReplica {
 
   /** Drops the index, which the assembler then fills again. */
   CompletableFuture<Void> rebuild() {
-    return Futures.run(loop, worker, this::dropIndex);
+    return Futures.run(loop, worker, this::dropIndex).thenRun(() -> mute(Duration.ZERO));
   }
 
   /** Fails unless the replica holds the cut's view, as a copy of it should soon. */
@@ -127,6 +140,7 @@ final class SearchReplica {
           IndexFiles.Source files =
               index == null
                       || stalled
+                      || isMuted()
                       || index.progress().oldest() == 0
                       || views.current().isEmpty()
                   ? null

@@ -22,6 +22,7 @@ import io.freshet.search.replica.wire.FilesRequest;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +85,7 @@ public final class SearchReplicas implements Views {
   @Override
   public @Nullable IndexView acquire(int shard, long index, long sequence) {
     SearchReplica replica = replicas.get(new Key(shard, index));
-    if (replica == null) {
+    if (replica == null || replica.isMuted()) {
       return null;
     }
     return replica.views.acquire(
@@ -101,6 +102,14 @@ public final class SearchReplicas implements Views {
   public @Nullable IndexView acquireNewest(int shard, long index, long fence) {
     SearchReplica replica = replicas.get(new Key(shard, index));
     return replica == null ? null : replica.views.acquire(Math.max(fence, replica.views.newest()));
+  }
+
+  /** Keeps queries from a replica that is known to be wrong, for so long or until it is rebuilt. */
+  public void mute(int shard, long index, Duration time) {
+    SearchReplica replica = replicas.get(new Key(shard, index));
+    if (replica != null) {
+      replica.mute(time);
+    }
   }
 
   /** Drops a replica's index, so that it is built again from staging. Call it on the loop. */

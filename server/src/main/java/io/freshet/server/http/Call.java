@@ -1,6 +1,7 @@
 package io.freshet.server.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.primitives.Ints;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ public final class Call {
   public static final int MAX_JSON_BYTES = 1 << 20;
 
   static final Duration MAX_BODY_TIME = Duration.ofSeconds(60);
+
+  /** A request that has been open for longer has its key checked again before it acts. */
+  private static final Duration KEY_HOLDS_FOR = Duration.ofMillis(100);
+
   private static final int MAX_NAME_CHARS = 64;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
@@ -38,8 +44,19 @@ public final class Call {
   private final Context context;
   private final Reservation memory;
   private final Grant grant;
+  private final Supplier<CompletableFuture<Grant>> door;
+  private final long admittedNanos = System.nanoTime();
 
-  Call(RoutingContext routing, Context context, Reservation memory, Grant grant) {
+  /**
+   * @param door checks the request's key again
+   */
+  Call(
+      RoutingContext routing,
+      Context context,
+      Reservation memory,
+      Grant grant,
+      Supplier<CompletableFuture<Grant>> door) {
+    this.door = door;
     this.routing = routing;
     this.context = context;
     this.memory = memory;
@@ -68,6 +85,18 @@ public final class Call {
 
   public Grant grant() {
     return grant;
+  }
+
+  /** Fails if the key has been revoked since the request began. It completes on any thread. */
+  CompletableFuture<Grant> checkKeyAgain() {
+    return System.nanoTime() - admittedNanos < KEY_HOLDS_FOR.toNanos()
+        ? completedFuture(grant)
+        : door.get();
+  }
+
+  /** As far as this node can tell without waiting. */
+  public boolean hasLostItsKey() {
+    return checkKeyAgain().isCompletedExceptionally();
   }
 
   /** The request's event loop, for work that is too heavy for the node's loop. */
@@ -185,12 +214,19 @@ public final class Call {
     request.exceptionHandler(
         _ -> ended.completeExceptionally(new InvalidInputException("the body broke off")));
     request.endHandler(_ -> ended.complete(request.bytesRead()));
-    return ended.whenComplete((_, _) -> {
-      // The handler would keep all that the receiver has gathered for as long as the body goes on.
-      request.handler(null);
-      memory.clientIsDone();
-      routing.vertx().cancelTimer(timer);
-    });
+    return ended
+        .whenComplete((_, _) -> {
+          // The handler would keep all that the receiver has gathered for as long as the body goes
+          // on.
+          request.handler(null);
+          memory.clientIsDone();
+          routing.vertx().cancelTimer(timer);
+        })
+        .thenCompose(bytes -> {
+          CompletableFuture<Grant> checked = checkKeyAgain();
+          return (checked.isDone() ? checked : checked.whenCompleteAsync((_, _) -> {}, eventLoop()))
+              .thenApply(_ -> bytes);
+        });
   }
 
   private static Refusal tooLarge(int maxBytes) {

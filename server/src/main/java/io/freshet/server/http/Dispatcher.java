@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -93,7 +94,13 @@ final class Dispatcher {
     }
     admitted.whenComplete((grant, refused) -> {
       Reservation memory = budget.open();
-      Call call = new Call(routing, context, memory, refused == null ? grant : Grant.NOTHING);
+      Call call =
+          new Call(
+              routing,
+              context,
+              memory,
+              refused == null ? grant : Grant.NOTHING,
+              () -> checkKey(route, request));
       CompletableFuture<Reply> answered =
           refused == null ? answer(route, routing, call) : failedFuture(refused);
       answered.whenCompleteAsync(
@@ -111,6 +118,10 @@ final class Dispatcher {
     } catch (RuntimeException e) {
       return failedFuture(e);
     }
+    return checkKey(route, request);
+  }
+
+  private CompletableFuture<Grant> checkKey(Route route, HttpServerRequest request) {
     return route.permissions().isEmpty() ? completedFuture(Grant.NOTHING) : door.admit(request);
   }
 
@@ -118,7 +129,14 @@ final class Dispatcher {
     try {
       authorize(route, call.grant());
       checkParameters(route, routing);
-      return route.endpoint().answer(call);
+      CompletableFuture<Reply> answer = route.endpoint().answer(call);
+      // A read may wait for what is written after its key was revoked. A change that was made is
+      // reported.
+      boolean reads =
+          route.method().equals(HttpMethod.GET) || route.permissions().contains(Permission.SEARCH);
+      return reads
+          ? answer.thenCompose(reply -> call.checkKeyAgain().thenApply(_ -> reply))
+          : answer;
     } catch (RuntimeException e) {
       return failedFuture(e);
     }

@@ -11,6 +11,7 @@ import io.freshet.server.routes.admin.SourceRoutes;
 import io.freshet.server.routes.read.ExplainRoutes;
 import io.freshet.server.routes.read.FeedRoutes;
 import io.freshet.server.routes.read.QueryRoutes;
+import io.freshet.server.routes.read.ReadTurns;
 import io.freshet.server.routes.read.StagingRoutes;
 import io.freshet.server.routes.status.NodeRoutes;
 import io.freshet.server.routes.status.StatusRoutes;
@@ -44,11 +45,12 @@ public final class Api {
     routes.addAll(new StatusRoutes(backend, warmUp).routes());
     if (roles.contains(Role.GATEWAY)) {
       List<Route> gateway = new ArrayList<>();
+      ReadTurns reads = new ReadTurns(backend.environment().loop());
       gateway.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
       gateway.addAll(new QueryRoutes(backend).routes());
-      gateway.addAll(new StagingRoutes(backend).routes());
-      gateway.addAll(new ExplainRoutes(backend).routes());
-      gateway.addAll(new FeedRoutes(backend).routes());
+      gateway.addAll(new StagingRoutes(backend, reads).routes());
+      gateway.addAll(new ExplainRoutes(backend, reads).routes());
+      gateway.addAll(new FeedRoutes(backend, reads).routes());
       gateway.addAll(new JobRoutes(backend).routes());
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());

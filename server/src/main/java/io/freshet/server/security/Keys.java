@@ -1,8 +1,10 @@
 package io.freshet.server.security;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
@@ -10,15 +12,18 @@ import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,8 +31,9 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A request is checked against a copy at most {@link #MAX_AGE} old, so a revocation takes no
  * longer. A busy node refreshes its copy ahead of that, and an idle one now and then. While the
- * control group cannot be reached, the last copy stands, also after a restart. A node that has
- * never read them accepts none: even the first admin key may have been revoked.
+ * control group cannot be reached, the last copy stands, also after a restart, less what other
+ * nodes know to be revoked. A node that has never read them accepts none: even the first admin key
+ * may have been revoked.
  */
 public final class Keys {
   public static final int MAX_KEYS = 1000;
@@ -64,8 +70,16 @@ public final class Keys {
   private final SavedKeys saved;
   private volatile Copy copy;
   private CompletableFuture<Copy> refresh;
+  private final Revocations revocations;
 
-  public Keys(Environment environment, Metadata metadata, String firstAdminDigest) {
+  /** While the control group is out of reach: the last question to the other nodes. */
+  private CompletableFuture<Void> asking = CompletableFuture.allOf();
+
+  /** When the last such question that has been answered was put. */
+  private volatile long askedAt;
+
+  public Keys(
+      Environment environment, ClusterView cluster, Metadata metadata, String firstAdminDigest) {
     this.metadata = metadata;
     this.loop = environment.loop();
     firstAdmin =
@@ -74,6 +88,8 @@ public final class Keys {
     saved = new SavedKeys(environment, firstAdminDigest);
     copy = new Copy(saved.read(firstAdmin.grant()), loop.nanoTime() - MAX_AGE.toNanos(), true);
     refresh = completedFuture(copy);
+    askedAt = copy.readAt();
+    revocations = new Revocations(environment, cluster, new OwnKnowledge());
     loop.execute(() -> {
       // So that an outage soon after the first start finds keys saved.
       loop.schedule(MAX_AGE, this::refresh);
@@ -97,17 +113,61 @@ public final class Keys {
     Copy known = copy;
     long now = loop.nanoTime();
     if (!known.byDigest().containsKey(digest)) {
-      return readSince(now).thenApply(fresh -> find(fresh, digest));
+      return readSince(now).thenCompose(_ -> findAmongPeers(digest));
     }
     long age = now - known.readAt();
     Duration maxAge = known.reachable() ? MAX_AGE : MAX_AGE_IN_OUTAGE;
     if (age >= maxAge.toNanos()) {
-      return refresh().thenApply(fresh -> find(fresh, digest));
+      return refresh().thenCompose(_ -> findAmongPeers(digest));
     }
     if (age >= REFRESH_AGE.toNanos()) {
       refresh();
     }
-    return completedFuture(known).thenApply(present -> find(present, digest));
+    return findAmongPeers(digest);
+  }
+
+  /** Looks in the copy. If that is doubtful, the other nodes must have been asked lately. */
+  private CompletableFuture<Optional<Grant>> findAmongPeers(String digest) {
+    Copy known = copy;
+    long age = loop.nanoTime() - askedAt;
+    CompletableFuture<Void> asked = CompletableFuture.allOf();
+    if (!known.reachable()
+        && known.byDigest().containsKey(digest)
+        && age >= REFRESH_AGE.toNanos()) {
+      CompletableFuture<Void> question = askPeers();
+      asked = age >= MAX_AGE.toNanos() ? question : asked;
+    }
+    return asked.thenApply(_ -> find(copy, digest));
+  }
+
+  private synchronized CompletableFuture<Void> askPeers() {
+    if (asking.isDone()) {
+      long now = loop.nanoTime();
+      asking = revocations.askAbout(copy.byDigest().keySet()).thenRun(() -> askedAt = now);
+    }
+    return asking;
+  }
+
+  private final class OwnKnowledge implements Revocations.Own {
+    @Override
+    public CompletableFuture<List<String>> lacking(List<String> digests) {
+      return (copy.reachable() ? readSince(loop.nanoTime()) : completedFuture(copy))
+          .thenApply(read ->
+              digests.stream()
+                  .filter(digest -> read.reachable() && !read.byDigest().containsKey(digest))
+                  .toList());
+    }
+
+    @Override
+    public void drop(List<String> digests) {
+      synchronized (Keys.this) {
+        Map<String, Grant> left = new HashMap<>(copy.byDigest());
+        if (left.keySet().removeAll(digests)) {
+          copy = new Copy(left, copy.readAt(), copy.reachable());
+          saved.save(left);
+        }
+      }
+    }
   }
 
   /** Makes a key, and gives its secret. Nothing can show the secret again. */
@@ -135,19 +195,19 @@ public final class Keys {
     return readAll().thenApply(keys -> keys.stream().map(Stored::grant).toList());
   }
 
-  /** Revokes a key, and says whether there was one. */
-  public CompletableFuture<Boolean> revoke(String name) {
+  /** Revokes a key, and names the nodes that did not confirm it. Empty if there is no such key. */
+  public CompletableFuture<Optional<List<NodeId>>> revoke(String name) {
     return metadata
         .get(LAST_REVOKED_ADMIN)
         .thenCompose(last -> readAll().thenCompose(keys -> revoke(name, keys, last)));
   }
 
-  private CompletableFuture<Boolean> revoke(
+  private CompletableFuture<Optional<List<NodeId>>> revoke(
       String name, List<Stored> keys, Optional<Metadata.Entry> last) {
     Stored key =
         keys.stream().filter(one -> one.grant().name().equals(name)).findFirst().orElse(null);
     if (key == null) {
-      return completedFuture(false);
+      return completedFuture(Optional.empty());
     }
     String decided = last.map(entry -> entry.value().toStringUtf8()).orElse("");
     if (!key.grant().isAdmin() || key.digest().equals(decided)) {
@@ -171,7 +231,7 @@ public final class Keys {
         .thenCompose(first -> first ? remove(key) : revoke(name));
   }
 
-  private CompletableFuture<Boolean> remove(Stored key) {
+  private CompletableFuture<Optional<List<NodeId>>> remove(Stored key) {
     String name = key.grant().name();
     // The first key lives in each node's files, so its revocation has to be remembered.
     CompletableFuture<Void> revoked =
@@ -179,7 +239,7 @@ public final class Keys {
             ? metadata.put(
                 PREFIX + name, encode(new Stored(firstAdmin.grant(), firstAdmin.digest(), true)))
             : metadata.delete(PREFIX + name);
-    return revoked.thenApply(_ -> true);
+    return revoked.thenCompose(_ -> revocations.announce(key.digest())).thenApply(Optional::of);
   }
 
   /** For a backup: each stored key's roles and digest, by name. */
@@ -234,14 +294,21 @@ public final class Keys {
                   keys.stream()
                       .collect(
                           Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
-              .thenApply(byDigest -> {
-                saved.save(byDigest);
-                return new Copy(byDigest, startedAt, true);
-              })
-              .exceptionally(_ -> new Copy(copy.byDigest(), startedAt, false))
-              .thenApply(fresh -> copy = fresh);
+              .handle((byDigest, _) -> adopt(byDigest, startedAt));
     }
     return refresh;
+  }
+
+  /**
+   * @param byDigest null if the read failed
+   */
+  private synchronized Copy adopt(@Nullable Map<String, Grant> byDigest, long readAt) {
+    if (byDigest != null) {
+      saved.save(byDigest);
+      revocations.noteRead(copy.byDigest().keySet(), byDigest.keySet());
+    }
+    copy = new Copy(requireNonNullElse(byDigest, copy.byDigest()), readAt, byDigest != null);
+    return copy;
   }
 
   /** The keys in force, by name. */

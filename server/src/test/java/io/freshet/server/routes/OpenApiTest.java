@@ -6,6 +6,7 @@ import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
 import io.freshet.server.warm.Warming;
+import io.freshet.simulation.World;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
@@ -24,7 +25,18 @@ class OpenApiTest {
 
   @Test
   void describesExactlyTheServedRoutesWithTheirRolesAndParameters() {
-    Backend unused = new Backend(null, null, null, null, null, null, null, null, null, null);
+    Backend unused =
+        new Backend(
+            new World(1).node("a").environment(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     List<String> served =
         Api.routes(
                 unused,

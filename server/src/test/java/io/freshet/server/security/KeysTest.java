@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
+import io.freshet.control.NodeInfo;
+import io.freshet.control.Role;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.World;
 import java.time.Duration;
@@ -16,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +31,19 @@ class KeysTest {
   private static final Grant OPERATOR = new Grant("ops", Set.of(Permission.ADMIN), Set.of());
 
   private final FakeMetadata metadata = new FakeMetadata();
+  private final FakeMetadata ownLink = new FakeMetadata();
   private final World world = new World(1);
+  private final SortedMap<NodeId, NodeInfo> nodes = new TreeMap<>();
+  private final ClusterView view =
+      new ClusterView() {
+        @Override
+        public ClusterMap map() {
+          return new ClusterMap(1, "", nodes, List.of(), null, new TreeMap<>());
+        }
+
+        @Override
+        public void watch(Consumer<ClusterMap> listener) {}
+      };
   private final Keys here = start("here", ADMIN);
   private final Keys elsewhere = start("elsewhere", ADMIN);
 
@@ -84,7 +102,7 @@ class KeysTest {
   void ofTwoRevocationsAtOnceOneLeavesTheLastAdminKey() {
     String secret = here.create(OPERATOR).join();
     metadata.writesWaitFor = new CompletableFuture<>();
-    List<CompletableFuture<Boolean>> both = List.of(here.revoke("admin"), elsewhere.revoke("ops"));
+    List<CompletableFuture<?>> both = List.of(here.revoke("admin"), elsewhere.revoke("ops"));
     metadata.writesWaitFor.complete(true);
 
     assertThat(both).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
@@ -113,6 +131,37 @@ class KeysTest {
     here.revoke("site").join();
     world.runFor(Duration.ofHours(1));
     assertThat(elsewhere.check(secret).join()).isEmpty();
+  }
+
+  @Test
+  void nodeThatIsCutOffFromTheControlGroupHearsOfARevocationFromAStagingNode() {
+    String secret = here.create(READER).join();
+    Keys gateway = new Keys(world.node("gateway").restart(), view, ownLink, Secrets.digest(ADMIN));
+    for (String name : List.of("elsewhere", "gateway")) {
+      NodeId id = new NodeId(name);
+      nodes.put(
+          id,
+          new NodeInfo(
+              id,
+              Set.of(name.equals("gateway") ? Role.GATEWAY : Role.STAGING),
+              "",
+              "",
+              true,
+              false));
+    }
+    ownLink.entries.putAll(metadata.entries);
+    assertThat(gateway.check(secret).join()).isPresent();
+    ownLink.down = true;
+    world.network().isolate(new NodeId("here"));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(world.await(gateway.check(secret))).isPresent();
+
+    assertThat(world.await(here.revoke("site")).orElseThrow()).contains(new NodeId("gateway"));
+    world.runFor(Keys.MAX_AGE);
+
+    assertThatThrownBy(() -> world.await(gateway.check(secret)))
+        .isInstanceOf(UnavailableException.class);
+    assertThat(world.await(gateway.check(ADMIN))).as("other keys go on").isPresent();
   }
 
   @Test
@@ -177,7 +226,7 @@ class KeysTest {
   }
 
   private Keys start(String node, String firstAdminKey) {
-    return new Keys(world.node(node).restart(), metadata, Secrets.digest(firstAdminKey));
+    return new Keys(world.node(node).restart(), view, metadata, Secrets.digest(firstAdminKey));
   }
 
   private static final class FakeMetadata implements Metadata {

@@ -35,6 +35,8 @@ import io.freshet.search.index.ShardIndexes;
 import io.freshet.server.Node;
 import io.freshet.staging.Origin;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -66,6 +68,7 @@ class PlantedDamageTest {
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private final List<Integer> dropped = new CopyOnWriteArrayList<>();
   private volatile long heldBytes;
+  private volatile boolean rebuildsMayEnd = true;
 
   @AfterEach
   void stop() throws Exception {
@@ -119,12 +122,25 @@ class PlantedDamageTest {
   }
 
   @Test
-  void theOnlyCopyIsReportedAndKept() throws InterruptedException {
+  void theOnlyCopyIsRebuiltToo() throws InterruptedException {
     start(1, 1);
     assertThat(audit().getFirst().getDifferencesCount()).isEqualTo(6);
-    Thread.sleep(3000);
-    assertThat(audits().problems().join()).singleElement().asString().contains("once another copy");
-    assertThat(dropped).isEmpty();
+    await(() -> !dropped.isEmpty() && audits().problems().join().isEmpty());
+    assertThat(served("banned")).isFalse();
+  }
+
+  @Test
+  void aCopyThatWaitsForItsTurnAnswersNothingWhileAnotherCan() throws InterruptedException {
+    start(3, 2);
+    rebuildsMayEnd = false;
+    assertThat(audit()).filteredOn(verdict -> verdict.getDifferencesCount() > 0).hasSize(2);
+    await(() -> !dropped.isEmpty());
+    Node waiting = nodes.get(1 - dropped.getFirst());
+    await(() ->
+        IntStream.range(0, 50)
+            .allMatch(_ ->
+                waiting.queries().get(ItemId.of("banned"), Fence.NONE).join().record() == null));
+    assertThat(dropped).hasSize(1);
   }
 
   @Test
@@ -253,6 +269,9 @@ class PlantedDamageTest {
 
     @Override
     public ShardIndex open(int shard, Configuration configuration) {
+      if (!rebuildsMayEnd) {
+        throw new UncheckedIOException(new IOException("Too many open files"));
+      }
       ShardIndex index = real.open(shard, configuration);
       return damaging && !dropped.contains(node) ? new Damaging(index) : index;
     }

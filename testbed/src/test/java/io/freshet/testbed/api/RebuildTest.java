@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
 class RebuildTest {
@@ -164,6 +165,26 @@ class RebuildTest {
     assertThat(search("{'count':true}")).contains("\"total\":3");
     assertThat(node.command("config", "rollback").out()).contains("restore group verdict");
     assertThat(search("{'count':true}")).contains("\"total\":1", "\"ok\"");
+  }
+
+  @Test
+  void theFeedGivesItsRecordsAgainUnderNewRules() throws IOException {
+    node.write(put("a", "catalog", 1, "{'year':'1999'}"));
+    String cursor = node.get("/v1/feed/records").json().get("cursor").asString();
+    assertThat(
+            apply(
+                    YAML.replace(
+                        "shelf: keyword}", "shelf: keyword}\n    hide_when: {year: ['1999']}"))
+                .exitCode())
+        .isZero();
+
+    JsonNode page = node.get("/v1/feed/records?cursor=" + cursor).json();
+    assertThat(page.findValuesAsString("visibility")).containsExactly("hidden");
+    assertThat(
+            node.get("/v1/feed/records?cursor=" + page.get("cursor").asString())
+                .json()
+                .get("entries"))
+        .isEmpty();
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.freshet.testbed.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.client.Change;
+import io.freshet.client.ChangeWriter;
 import io.freshet.client.ClientBuilder;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
@@ -13,24 +15,33 @@ import io.freshet.client.WriteResult;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.server.Server;
 import io.freshet.server.ServerSettings;
 import io.freshet.server.security.NodeCredentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -205,6 +216,86 @@ class SecureClusterTest {
       assertThat(survivor.search(Map.of("q", "secret")).hits()).isEmpty();
       assertRefused(() -> survivor.stagingRow("banned"), "forbidden");
     }
+  }
+
+  @Test
+  void revokedKeyNeitherWritesNorReadsThroughARequestThatItOpenedEarlier() throws Exception {
+    String key = createKey("lingerer", "--role", "write", "--role", "feed", "--group", "quality");
+    String fence = admin.call(Request.of("GET", "/v1/fence")).get("fence").asString();
+    String line = "{\"id\":\"late\",\"group\":\"quality\",\"version\":1,\"fields\":{}}";
+    try (Socket reader = open(key, "GET /v1/feed/notices?wait_ms=30000&cursor=" + fence, 0);
+        Socket writer = open(key, "POST /v1/changes", line.length());
+        FreshetClient later = client(key)) {
+      // The node asks for the body once it has the head. The other request is older.
+      assertThat(statusLine(writer)).contains("100");
+      later.notices(fence);
+      admin.call(Request.of("DELETE", "/v1/keys/lingerer"));
+      // The time within which a revocation is promised to hold.
+      Thread.sleep(2000);
+
+      writer.getOutputStream().write(line.getBytes(UTF_8));
+      assertThat(statusLine(writer)).contains("401");
+      admin.write(Change.put("later", "quality", Version.of(1), Map.of()));
+      assertThat(statusLine(reader)).contains("401");
+      assertThat(admin.stagingRow("late")).isEmpty();
+    }
+  }
+
+  @Test
+  void monitorKeyLearnsWhyABuildWasGivenUpButNoStoredValue() throws IOException {
+    // The check before a build looks at a shard's first 2,000 rows, so only the build finds the
+    // last.
+    List<ItemId> ids =
+        IntStream.range(0, 20_000).mapToObj(i -> ItemId.of("v" + i)).sorted().toList();
+    try (ChangeWriter writer = admin.newWriter("scores")) {
+      ids.forEach(id ->
+          writer.write(
+              Change.put(
+                  id.toString(),
+                  "quality",
+                  Version.of(1),
+                  Map.of("score", id.equals(ids.getLast()) ? 0.125 : 1))));
+    }
+    Path whole =
+        Files.writeString(
+            dir.resolve("whole.yaml"), Caller.YAML.replace("score: double", "score: long"));
+    assertThat(asAdmin(URLS.get(0), "config", "apply", whole.toString()).err())
+        .contains("the change was not made", "0.125");
+
+    try (FreshetClient monitor = client(createKey("onlooker", "--role", "monitor"))) {
+      assertThat(monitor.call(Request.of("GET", "/v1/config/change")).get("abandoned").asString())
+          .isEqualTo("stored values do not fit the new configuration");
+    }
+  }
+
+  private static Socket open(String key, String request, int bodyBytes) throws Exception {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (InputStream pem = Files.newInputStream(dir.resolve("ca.pem"))) {
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    Socket socket =
+        tls.getSocketFactory().createSocket(LOOPBACK, URI.create(URLS.get(0)).getPort());
+    String head =
+        "%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n".formatted(request, key);
+    String body =
+        bodyBytes == 0 ? "" : "Expect: 100-continue\r\nContent-Length: " + bodyBytes + "\r\n";
+    socket.getOutputStream().write((head + body + "\r\n").getBytes(UTF_8));
+    return socket;
+  }
+
+  /** Reads the head of the next reply. */
+  private static String statusLine(Socket socket) throws IOException {
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append(Character.toChars(socket.getInputStream().read()));
+    }
+    return head.substring(0, head.indexOf("\r\n"));
   }
 
   private static String createKey(String... arguments) {

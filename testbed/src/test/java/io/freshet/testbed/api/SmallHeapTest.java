@@ -13,7 +13,10 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal requests that together ask for more than the heap. The node must outlive each test. */
 @Timeout(600)
@@ -69,6 +74,47 @@ class SmallHeapTest {
     node.get("/v1/cut?timeout_ms=60000&wait_for=" + fence);
     Caller.Answer page = node.send("POST", "/v1/audit", "");
     assertThat(page.status()).as(page.body()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/staging/large0", "/v1/feed/records", "/v1/explain/large0"})
+  void aBurstOfReadsOfLargeRowsIsAnsweredOrRefused(String path) throws IOException {
+    for (int i = 0; i < 500; i++) {
+      send("GET " + path + " HTTP/1.1\r\nHost: 127.0.0.1\r\n");
+    }
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write("\r\n".getBytes(UTF_8));
+    }
+    Set<String> starts = new HashSet<>();
+    for (Socket socket : sockets) {
+      try (socket) {
+        starts.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
+      } catch (SocketException gaveWay) {
+        starts.add("");
+      }
+    }
+    // A client that has not read its reply yet may have had to give way.
+    assertThat(starts)
+        .contains("HTTP/1.1 200")
+        .isSubsetOf("HTTP/1.1 200", "HTTP/1.1 429", "HTTP/1.1 503", "");
+  }
+
+  @Test
+  void theConflictsOfOneRequestSendBackAFewMebibytesOfValues() {
+    write(
+        "{'id':'counted','group':'stats','expect':null,'fields':{'body':'"
+            + "x".repeat(100_000)
+            + "'}}");
+    // Long lines, so that they go to staging in many slices.
+    String line =
+        "{'id':'counted','group':'stats','expect':null,'fields':{}" + " ".repeat(20_000) + "}";
+    Caller.Answer answer = node.write(Collections.nCopies(400, line).toArray(String[]::new));
+    assertThat(answer.outcomes()).contains("conflict");
+    assertThat(answer.body().length()).isLessThan(5 << 20);
+    assertThat(answer.lines())
+        .filteredOn(one -> one.has("version"))
+        .isNotEmpty()
+        .allMatch(one -> one.has("fields"));
   }
 
   @Test

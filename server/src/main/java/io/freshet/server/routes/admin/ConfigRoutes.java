@@ -13,6 +13,7 @@ import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
 import io.freshet.model.config.Transition;
+import io.freshet.runtime.Futures;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -54,16 +55,24 @@ public final class ConfigRoutes {
         Route.get("/v1/config", _ -> completedFuture(schema(backend.configuration())))
             .allowAnyKey(),
         Route.put(
-                "/v1/config", call -> apply(call, yaml(call).thenCompose(backend.rebuilds()::plan)))
+                "/v1/config",
+                call ->
+                    confirmed(call, yaml(call).thenCompose(backend.rebuilds()::plan))
+                        .thenCompose(this::install))
             .taking("reveal"),
-        Route.post("/v1/config/rollback", call -> apply(call, backend.rebuilds().planRollback()))
+        Route.post(
+                "/v1/config/rollback",
+                call ->
+                    confirmed(call, backend.rebuilds().planRollback())
+                        .thenCompose(plan -> notToBeRepeated(install(plan), plan)))
             .taking("reveal"),
         Route.post(
             "/v1/config/rollback/plan",
             _ -> backend.rebuilds().planRollback().thenCompose(this::preview)),
-        Route.get("/v1/config/change", _ -> change()).allow(Permission.MONITOR, Permission.ADMIN),
+        Route.get("/v1/config/change", this::change).allow(Permission.MONITOR, Permission.ADMIN),
         Route.delete(
-            "/v1/config/change", _ -> backend.rebuilds().cancel().thenCompose(_ -> change())),
+            "/v1/config/change",
+            call -> backend.rebuilds().cancel().thenCompose(_ -> change(call))),
         Route.post(
             "/v1/config/plan",
             call -> yaml(call).thenCompose(backend.rebuilds()::plan).thenCompose(this::preview)));
@@ -85,18 +94,36 @@ public final class ConfigRoutes {
 
   /** A change that is under way already has had its yes. */
   private CompletableFuture<Reveals.Count> reveals(Plan plan) {
-    Configuration present = backend.map().configuration();
-    return present != null && present.equals(plan.next())
+    return isUnderWay(plan)
         ? completedFuture(Reveals.Count.NONE)
         : backend.rebuilds().reveals(plan);
   }
 
-  private CompletableFuture<Reply> apply(Call call, CompletableFuture<Plan> planned) {
+  private boolean isUnderWay(Plan plan) {
+    return plan.next().equals(backend.map().configuration());
+  }
+
+  private CompletableFuture<Plan> confirmed(Call call, CompletableFuture<Plan> planned) {
     boolean mayReveal = "true".equals(call.parameter("reveal"));
-    return planned
-        .thenCompose(plan -> mayReveal ? completedFuture(plan) : requireNoReveals(plan))
-        .thenCompose(backend.rebuilds()::install)
-        .thenCompose(this::applied);
+    return planned.thenCompose(plan -> mayReveal ? completedFuture(plan) : requireNoReveals(plan));
+  }
+
+  private CompletableFuture<Reply> install(Plan plan) {
+    return backend.rebuilds().install(plan).thenCompose(this::applied);
+  }
+
+  /** A second rollback would undo the first, so no answer after its start invites one. */
+  static CompletableFuture<Reply> notToBeRepeated(CompletableFuture<Reply> rollback, Plan plan) {
+    return rollback.exceptionally(failure -> {
+      Throwable cause = Futures.cause(failure);
+      if (cause instanceof InvalidInputException refused) {
+        throw refused;
+      }
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "the rollback may have been stored, as configuration %d, but is not in force everywhere yet. Do not send it again, which would undo it, unless `freshet config progress` still shows version %d"
+              .formatted(plan.next().version(), plan.next().version() - 1));
+    });
   }
 
   private CompletableFuture<Plan> requireNoReveals(Plan plan) {
@@ -109,7 +136,7 @@ public final class ConfigRoutes {
                     + count.describe()
                     + ". If that is meant, confirm it with --yes, or with ?reveal=true");
           }
-          return plan;
+          return isUnderWay(plan) ? plan : Rebuilds.revealingNothing(plan);
         });
   }
 
@@ -117,22 +144,23 @@ public final class ConfigRoutes {
     return awaitInForce(plan, backend.environment().loop().nanoTime() + MAX_WAIT.toNanos());
   }
 
-  private CompletableFuture<Reply> change() {
+  private CompletableFuture<Reply> change(Call call) {
     return backend
         .admin()
         .configuration()
         .thenCompose(present -> {
           Configuration target = present.building();
           return target == null
-              ? completedFuture(change(present, null))
+              ? completedFuture(change(call, present, null))
               : backend
                   .rebuilds()
                   .standing(target.index())
-                  .thenApply(standing -> change(present, standing));
+                  .thenApply(standing -> change(call, present, standing));
         });
   }
 
-  private static Reply change(Configuration present, Rebuilds.@Nullable Standing standing) {
+  private static Reply change(
+      Call call, Configuration present, Rebuilds.@Nullable Standing standing) {
     Configuration target = present.building();
     Transition transition = present.transition();
     return Reply.object(out -> {
@@ -150,7 +178,12 @@ public final class ConfigRoutes {
         out.writeEndObject();
       }
       if (!transition.abandoned().isEmpty()) {
-        out.writeStringProperty("abandoned", transition.abandoned());
+        // The examples may be of hidden items.
+        out.writeStringProperty(
+            "abandoned",
+            call.grant().isAdmin()
+                ? transition.abandoned()
+                : Rebuilds.withoutExamples(transition.abandoned()));
       }
     });
   }

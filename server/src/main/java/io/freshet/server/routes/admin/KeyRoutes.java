@@ -2,6 +2,7 @@ package io.freshet.server.routes.admin;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
+import io.freshet.runtime.NodeId;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
@@ -26,6 +27,11 @@ public final class KeyRoutes {
   /** A key as users describe it. Its secret is shown once, when it is made. */
   private record Key(
       @Nullable String name, @Nullable List<String> roles, @Nullable List<String> groups) {}
+
+  /**
+   * @param unconfirmed the nodes that may not have heard of it
+   */
+  private record Revoked(String revoked, List<String> unconfirmed) {}
 
   private final @Nullable Keys keys;
 
@@ -59,11 +65,12 @@ public final class KeyRoutes {
   private CompletableFuture<Reply> revoke(String name) {
     return keys()
         .revoke(name)
-        .thenApply(existed -> {
-          if (!existed) {
+        .thenApply(unconfirmed -> {
+          if (unconfirmed.isEmpty()) {
             throw new Refusal(ErrorCode.NOT_FOUND, "there is no key named " + Names.quote(name));
           }
-          return Reply.value(Map.of("revoked", name));
+          return Reply.value(
+              new Revoked(name, unconfirmed.get().stream().map(NodeId::address).toList()));
         });
   }
 

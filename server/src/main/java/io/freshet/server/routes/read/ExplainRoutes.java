@@ -19,8 +19,10 @@ import java.util.concurrent.CompletableFuture;
 /** Why an item looks as it does: its staged row beside its served record. */
 public final class ExplainRoutes {
   private final Backend backend;
+  private final ReadTurns turns;
 
-  public ExplainRoutes(Backend backend) {
+  public ExplainRoutes(Backend backend, ReadTurns turns) {
+    this.turns = turns;
     this.backend = backend;
   }
 
@@ -34,8 +36,8 @@ public final class ExplainRoutes {
     return backend
         .queries()
         .inspect(id)
-        .thenCompose(
-            served -> backend.staging().read(id).thenCompose(row -> explain(id, row, served)));
+        .thenCompose(served ->
+            turns.row(backend, id, call.memory()).thenCompose(row -> explain(id, row, served)));
   }
 
   private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup found) {

@@ -6,6 +6,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -47,12 +48,19 @@ final class Feed {
     }
   }
 
+  /** As {@link Staging#scan}. */
+  interface Scans {
+    CompletableFuture<Staging.Page> scan(int shard, long after, @Nullable ItemId from, int limit);
+  }
+
   private final Staging staging;
+  private final Scans scans;
 
   private final Supplier<ClusterMap> maps;
 
-  Feed(Staging staging, Supplier<ClusterMap> maps) {
+  Feed(Staging staging, Scans scans, Supplier<ClusterMap> maps) {
     this.staging = staging;
+    this.scans = scans;
     this.maps = maps;
   }
 
@@ -191,7 +199,7 @@ final class Feed {
     }
     Fence read = page.next().read();
     long after = read.sequence(scan.shard());
-    return staging
+    return scans
         .scan(scan.shard(), after, scan.from(), Math.max(1, limit - page.notices().size()))
         .thenApply(rows -> {
           if (rows.sequence() < heads.sequence(scan.shard())) {

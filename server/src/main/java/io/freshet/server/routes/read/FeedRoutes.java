@@ -14,8 +14,8 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
-import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Permission;
+import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -37,12 +37,19 @@ public final class FeedRoutes {
   private static final Duration POLL = Duration.ofMillis(100);
 
   private final Backend backend;
+  private final ReadTurns turns;
   private final Feed feed;
   private final Semaphore readers = new Semaphore(MAX_READERS);
 
-  public FeedRoutes(Backend backend) {
+  public FeedRoutes(Backend backend, ReadTurns turns) {
+    this.turns = turns;
     this.backend = backend;
-    feed = new Feed(backend.staging(), backend::map);
+    feed =
+        new Feed(
+            backend.staging(),
+            (shard, after, from, limit) ->
+                turns.take(shard, () -> backend.staging().scan(shard, after, from, limit)),
+            backend::map);
   }
 
   public List<Route> routes() {
@@ -56,31 +63,56 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> notices(Call call) {
-    return page(call, MAX_NOTICES, null)
+    return page(call, cursorOf(call).place(), MAX_NOTICES, null)
         .thenApply(page -> {
           Configuration configuration = backend.configuration();
           List<Notice> notices = Feed.noticesOf(page, configuration);
-          call.memory().holdForReply((long) notices.size() * NOTICE_BYTES);
-          return reply(page, notices, (out, notice) -> writeNotice(out, configuration, notice));
+          call.memory()
+              .holdForReply(
+                  notices.stream()
+                      .mapToLong(notice -> NOTICE_BYTES + notice.id().utf8().length)
+                      .sum());
+          return reply(
+              page.next().toString(configuration.epoch()),
+              notices,
+              (out, notice) -> writeNotice(out, configuration, notice));
         });
   }
 
   private CompletableFuture<Reply> records(Call call) {
-    NoticedRows noticed = new NoticedRows(backend.staging(), call.memory());
-    return page(call, MAX_RECORDS, noticed)
-        .thenApply(page -> {
-          noticed.count(page.scanned());
+    NoticedRows noticed = new NoticedRows(backend.staging(), turns, call.memory());
+    // An index that takes over while this request waits is noticed by the next.
+    RecordsCursor cursor = cursorOf(call).under(backend.configuration());
+    return page(call, cursor.place(), MAX_RECORDS, noticed)
+        .thenCompose(page -> {
+          List<Staging.Item> items =
+              Stream.concat(noticed.rows().stream(), noticed.count(page.scanned()).stream())
+                  .toList();
           Configuration configuration = backend.configuration();
           RecordBuilder builder = new RecordBuilder(configuration);
-          return reply(
-              page,
-              Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
-              (out, item) -> writeRecord(out, configuration, builder.build(item.id(), item.row())));
+          NewerParents parents = new NewerParents(backend.staging(), configuration);
+          return parents
+              .read(items, noticed::count)
+              .thenApply(_ ->
+                  reply(
+                      new RecordsCursor(page.next(), cursor.index())
+                          .toString(configuration.epoch()),
+                      items,
+                      (out, item) ->
+                          writeRecord(
+                              out,
+                              configuration,
+                              builder.build(item.id(), parents.applyTo(item.row())))));
         });
   }
 
-  private CompletableFuture<Feed.Page> page(Call call, int maxLimit, @Nullable NoticedRows rows) {
-    FeedCursor cursor = FeedCursor.parse(call.parameter("cursor"), Fences.epoch(backend.map()));
+  private RecordsCursor cursorOf(Call call) {
+    return RecordsCursor.parse(call.parameter("cursor"), backend.configuration());
+  }
+
+  private CompletableFuture<Feed.Page> page(
+      Call call, FeedCursor cursor, int maxLimit, @Nullable NoticedRows rows) {
+
     int limit = call.number("limit", MAX_RECORDS, 1, maxLimit);
     long wait = TimeUnit.MILLISECONDS.toNanos(call.number("wait_ms", 0, 0, MAX_WAIT_MILLIS));
     if (!readers.tryAcquire()) {
@@ -100,8 +132,9 @@ public final class FeedRoutes {
                 : completedFuture(page));
   }
 
-  private <T> Reply reply(Feed.Page page, List<T> entries, BiConsumer<JsonGenerator, T> entry) {
-    String cursor = page.next().toString(Fences.epoch(backend.map()));
+  private static <T> Reply reply(
+      String cursor, List<T> entries, BiConsumer<JsonGenerator, T> entry) {
+
     return Reply.list("entries", entries, entry, out -> out.writeStringProperty("cursor", cursor));
   }
 

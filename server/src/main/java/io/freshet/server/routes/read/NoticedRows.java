@@ -24,11 +24,13 @@ final class NoticedRows {
   private static final int SHARDS_AT_A_TIME = 8;
 
   private final Staging staging;
+  private final ReadTurns turns;
   private final Reservation memory;
   private final Map<ItemId, Staging.Item> rows = new LinkedHashMap<>();
   private long bytes;
 
-  NoticedRows(Staging staging, Reservation memory) {
+  NoticedRows(Staging staging, ReadTurns turns, Reservation memory) {
+    this.turns = turns;
     this.staging = staging;
     this.memory = memory;
   }
@@ -38,9 +40,10 @@ final class NoticedRows {
   }
 
   /** Holds memory for more rows of the same page. */
-  void count(List<Staging.Item> items) {
+  List<Staging.Item> count(List<Staging.Item> items) {
     items.forEach(item -> bytes += item.row().bytes().length);
     memory.holdForReply(bytes);
+    return items;
   }
 
   /**
@@ -74,10 +77,15 @@ final class NoticedRows {
     return Futures.all(
             shards.subList(0, now).stream()
                 .map(shard ->
-                    staging.firstRows(shard, idsOf(notices.getOrDefault(shard, List.of())), each))
+                    turns.take(
+                        shard,
+                        () ->
+                            staging
+                                .firstRows(
+                                    shard, idsOf(notices.getOrDefault(shard, List.of())), each)
+                                .thenApply(this::count)))
                 .toList())
         .thenCompose(replies -> {
-          replies.forEach(this::count);
           replies.forEach(items -> items.forEach(item -> rows.put(item.id(), item)));
           return read(shards.subList(now, shards.size()), notices);
         });

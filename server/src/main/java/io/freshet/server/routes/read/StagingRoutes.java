@@ -17,6 +17,7 @@ import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
+import io.freshet.staging.rules.Parents;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 /** The writers' view: acknowledged rows and fences, read linearizably. */
 public final class StagingRoutes {
   private final Backend backend;
+  private final ReadTurns turns;
 
-  public StagingRoutes(Backend backend) {
+  public StagingRoutes(Backend backend, ReadTurns turns) {
+    this.turns = turns;
     this.backend = backend;
   }
 
@@ -38,13 +41,14 @@ public final class StagingRoutes {
 
   private CompletableFuture<Reply> row(Call call) {
     ItemId id = ItemId.of(call.path("id"));
-    return read(id, call.parameter("group"))
+    return turns
+        .row(backend, rowId(id, call.parameter("group")), call.memory())
         .thenApply(row -> {
           if (row.sequence() == 0) {
             throw new Refusal(
                 ErrorCode.NOT_FOUND, "nothing was ever written to " + Names.quote(id.toString()));
           }
-          call.memory().holdForReply(row.bytes().length);
+
           Configuration configuration = backend.configuration();
           return Reply.json(out ->
               RecordWriter.writeStagingRow(
@@ -53,16 +57,16 @@ public final class StagingRoutes {
   }
 
   /** A linked group's parents have names of their own, apart from the items'. */
-  private CompletableFuture<Row> read(ItemId id, @Nullable String linkedGroup) {
+  private ItemId rowId(ItemId id, @Nullable String linkedGroup) {
     if (linkedGroup == null) {
-      return backend.staging().read(id);
+      return id;
     }
     GroupSpec group = ChangeReader.group(backend.configuration(), linkedGroup);
     if (group.link() == null) {
       throw new InvalidInputException(
           "group " + group.name() + " is not linked, so it has no parents");
     }
-    return backend.staging().readParent(group.id(), id);
+    return Parents.id(group.id(), id.utf8());
   }
 
   /** A writer sees only the groups that it may write. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
+import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
@@ -56,6 +57,9 @@ final class ChangeBatch implements BulkTurns.Rows {
   /** How much of a live request may fall back on the urgent pool. */
   private static final int URGENT_BYTES = 16 << 10;
 
+  /** The stored values that one request's conflicts send back end after so many bytes. */
+  private static final int MOST_STORED_VALUE_BYTES = 4 << 20;
+
   private static final Map<Outcome, String> LABELS =
       Maps.toMap(List.of(Outcome.values()), Outcome::label);
 
@@ -105,6 +109,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   private int nextToSend;
   private int lineNumber;
   private int bytesRead;
+  private long storedValueBytes;
   private boolean outOfRoom;
   private boolean forbidden;
 
@@ -148,6 +153,10 @@ final class ChangeBatch implements BulkTurns.Rows {
   @Override
   public List<Change> nextSlice(int rows, int bytes) {
     slice.clear();
+    if (call.hasLostItsKey()) {
+      // The other lines stay throttled, and are refused when they are sent again.
+      nextToSend = lines.size();
+    }
     List<Change> changes = new ArrayList<>(Math.min(rows, left()));
     for (int taken = 0; left() > 0 && changes.size() < rows && taken <= bytes; ) {
       Line line = lines.get(nextToSend++);
@@ -168,11 +177,32 @@ final class ChangeBatch implements BulkTurns.Rows {
   @Override
   public void settle(List<WriteResult> results) {
     for (int i = 0; i < results.size(); i++) {
-      slice.get(i).result = results.get(i);
+      slice.get(i).result = bounded(results.get(i));
       if (results.get(i).outcome().asksForResend()) {
         nextToSend = lines.size();
       }
     }
+  }
+
+  /** The version goes with the value, so that no client expects one whose value it has not seen. */
+  private WriteResult bounded(WriteResult result) {
+    Fields current = result.current();
+    if (current == null) {
+      return result;
+    }
+    long bytes = storedValueBytes + current.bytes().length;
+    if (storedValueBytes < MOST_STORED_VALUE_BYTES && call.memory().tryHoldForReply(bytes)) {
+      storedValueBytes = bytes;
+      return result;
+    }
+    return new WriteResult(
+        result.outcome(),
+        null,
+        result.shard(),
+        result.sequence(),
+        null,
+        result.reason()
+            + "; the stored value is left out, since this request has no room for more");
   }
 
   /** Once memory runs out, all later lines are throttled, so one item's changes stay in order. */

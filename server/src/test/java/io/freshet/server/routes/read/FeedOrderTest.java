@@ -80,6 +80,7 @@ class FeedOrderTest {
     Feed feed =
         new Feed(
             staging(),
+            staging()::scan,
             () -> new ClusterMap(1, "", new TreeMap<>(), shards, CONFIGURATION, new TreeMap<>()));
     List<Long> versions = new ArrayList<>();
     FeedCursor cursor = FeedCursor.parse(SCANNING, 0);
