@@ -10,7 +10,7 @@ import java.util.Map;
  * Any column of a table or a partition, mapped or not.
  *
  * @param generation {@code s} if it is generated and stored, {@code v} if virtual, or empty
- * @param identifies whether it is in the replica identity
+ * @param identifies whether it is in the replica identity, which a deferrable key never is
  */
 record Attribute(
     String name, String quoted, String generation, boolean unique, boolean identifies) {
@@ -20,7 +20,7 @@ record Attribute(
         exists (select from pg_index i where i.indrelid = c.oid and i.indisunique and i.indisvalid
           and i.indimmediate and i.indnkeyatts = 1 and i.indkey[0] = a.attnum and i.indpred is null),
         c.relreplident = 'f' or exists (select from pg_index i where i.indrelid = c.oid
-          and a.attnum = any(i.indkey[0:i.indnkeyatts - 1])
+          and a.attnum = any(i.indkey[0:i.indnkeyatts - 1]) and i.indimmediate and i.indisvalid
           and (c.relreplident = 'd' and i.indisprimary or c.relreplident = 'i' and i.indisreplident))
       from pg_attribute a join pg_class c on c.oid = a.attrelid
       where c.oid = ? and a.attnum > 0 and not a.attisdropped order by a.attnum

@@ -18,7 +18,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** What a server's catalog says of a source's settings and tables, read at one time. */
+/**
+ * What a server's catalog says of a source's settings and tables, read at one time. It must wait
+ * for no lock on a table, which rules out {@code pg_partition_tree}, {@code pg_publication_tables}
+ * and {@code pg_get_expr}.
+ */
 final class Catalog {
   private static final int OLDEST_SERVER = 14;
 
@@ -28,19 +32,20 @@ final class Catalog {
           and c.relkind in ('r', 'p'),
         has_table_privilege(c.oid, 'select'), pg_has_role(c.relowner, 'usage'),
         row_security_active(c.oid), c.relkind = 'p',
-        c.relkind = 'r' and exists (select from pg_inherits where inhparent = c.oid)
+        c.relkind = 'r' and exists (select from pg_inherits where inhparent = c.oid),
+        n.nspname, c.relname
       from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = to_regclass(?)
       """;
 
   /** Each partition, with what tells its rows from those before a truncation or a detachment. */
   private static final String PARTITIONS =
       """
-      select c.oid, c.oid::regclass::text, concat_ws(':', c.oid, c.relfilenode,
-          (select string_agg(i.xmin::text, ':' order by i.inhrelid) from pg_inherits i
-            where i.inhrelid in (select pg_partition_ancestors(c.oid)))),
+      with recursive tree(relid, identity) as (select ?::oid, ''
+        union all select inhrelid, identity || ':' || i.xmin::text
+          from pg_inherits i join tree on inhparent = relid)
+      select c.oid, c.oid::regclass::text, concat_ws(':', c.oid, c.relfilenode, t.identity),
         c.relpersistence = 'p'
-      from pg_partition_tree(?::oid::regclass) t join pg_class c on c.oid = t.relid
-      where t.isleaf order by c.oid
+      from tree t join pg_class c on c.oid = t.relid where c.relkind <> 'p' order by c.oid
       """;
 
   private record Partition(long oid, String name, String identity, boolean logged) {}
@@ -53,7 +58,8 @@ final class Catalog {
       boolean owned,
       boolean filtered,
       boolean partitioned,
-      boolean inherited) {}
+      boolean inherited,
+      Table.Name plainName) {}
 
   private final Connection connection;
   private final Publication publication;
@@ -62,7 +68,9 @@ final class Catalog {
   private final List<Table> tables = new ArrayList<>();
   private final List<Object> identities = new ArrayList<>();
   private final List<Storage> storage = new ArrayList<>();
+  private final Set<Long> partitions = new HashSet<>();
   private final String role;
+  private final ServerText text;
   private boolean logHasGaps;
 
   /**
@@ -72,6 +80,7 @@ final class Catalog {
       throws SQLException {
     this.connection = connection;
     role = value("select quote_ident(current_user)");
+    text = ServerText.of(value("show server_encoding"));
     checkServer();
     this.publication = new Publication(connection, publication, managed);
     for (TableMapping mapping : mappings) {
@@ -103,7 +112,7 @@ final class Catalog {
 
   /** Whether a session may go on with no change to the server. */
   boolean isSound() {
-    return !logHasGaps() && !publication.stopsWriters();
+    return !logHasGaps() && !publication.stopsWriters() && problems().isEmpty();
   }
 
   List<Table> tables() {
@@ -113,6 +122,15 @@ final class Catalog {
   /** Changes whenever rows that staging holds may differ from what a snapshot would now give. */
   String fingerprint() {
     return Hashing.farmHashFingerprint64().hashString(identities.toString(), UTF_8).toString();
+  }
+
+  /** The oids of the tables' partitions. */
+  Set<Long> partitions() {
+    return partitions;
+  }
+
+  ServerText text() {
+    return text;
   }
 
   List<Storage> storage() {
@@ -179,7 +197,8 @@ final class Catalog {
                     row.getBoolean(5),
                     row.getBoolean(6),
                     row.getBoolean(7),
-                    row.getBoolean(8)),
+                    row.getBoolean(8),
+                    new Table.Name(row.getString(9), row.getString(10))),
             mapping.table());
     if (found.isEmpty()) {
       require(false, "there is no table " + mapping.table(), "create it, or correct its name");
@@ -197,7 +216,7 @@ final class Catalog {
         !table.filtered(),
         "row security hides rows of " + name + " from " + role,
         "ALTER ROLE " + role + " BYPASSRLS;");
-    require(
+    requireOfLog(
         !table.inherited(),
         "other tables inherit from "
             + name
@@ -207,7 +226,7 @@ final class Catalog {
       readPartitions(mapping, table);
     }
     List<Column> columns = readColumns(mapping, table);
-    Table mapped = new Table(mapping, table.oid(), name, columns);
+    Table mapped = new Table(mapping, table.oid(), name, table.plainName(), text, columns);
     tables.add(mapped);
     storage.add(Storage.read(connection, mapped));
     identities.add(
@@ -237,6 +256,7 @@ final class Catalog {
           "ALTER TABLE " + name + " SET LOGGED;");
       checkIdentity(name, Attribute.readAll(connection, partition.oid()), mapping.idColumn());
       identities.add(partition.identity());
+      partitions.add(partition.oid());
     }
   }
 
@@ -260,7 +280,12 @@ final class Catalog {
       require(
           id.unique(),
           table.name() + "." + id.quoted() + " is not unique, or only at commit",
-          "CREATE UNIQUE INDEX ON " + table.name() + " (" + id.quoted() + ");");
+          (table.partitioned() ? "partition the table by that column alone, then: " : "")
+              + "CREATE UNIQUE INDEX ON "
+              + table.name()
+              + " ("
+              + id.quoted()
+              + ");");
       require(
           !id.isGenerated(),
           table.name() + "." + id.quoted() + " is generated, so the change log may leave it out",
@@ -278,8 +303,10 @@ final class Catalog {
           id.identifies(),
           "the change log would not name the " + id.quoted() + " of a row deleted from " + table,
           publication.takesWholeRows(attributes.values())
-              ? "make it the primary key, or: ALTER TABLE " + table + " REPLICA IDENTITY FULL;"
-              : "make it the primary key, or the key of the table's REPLICA IDENTITY USING INDEX");
+              ? "make it a primary key that is not deferrable, or: ALTER TABLE "
+                  + table
+                  + " REPLICA IDENTITY FULL;"
+              : "make it a primary key that is not deferrable, or the key of the table's REPLICA IDENTITY USING INDEX");
     }
     publication.checkIdentity(table, attributes.values());
   }

@@ -3,17 +3,18 @@ package io.freshet.sources.postgres;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.sql.Caseless;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A mapped column, and how its text becomes a value.
  *
+ * @param type the oid of its type
  * @param identity changes whenever the text of its values may have changed with no event
  * @param equality the differences of case that the server ignores in it
  * @param folding those that its values lose in staging; {@link Spelling} decides
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record Column(
     Attribute attribute,
     SqlText.Shape shape,
+    long type,
     String identity,
     CaseFolding equality,
     CaseFolding folding,
@@ -29,7 +31,8 @@ record Column(
 
   /**
    * The chain leads through domains and arrays to the type of one value. The parts are all the
-   * types within, since a renamed label or a new attribute changes rows with no event.
+   * types within, since a renamed label or a new attribute changes rows with no event. A snapshot
+   * goes by the id's order, which its collation decides. {@code pg_get_expr} would lock the table.
    */
   private static final String TYPE =
       """
@@ -49,8 +52,9 @@ record Column(
             union all select atttypid from pg_attribute where attrelid = t.typrelid and attnum > 0
             union all select rngsubtype from pg_range where t.oid in (rngtypid, rngmultitypid)
           ) within(part))
-      select t.typname, listed, concat_ws(':', a.attnum, a.atttypid, a.atttypmod,
-          (select pg_get_expr(adbin, adrelid) from pg_attrdef
+      select t.typname, listed, concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.attcollation,
+          (select current_setting('lc_monetary') from parts where type = 'money'::regtype),
+          (select md5(regexp_replace(adbin::text, ':location -?[0-9]+', '', 'g')) from pg_attrdef
             where adrelid = a.attrelid and adnum = a.attnum and a.attgenerated <> ''),
           (select md5(array_agg(enumlabel order by e.oid)::text)
             from parts join pg_enum e on enumtypid = type),
@@ -61,7 +65,8 @@ record Column(
         (select c.oid::regcollation::text from pg_collation c
           where c.oid = a.attcollation and not c.collisdeterministic),
         (select datctype in ('C', 'POSIX') and coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
-          from pg_database d where datname = current_database())
+          from pg_database d where datname = current_database()),
+        a.atttypid
       from a, chain join pg_type t on t.oid = type order by depth desc limit 1
       """;
 
@@ -76,11 +81,12 @@ record Column(
               if (citextSchema != null) {
                 equality = row.getBoolean(6) ? CaseFolding.ASCII : CaseFolding.UNICODE;
               } else {
-                equality = equalityUnder(connection, row.getString(5));
+                equality = Caseless.under(connection, row.getString(5));
               }
               return new Column(
                   attribute,
                   new SqlText.Shape(row.getString(1), row.getBoolean(2)),
+                  row.getLong(7),
                   row.getString(3),
                   equality,
                   CaseFolding.NONE,
@@ -89,14 +95,6 @@ record Column(
             Long.toString(table),
             attribute.name())
         .getFirst();
-  }
-
-  private static CaseFolding equalityUnder(Connection connection, @Nullable String collation)
-      throws SQLException {
-    return collation != null
-            && Database.column(connection, "select 'a' = 'A' collate " + collation).contains("t")
-        ? CaseFolding.UNICODE
-        : CaseFolding.NONE;
   }
 
   String name() {
@@ -108,7 +106,7 @@ record Column(
   }
 
   Column foldedBy(CaseFolding chosen) {
-    return new Column(attribute, shape, identity, equality, chosen, operatorSchema);
+    return new Column(attribute, shape, type, identity, equality, chosen, operatorSchema);
   }
 
   /** A comparison as the column's own type makes it, in SQL. */
@@ -134,20 +132,6 @@ record Column(
       return value;
     }
     Set<Object> hiding = group.hideWhen().getOrDefault(field.id(), Set.of());
-    return switch (value) {
-      case String one -> spell(one, hiding);
-      case List<?> many -> many.stream().map(one -> spell((String) one, hiding)).toList();
-      case null, default -> value;
-    };
-  }
-
-  private String spell(String value, Set<Object> hiding) {
-    String plain = equality.fold(value);
-    return hiding.stream()
-        .map(Object::toString)
-        .filter(listed -> equality.fold(shape.unpadded(listed)).equals(plain))
-        .sorted()
-        .findFirst()
-        .orElseGet(() -> folding.fold(value));
+    return Caseless.spell(value, hiding, shape, equality, folding);
   }
 }

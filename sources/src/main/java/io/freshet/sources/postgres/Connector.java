@@ -14,12 +14,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
 
 /** Runs one session after another, and owns their connections, so that closing unblocks them. */
 final class Connector implements Running {
   static final Duration QUERY_PATIENCE = Duration.ofSeconds(30);
-  private static final String UNDEFINED_OBJECT = "42704";
+  private static final Duration GUARD_GAP = Duration.ofSeconds(3);
+
+  /**
+   * The states with which the server fails to send a change, and always will: its publication did
+   * not exist then, a value cannot be converted, or the row's text is over a gigabyte.
+   */
+  private static final Pattern IMPASSABLE = Pattern.compile("42704|22...|54...|XX000");
 
   final PostgresSource source;
   final Context context;
@@ -73,7 +81,7 @@ final class Connector implements Running {
         FoldedFields.of(context.metadata(), activity.name())
             .update(_ -> FoldedFields.in(catalog.tables()));
         Connection replication = own(source.database.connectForReplication(activity.secrets()));
-        Slots.Opened slot = slots.open(replication, catalog.fingerprint(), activity);
+        Slots.Opened slot = open(replication, catalog);
         hurry.end();
         read(new Session(this, catalog, slot), replication);
       } finally {
@@ -82,13 +90,37 @@ final class Connector implements Running {
     }
   }
 
+  /** A new slot may rightly take hours, so only another connection can tell that it never will. */
+  private Slots.Opened open(Connection replication, Catalog catalog)
+      throws SQLException, InterruptedException {
+    String backend = Integer.toString(replication.unwrap(PGConnection.class).getBackendPID());
+    try (Task _ = Task.light("postgres-guard", activity, () -> guard(replication, backend))) {
+      return slots.open(replication, catalog.fingerprint(), activity);
+    }
+  }
+
+  private void guard(Connection replication, String backend) throws InterruptedException {
+    Thread.sleep(GUARD_GAP);
+    try (Connection connection = connect()) {
+      while (!Database.column(connection, "select 1 from pg_stat_activity where pid = ?", backend)
+          .isEmpty()) {
+        Thread.sleep(GUARD_GAP);
+      }
+    } catch (SQLException e) {
+      if (Thread.interrupted()) {
+        return;
+      }
+      activity.problem(e);
+    }
+    Database.abort(replication);
+  }
+
   private void read(Session session, Connection replication)
       throws SQLException, IOException, InterruptedException {
     try {
       session.run(replication);
     } catch (SQLException e) {
-      if (UNDEFINED_OBJECT.equals(e.getSQLState())) {
-        // The log has a change from when the publication did not exist, and no slot gets past it.
+      if (IMPASSABLE.matcher(String.valueOf(e.getSQLState())).matches()) {
         try (Connection connection = connect()) {
           slots.abandon(connection, session.epoch);
         }

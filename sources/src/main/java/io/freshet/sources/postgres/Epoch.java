@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlier the epochs whose last commits its slot may still hold, oldest first
  * @param truncations the last of each group's table
  * @param storage that of each group's table, when it was last looked at
+ * @param unreadAfter if the server's log may have forked, a time after which it has read no commit
  */
 record Epoch(
     long number,
@@ -32,7 +34,10 @@ record Epoch(
     Trail trail,
     List<Span> earlier,
     List<Truncation> truncations,
-    List<Storage> storage) {
+    List<Storage> storage,
+    @Nullable Long unreadAfter) {
+  static final int PARTS_OF_A_VERSION = 3;
+  static final int ORDINAL_PART = 2;
 
   enum Phase {
     /** It has no slot, or is not to be used any more. Until 0.2.0, a TRUNCATE had its own name. */
@@ -63,12 +68,20 @@ record Epoch(
     static final Trail NONE = new Trail(0, 0, "", true);
   }
 
-  /** An epoch's number, and the position at which it began. */
-  record Span(long number, long start) {}
+  /**
+   * An earlier epoch, as far as the commits that it left need it.
+   *
+   * @param tables the oids of its tables; none if 0.3.0 stored it
+   */
+  record Span(long number, long start, List<Long> tables, @Nullable Long unreadAfter) {
+    Span {
+      tables = requireNonNullElse(tables, List.of());
+    }
+  }
 
   record Truncation(int group, long commit, long ordinal) {}
 
-  // The last four are missing from what 0.2.0 stored.
+  // These are missing from what 0.2.0 stored.
   Epoch {
     trail = requireNonNullElse(trail, Trail.NONE);
     earlier = requireNonNullElse(earlier, List.of());
@@ -79,11 +92,13 @@ record Epoch(
   static Epoch unborn(long number, String origin, @Nullable Epoch before) {
     List<Span> spans = new ArrayList<>(before == null ? List.of() : before.earlier);
     if (before != null && before.start > 0) {
-      spans.add(new Span(before.number, before.start));
+      List<Long> tables =
+          before.storage.stream().map(Storage::table).filter(Objects::nonNull).toList();
+      spans.add(new Span(before.number, before.start, tables, before.unreadAfter));
     }
     Cursor none = new Cursor(List.of(), null);
     return new Epoch(
-        number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of(), List.of());
+        number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of(), List.of(), null);
   }
 
   /**
@@ -106,7 +121,8 @@ record Epoch(
         trail,
         unread,
         truncations,
-        storage);
+        storage,
+        null);
   }
 
   Version snapshotVersion() {
@@ -127,12 +143,30 @@ record Epoch(
     if (!inherits(commit)) {
       return Version.of(number, commit, ordinal);
     }
-    Span own =
-        earlier.reversed().stream()
-            .filter(span -> span.start() <= commit)
-            .findFirst()
-            .orElse(earlier.getFirst());
-    return Version.of(own.number(), commit, ordinal, transaction.xid(), number);
+    int own = earlier.indexOf(spanOf(commit));
+    for (int i = own; i < earlier.size(); i++) {
+      // After a fork the log uses positions again, so only a higher number outranks what was lost.
+      Long unread = earlier.get(i).unreadAfter();
+      own = unread != null && transaction.time() > unread ? i + 1 : own;
+    }
+    long first = own < earlier.size() ? earlier.get(own).number() : number;
+    return Version.of(first, commit, ordinal, transaction.xid(), number);
+  }
+
+  /** The epoch in whose time an inherited commit falls. */
+  Span spanOf(long commit) {
+    return earlier.reversed().stream()
+        .filter(span -> span.start() <= commit)
+        .findFirst()
+        .orElse(earlier.getFirst());
+  }
+
+  /** Whether it or an epoch that it remembers gave a change this version. */
+  boolean gave(Version version) {
+    return version.size() >= PARTS_OF_A_VERSION
+        && version.part(1) != Long.MAX_VALUE
+        && (version.part(0) == number
+            || earlier.stream().anyMatch(span -> span.number() == version.part(0)));
   }
 
   /** Every row that the group's table still has is staged at this version or a higher one. */
@@ -155,7 +189,18 @@ record Epoch(
             .toList();
     Phase next = phase == Phase.VOID || phase == Phase.SNAPSHOT ? phase : Phase.SWEEP;
     return new Epoch(
-        number, origin, start, acknowledged, next, cursor, "", trail, earlier, all, storage);
+        number,
+        origin,
+        start,
+        acknowledged,
+        next,
+        cursor,
+        "",
+        trail,
+        earlier,
+        all,
+        storage,
+        unreadAfter);
   }
 
   Epoch readTo(long position, Trail reached) {
@@ -171,7 +216,8 @@ record Epoch(
         new Trail(newest.commit(), newest.time(), reached.server(), reached.exact()),
         earlier,
         truncations,
-        storage);
+        storage,
+        unreadAfter);
   }
 
   Epoch at(Cursor next) {
@@ -186,7 +232,8 @@ record Epoch(
         trail,
         earlier,
         truncations,
-        storage);
+        storage,
+        unreadAfter);
   }
 
   /** Notes how the tables are stored now. It is void if one was rewritten with no event. */
@@ -204,7 +251,25 @@ record Epoch(
             trail,
             earlier,
             truncations,
-            now);
+            now,
+            unreadAfter);
+  }
+
+  /** Gives it up, and notes that it has read no commit from after this time. */
+  Epoch endedAt(long time) {
+    return new Epoch(
+        number,
+        origin,
+        start,
+        acknowledged,
+        Phase.VOID,
+        cursor,
+        "",
+        trail,
+        earlier,
+        truncations,
+        storage,
+        requireNonNullElse(unreadAfter, time));
   }
 
   Epoch voided() {
@@ -225,7 +290,8 @@ record Epoch(
             trail,
             earlier,
             truncations,
-            storage)
+            storage,
+            unreadAfter)
         : this;
   }
 }

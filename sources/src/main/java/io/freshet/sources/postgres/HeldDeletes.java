@@ -1,9 +1,5 @@
 package io.freshet.sources.postgres;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ItemId;
@@ -12,20 +8,14 @@ import io.freshet.model.Version;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's deletes. They wait for its commit, since it may insert the same ids again.
@@ -42,12 +32,13 @@ final class HeldDeletes implements AutoCloseable {
   private final Session session;
   private final Context context;
   private final Map<Target, Long> ordinals = new LinkedHashMap<>();
-  private @Nullable FileChannel file;
+  private final ScratchFile file;
   private long filed;
 
   HeldDeletes(Session session) {
     this.session = session;
     context = session.context;
+    file = new ScratchFile(context);
   }
 
   void hold(Target target, long ordinal) throws IOException {
@@ -55,17 +46,7 @@ final class HeldDeletes implements AutoCloseable {
     if (ordinals.size() < MAX_IN_MEMORY) {
       return;
     }
-    if (file == null) {
-      file =
-          FileChannel.open(
-              context.scratch().get().resolve(UUID.randomUUID().toString()),
-              CREATE_NEW,
-              READ,
-              WRITE,
-              DELETE_ON_CLOSE);
-    }
-    DataOutputStream out =
-        new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
+    DataOutputStream out = file.append();
     for (Map.Entry<Target, Long> held : ordinals.entrySet()) {
       out.writeUTF(held.getKey().id().toString());
       out.writeInt(held.getKey().group());
@@ -77,7 +58,7 @@ final class HeldDeletes implements AutoCloseable {
   }
 
   boolean isEmpty() {
-    return ordinals.isEmpty() && file == null;
+    return ordinals.isEmpty() && file.isEmpty();
   }
 
   /** The row is back, so its delete and its insert are an update. */
@@ -91,10 +72,9 @@ final class HeldDeletes implements AutoCloseable {
    * @param versions gives the version of the transaction's change with an ordinal
    */
   void release(Sink sink, LongFunction<Version> versions) throws IOException, InterruptedException {
-    if (file != null) {
+    if (!file.isEmpty()) {
       sink.flush();
-      DataInputStream in =
-          new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
+      DataInputStream in = file.readFromStart();
       while (filed > 0) {
         List<Delete> page = new ArrayList<>();
         for (; filed > 0 && page.size() < PAGE; filed--) {
@@ -131,9 +111,6 @@ final class HeldDeletes implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (file != null) {
-      file.close();
-      file = null;
-    }
+    file.close();
   }
 }

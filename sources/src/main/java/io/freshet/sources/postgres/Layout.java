@@ -8,14 +8,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A mapped table, and where the log has each of its columns.
  *
- * @param indexes -1 for a column that the log lacks
+ * @param indexes -1 for a column that the log lacks, or has with another type
  * @param namesRows whether the log gives the id of every row that it changes
  * @param flaw how the log differs from the table as it was mapped; null if it does not
  */
-record Layout(Table table, int[] indexes, boolean namesRows, @Nullable String flaw) {
+record Layout(
+    Table table,
+    PgOutput.Relation relation,
+    int[] indexes,
+    boolean namesRows,
+    boolean retyped,
+    @Nullable String flaw) {
+  /** Those of the tables that have the relation's oid or its name. */
   static List<Layout> of(PgOutput.Relation relation, List<Table> tables) {
     return tables.stream()
-        .filter(table -> table.oid() == relation.oid())
+        .filter(table -> table.oid() == relation.oid() || table.plainName().equals(relation.name()))
         .map(table -> of(relation, table))
         .toList();
   }
@@ -26,14 +33,34 @@ record Layout(Table table, int[] indexes, boolean namesRows, @Nullable String fl
         columns.stream().map(Column::name).mapToInt(relation.columns()::indexOf).toArray();
     boolean namesRows = relation.identity().contains(columns.getFirst().name());
     String flaw = namesRows ? null : "the replica identity of " + table.name() + " lacks its id";
+    boolean retyped = false;
     for (int i = 0; i < indexes.length; i++) {
       if (indexes[i] < 0 && !columns.get(i).attribute().isGenerated()) {
         flaw =
             "the change log of %s lacks the column %s; is it dropped, or left out of the publication?"
                 .formatted(table.name(), columns.get(i).quoted());
+      } else if (indexes[i] >= 0 && relation.types().get(indexes[i]) != columns.get(i).type()) {
+        retyped = true;
+        // Only the id's text is still of use, as the name of the row to read.
+        indexes[i] = i == 0 ? indexes[i] : -1;
       }
     }
-    return new Layout(table, indexes, namesRows, flaw);
+    return new Layout(table, relation, indexes, namesRows, retyped, flaw);
+  }
+
+  /** Whether the relation is the table as it was mapped, under that name and with those types. */
+  boolean isAsMapped() {
+    return table.oid() == relation.oid() && table.plainName().equals(relation.name()) && !retyped;
+  }
+
+  /**
+   * Whether the relation stood for the table in an earlier epoch. One that has been swapped in by
+   * renaming did not, and the one that it replaced did.
+   */
+  boolean wasMappedIn(Epoch.Span span) {
+    return table.plainName().equals(relation.name())
+        || span.tables().isEmpty()
+        || span.tables().contains(relation.oid());
   }
 
   boolean isWhole() {

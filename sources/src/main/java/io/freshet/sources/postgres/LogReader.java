@@ -10,22 +10,23 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /**
  * Takes a slot's changes to staging, in bounded batches, and each item's in commit order.
@@ -49,11 +50,17 @@ final class LogReader implements AutoCloseable {
   private final Epoch epoch;
   private final Continuity continuity;
   private final Sink sink;
+  private final Lookahead rows;
+  private final HeldCreations creations;
   private final HeldDeletes deletes;
+  private final HeldDeletes removals;
+  private final boolean hasOtherGroups;
   private final Map<Long, List<Layout>> layouts = new HashMap<>();
+  private final Map<Long, BitSet> mappedColumns = new HashMap<>();
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
 
   private PgOutput.Begin transaction = new PgOutput.Begin(0, 0, 0);
+  private PgOutput.Message previous = new PgOutput.Other();
   private long ordinal;
   private long committed;
 
@@ -61,52 +68,61 @@ final class LogReader implements AutoCloseable {
     this.session = session;
     this.continuity = continuity;
     epoch = session.epoch;
-    sink = new Sink(session.context, Origin.live(session.activity.name()), session.activity);
+    Context context =
+        ReusedIds.watch(
+            session.rivals.before(session.context),
+            session.tables,
+            change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);
+    sink = new Sink(context, Origin.live(session.activity.name()), session.activity);
+    rows = new Lookahead(session, sink);
+    creations = new HeldCreations(context);
     deletes = new HeldDeletes(session);
+    removals = new HeldDeletes(session);
+    hasOtherGroups = session.tables.size() > 1;
   }
 
   /** Reads until something fails. It reads on while earlier changes are being staged. */
-  void run(PGReplicationStream stream) throws SQLException, IOException, InterruptedException {
+  void run(LogStream stream, ServerText text)
+      throws SQLException, IOException, InterruptedException {
+    PgOutput log = new PgOutput(stream, text, oid -> requireNonNull(mappedColumns.get(oid)));
     while (true) {
-      ByteBuffer message = sent.isEmpty() ? stream.read() : stream.readPending();
-      if (message == null && sent.isEmpty()) {
-        throw new SQLException("the server ended the stream");
-      }
+      PgOutput.Message message = log.next(sent.isEmpty());
       boolean idle = message == null;
       long began = System.nanoTime();
       while (message != null) {
-        apply(PgOutput.read(message));
-        message = System.nanoTime() - began < BATCH.toNanos() ? stream.readPending() : null;
+        apply(message);
+        previous = message;
+        message = System.nanoTime() - began < BATCH.toNanos() ? log.next(false) : null;
       }
+      rows.drain();
       Future<?> staged = sink.send();
       if (!idle) {
         sent.add(new Sent(staged, committed, continuity.isProven()));
       } else if (!sent.element().staged().isDone()) {
         Thread.sleep(LOOK_PERIOD);
       }
-      acknowledge(stream);
+      acknowledge();
     }
   }
 
-  private void acknowledge(PGReplicationStream stream) throws InterruptedException {
+  private void acknowledge() throws InterruptedException {
     while (!sent.isEmpty() && sent.element().staged().isDone()) {
       Sent oldest = sent.remove();
       Task.await(oldest.staged());
-      session.outbid(sink);
+      session.outbid();
       if (oldest.proven()) {
         session.advance(oldest.through());
-        stream.setFlushedLSN(LogSequenceNumber.valueOf(oldest.through()));
-        stream.setAppliedLSN(LogSequenceNumber.valueOf(oldest.through()));
       }
     }
   }
 
-  private void apply(PgOutput.Message message) throws IOException, InterruptedException {
+  private void apply(PgOutput.Message message)
+      throws SQLException, IOException, InterruptedException {
     boolean isStaged = transaction.commit() < epoch.acknowledged();
     switch (message) {
       case PgOutput.Begin begin -> {
         if (!continuity.admits(begin)) {
-          session.update(Epoch::voided);
+          session.update(now -> now.endedAt(epoch.trail().time()));
           throw new UnavailableException(
               "the log lacks a commit that was read, so the server was put back in time");
         }
@@ -114,14 +130,8 @@ final class LogReader implements AutoCloseable {
         ordinal = 0;
       }
       case PgOutput.Commit commit -> commit(commit);
-      case PgOutput.Relation relation ->
-          layouts.put(relation.oid(), Layout.of(relation, session.tables));
-      case PgOutput.RowChange change when !isStaged -> {
-        Version version = epoch.versionOf(transaction, ++ordinal);
-        for (Layout layout : requireNonNull(layouts.get(change.oid()))) {
-          apply(layout, change, version);
-        }
-      }
+      case PgOutput.Relation relation -> describe(relation);
+      case PgOutput.RowChange change when !isStaged -> apply(change);
       case PgOutput.Truncate truncate when !isStaged && !epoch.inherits(transaction.commit()) -> {
         for (Table table : session.tables) {
           if (truncate.oids().contains(table.oid())) {
@@ -134,9 +144,28 @@ final class LogReader implements AutoCloseable {
     }
   }
 
-  /** A truncated table is swept only now, so that rows which the transaction put back stay. */
+  private void describe(PgOutput.Relation relation) {
+    List<Layout> found = Layout.of(relation, session.tables);
+    BitSet columns = new BitSet();
+    for (Layout layout : found) {
+      IntStream.of(layout.indexes()).filter(index -> index >= 0).forEach(columns::set);
+    }
+    layouts.put(relation.oid(), found);
+    mappedColumns.put(relation.oid(), columns);
+  }
+
+  /**
+   * An item appears after its other groups' rows, and goes before them. A truncated table is swept
+   * only now, so that rows which the transaction put back stay.
+   */
   private void commit(PgOutput.Commit commit) throws IOException, InterruptedException {
-    deletes.release(sink, held -> epoch.versionOf(transaction, held));
+    LongFunction<Version> versions = held -> epoch.versionOf(transaction, held);
+    creations.release(rows, versions);
+    if (!deletes.isEmpty() || !removals.isEmpty() || !truncations.isEmpty()) {
+      rows.drain();
+    }
+    deletes.release(sink, versions);
+    removals.release(sink, versions);
     if (!truncations.isEmpty()) {
       sink.flush();
       for (Epoch.Truncation truncation : truncations.values()) {
@@ -147,45 +176,70 @@ final class LogReader implements AutoCloseable {
     committed = commit.end();
   }
 
-  private void apply(Layout layout, PgOutput.RowChange change, Version version)
-      throws IOException, InterruptedException {
+  private void apply(PgOutput.RowChange change)
+      throws SQLException, IOException, InterruptedException {
+    Version version = epoch.versionOf(transaction, ++ordinal);
     boolean inherited = epoch.inherits(transaction.commit());
-    if (layout.flaw() != null && !inherited) {
-      // An absent column is not a NULL. The next epoch inherits the change, and reads the row.
+    for (Layout layout : requireNonNull(layouts.get(change.oid()))) {
+      if (!inherited) {
+        requireAsMapped(layout);
+      }
+      if (layout.namesRows()
+          && (!inherited || layout.wasMappedIn(epoch.spanOf(transaction.commit())))) {
+        apply(layout, change, version, inherited);
+      }
+    }
+  }
+
+  /** Gives the epoch up over a change that it would misread. The next one inherits the change. */
+  private void requireAsMapped(Layout layout) throws SQLException, InterruptedException {
+    // A partition is described just before its first change, which comes under the root's oid.
+    boolean inNewPartition =
+        previous instanceof PgOutput.Relation partition
+            && partition.oid() != layout.relation().oid()
+            && !session.catalog.partitions().contains(partition.oid());
+    if (inNewPartition || !layout.isAsMapped()) {
+      throw session.outdated();
+    }
+    if (layout.flaw() != null) {
+      // An absent column is not a NULL.
       session.update(Epoch::voided);
       throw new InvalidInputException(layout.flaw());
     }
-    if (!layout.namesRows()) {
-      return;
-    }
+  }
+
+  private void apply(Layout layout, PgOutput.RowChange change, Version version, boolean inherited)
+      throws IOException, InterruptedException {
+    boolean owns = layout.table().mapping().owns();
+    HeldDeletes held = owns ? deletes : removals;
     Table.Tuple before = layout.tuple(change.before(), null, version);
     Table.Tuple after = layout.tuple(change.after(), before, version);
     boolean moved =
         before != null && (after == null || !Objects.equals(before.idText(), after.idText()));
     Target gone = before != null && moved ? targetOf(before) : null;
     if (gone != null) {
-      deletes.hold(gone, ordinal);
+      held.hold(gone, ordinal);
     }
     if (after == null) {
       return;
     }
     Table.Tuple row = moved || change.inserts() ? after.asCreation() : after;
-    Version withTransaction = version.withPart(RowFetcher.XID_PART, transaction.xid());
+
     // What is stored under a new id, or from an earlier epoch, is not this row's unchanged value.
     boolean lacksBase = moved || inherited || !layout.isWhole() || !session.holdsOnlyThisEpoch();
     boolean mustBeRead = row.isPartial() ? lacksBase : inherited && !row.isUsable();
-    Target target = mustBeRead || !deletes.isEmpty() ? targetOf(row) : null;
-    if (target != null) {
-      deletes.cancel(target);
+    if (mustBeRead || !held.isEmpty()) {
+      Target target = targetOf(row);
+      if (target == null) {
+        return;
+      }
+      held.cancel(target);
     }
-    if (!mustBeRead) {
-      row.stage(sink, version, withTransaction);
-    } else if (target != null) {
-      sink.add(
-          row.isCreation()
-              ? new Change.AnnounceCreation(target.id(), target.group(), withTransaction, null)
-              : new Change.Announce(target.id(), target.group(), withTransaction),
-          row);
+    LoggedRow logged = new LoggedRow(row, transaction.xid(), mustBeRead);
+    if (owns && hasOtherGroups && (row.isCreation() || !creations.isEmpty())) {
+      creations.hold(logged);
+    } else {
+      rows.add(logged);
     }
   }
 
@@ -196,7 +250,7 @@ final class LogReader implements AutoCloseable {
     try {
       id = row.id();
     } catch (InvalidInputException e) {
-      sink.reject(row, new Rejection(null, group, null, String.valueOf(e.getMessage())));
+      sink.reject(row.abridged(), new Rejection(null, group, null, String.valueOf(e.getMessage())));
       return null;
     }
     return new Target(id, group);
@@ -205,6 +259,8 @@ final class LogReader implements AutoCloseable {
   @Override
   public void close() throws IOException {
     sink.close();
+    creations.close();
     deletes.close();
+    removals.close();
   }
 }

@@ -1,11 +1,12 @@
 package io.freshet.sources.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the messages of {@code pgoutput}'s protocol version 1 that the connector needs. */
@@ -29,10 +30,13 @@ final class PgOutput {
    *
    * @param identity the columns that the log gives of a deleted row
    */
-  record Relation(long oid, List<String> columns, List<String> identity) implements Message {}
+  record Relation(
+      long oid, Table.Name name, List<String> columns, List<Long> types, List<String> identity)
+      implements Message {}
 
   /**
-   * An insert, an update or a delete. A column is its text, null or {@link Table#UNCHANGED}.
+   * An insert, an update or a delete. Its columns are as in {@link Table.Tuple}, and null if they
+   * are not wanted.
    *
    * @param before the old key or the whole old row, if the server sent either
    * @param after null in a delete
@@ -49,66 +53,84 @@ final class PgOutput {
   /** An origin, a type, or a message such as a watermark. */
   record Other() implements Message {}
 
-  private PgOutput() {}
+  private final LogStream in;
+  private final ServerText text;
+  private final LongFunction<BitSet> wanted;
 
-  static Message read(ByteBuffer in) {
-    byte kind = in.get();
+  /**
+   * @param wanted by a relation's oid, the columns to read
+   */
+  PgOutput(LogStream in, ServerText text, LongFunction<BitSet> wanted) {
+    this.in = in;
+    this.text = text;
+    this.wanted = wanted;
+  }
+
+  /** The next message; null if none has come and the caller does not wait. */
+  @Nullable Message next(boolean wait) throws IOException, SQLException {
+    if (!in.next(wait)) {
+      return null;
+    }
+    int kind = in.readByte();
     return switch (kind) {
-      case 'B' -> begin(in);
-      case 'C' -> new Commit(in.getLong(in.position() + 1 + Long.BYTES));
-      case 'R' -> relation(in);
-      case 'I', 'U', 'D' -> rowChange(in, kind == 'I');
-      case 'T' -> truncate(in);
+      case 'B' -> new Begin(in.readLong(), in.readLong(), in.readUnsigned());
+      case 'C' -> commit();
+      case 'R' -> relation();
+      case 'I', 'U', 'D' -> rowChange(kind == 'I');
+      case 'T' -> truncate();
       case 'O', 'Y', 'M' -> new Other();
       default -> throw new IllegalStateException("the log has a message of unknown kind " + kind);
     };
   }
 
-  private static Begin begin(ByteBuffer in) {
-    return new Begin(in.getLong(), in.getLong(), unsigned(in));
+  private Commit commit() throws IOException {
+    in.skip(1 + Long.BYTES); // The flags, and the commit's own position.
+    return new Commit(in.readLong());
   }
 
-  private static Relation relation(ByteBuffer in) {
-    long oid = unsigned(in);
-    name(in); // The schema.
-    name(in); // The table.
-    skip(in, 1); // The replica identity.
+  private Relation relation() throws IOException {
+    long oid = in.readUnsigned();
+    Table.Name name = new Table.Name(name(), name());
+    in.skip(1); // The replica identity.
     List<String> columns = new ArrayList<>();
+    List<Long> types = new ArrayList<>();
     List<String> identity = new ArrayList<>();
-    for (int left = in.getShort(); left > 0; left--) {
-      boolean identifies = (in.get() & 1) != 0;
-      columns.add(name(in));
+    for (int left = in.readShort(); left > 0; left--) {
+      boolean identifies = (in.readByte() & 1) != 0;
+      columns.add(name());
       if (identifies) {
         identity.add(columns.getLast());
       }
-      skip(in, 2 * Integer.BYTES); // The type and its modifier.
+      types.add(in.readUnsigned());
+      in.skip(Integer.BYTES); // The type's modifier.
     }
-    return new Relation(oid, columns, identity);
+    return new Relation(oid, name, columns, types, identity);
   }
 
-  private static RowChange rowChange(ByteBuffer in, boolean inserts) {
-    long oid = unsigned(in);
+  private RowChange rowChange(boolean inserts) throws IOException {
+    long oid = in.readUnsigned();
+    BitSet columns = wanted.apply(oid);
     @Nullable Object[] before = null;
     @Nullable Object[] after = null;
     while (in.hasRemaining()) {
-      if (in.get() == 'N') {
-        after = tuple(in);
+      if (in.readByte() == 'N') {
+        after = tuple(columns);
       } else {
-        before = tuple(in);
+        before = tuple(columns);
       }
     }
     return new RowChange(oid, before, after, inserts);
   }
 
-  private static @Nullable Object[] tuple(ByteBuffer in) {
-    @Nullable Object[] columns = new Object[in.getShort()];
+  private @Nullable Object[] tuple(BitSet wantedColumns) throws IOException {
+    @Nullable Object[] columns = new Object[in.readShort()];
     for (int i = 0; i < columns.length; i++) {
-      byte kind = in.get();
+      int kind = in.readByte();
       columns[i] =
           switch (kind) {
             case 'n' -> null;
             case 'u' -> Table.UNCHANGED;
-            case 't' -> text(in, in.getInt());
+            case 't' -> value(in.readInt(), wantedColumns.get(i));
             default ->
                 throw new IllegalStateException("the log has a value of unknown kind " + kind);
           };
@@ -116,33 +138,29 @@ final class PgOutput {
     return columns;
   }
 
-  private static Truncate truncate(ByteBuffer in) {
-    int count = in.getInt();
-    skip(in, 1); // CASCADE and RESTART IDENTITY.
-    return new Truncate(Stream.generate(() -> unsigned(in)).limit(count).toList());
-  }
-
-  private static String name(ByteBuffer in) {
-    int length = 0;
-    while (in.get(in.position() + length) != 0) {
-      length++;
+  private @Nullable Object value(int length, boolean isWanted) throws IOException {
+    if (isWanted && length <= ServerText.MAX_VALUE_BYTES) {
+      return text.read(in.read(length));
     }
-    String name = text(in, length);
-    skip(in, 1);
-    return name;
+    in.skip(length);
+    return isWanted ? ServerText.Unreadable.TOO_LONG : null;
   }
 
-  private static String text(ByteBuffer in, int length) {
-    String text = new String(in.array(), in.arrayOffset() + in.position(), length, UTF_8);
-    skip(in, length);
-    return text;
+  private Truncate truncate() throws IOException {
+    int count = in.readInt();
+    in.skip(1); // CASCADE and RESTART IDENTITY.
+    List<Long> oids = new ArrayList<>();
+    while (oids.size() < count) {
+      oids.add(in.readUnsigned());
+    }
+    return new Truncate(oids);
   }
 
-  private static long unsigned(ByteBuffer in) {
-    return Integer.toUnsignedLong(in.getInt());
-  }
-
-  private static void skip(ByteBuffer in, int bytes) {
-    in.position(in.position() + bytes);
+  private String name() throws IOException {
+    ByteArrayOutputStream name = new ByteArrayOutputStream();
+    for (int next = in.readByte(); next != 0; next = in.readByte()) {
+      name.write(next);
+    }
+    return name.toString(text.charset());
   }
 }

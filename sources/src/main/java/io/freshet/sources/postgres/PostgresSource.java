@@ -99,7 +99,10 @@ public final class PostgresSource implements Source {
     throw new InvalidInputException("correct the row in the database");
   }
 
-  /** A letter's own values may be old, so the rows are read as they are now. */
+  /**
+   * Only announces the rows that are there. The tombstone forgets a change that it refuses
+   * meanwhile, so their values must be read after the creation, which {@link RowFetcher} does.
+   */
   @Override
   public List<@Nullable Change> recreate(Context context, List<Letter> letters)
       throws InterruptedException {
@@ -113,10 +116,13 @@ public final class PostgresSource implements Source {
         letters.stream().map(letter -> ItemId.of(requireNonNull(letter.item()))).toList();
     Secrets secrets = new Secrets();
     try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
-      MarkedRead read =
-          MarkedRead.of(connection, slots, epoch, () -> table(connection, epoch, owner), ids);
       List<@Nullable Change> changes = new ArrayList<>();
-      ids.forEach(id -> changes.add(asNow(id, owner, read)));
+      while (changes.size() < ids.size()) {
+        List<ItemId> rest = ids.subList(changes.size(), ids.size());
+        MarkedRead read =
+            MarkedRead.of(connection, slots, epoch, () -> table(connection, epoch, owner), rest);
+        read.asked().forEach(id -> changes.add(asNow(id, owner, read)));
+      }
       return changes;
     } catch (SQLException | TimeoutException e) {
       throw new UnavailableException(
@@ -129,7 +135,7 @@ public final class PostgresSource implements Source {
     if (row == null) {
       return new Change.Delete(id, owner, read.mark());
     }
-    return row.isUsable() ? new Change.Put(id, owner, read.mark(), row.fields()) : null;
+    return row.isUsable() ? new Change.Announce(id, owner, read.mark()) : null;
   }
 
   @Override

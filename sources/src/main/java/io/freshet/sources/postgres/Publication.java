@@ -34,23 +34,41 @@ final class Publication {
   /**
    * Gives a row if the table is published, with what tells this spell of it from an earlier one. A
    * table that is not listed by name also leaves while it is unlogged, which gives it a new file,
-   * or in another schema.
+   * or in another schema. A partition may be published through a table above it, and then counts as
+   * itself only if the publication does not report changes under the root.
    */
+  @SuppressWarnings("InlineFormatString")
   private static final String MEMBERSHIP =
       """
+      with recursive p as (select * from pg_publication where pubname = ?),
+        line(relid, above) as (select ?::oid, false
+          union all select inhparent, true from line join pg_inherits on inhrelid = relid
+            join pg_class c on c.oid = relid and c.relispartition),
+        listed as (select relid, above, r.oid is not null as named,
+            p.puballtables or %s as wholesale
+          from p, line join pg_class c on c.oid = relid
+            left join pg_publication_rel r on r.prrelid = relid and r.prpubid = (select oid from p))
       select coalesce(r.oid::text, concat_ws(':', c.relfilenode,
           (select array_agg(d.xmin::text order by d.xmin::text) from pg_depend d
             where d.refclassid = 'pg_namespace'::regclass and d.refobjid = n.oid
               and (d.classid = 'pg_class'::regclass and d.objid = c.oid
                 or d.classid = to_regclass('pg_catalog.pg_publication_namespace'))))),
-        to_jsonb(t) ->> 'rowfilter' is null
-          and coalesce(to_jsonb(t) -> 'attnames' @> to_jsonb(?::text[]), true)
-      from pg_publication p join pg_publication_tables t using (pubname)
-        join pg_namespace n on n.nspname = t.schemaname
-        join pg_class c on c.relnamespace = n.oid and c.relname = t.tablename
-        left join pg_publication_rel r on r.prpubid = p.oid and r.prrelid = c.oid
-      where p.pubname = ? and c.oid = ?
+        (own.wholesale or to_jsonb(r) ->> 'prqual' is null)
+          and not exists (select from pg_attribute a where a.attrelid = c.oid
+            and a.attname = any(?::name[]) and to_jsonb(r) ->> 'prattrs' is not null
+            and not (to_jsonb(r) -> 'prattrs' @> to_jsonb(a.attnum)))
+      from p, listed own join pg_class c on c.oid = own.relid
+        join pg_namespace n on n.oid = c.relnamespace
+        left join pg_publication_rel r on r.prrelid = c.oid and r.prpubid = (select oid from p)
+      where not own.above and case when p.pubviaroot
+        then (own.named or own.wholesale)
+          and not exists (select from listed where above and (named or wholesale))
+        else c.relkind = 'r' and exists (select from listed where named or wholesale) end
       """;
+
+  private static final int PUBLISHES_SCHEMAS = 15;
+  private static final String IN_PUBLISHED_SCHEMA =
+      "exists (select from pg_publication_namespace where pnpubid = p.oid and pnnspid = c.relnamespace)";
 
   private record Options(
       String identity, boolean complete, boolean viaRoot, boolean generated, boolean owned) {}
@@ -113,11 +131,14 @@ final class Publication {
     List<Map.Entry<String, Boolean>> found =
         Database.query(
             connection,
-            MEMBERSHIP,
+            MEMBERSHIP.formatted(
+                connection.getMetaData().getDatabaseMajorVersion() >= PUBLISHES_SCHEMAS
+                    ? IN_PUBLISHED_SCHEMA
+                    : "false"),
             row -> Map.entry(row.getString(1), row.getBoolean(2)),
-            SqlText.array(plainColumns),
             name,
-            Long.toString(table.oid()));
+            Long.toString(table.oid()),
+            SqlText.array(plainColumns));
     if (options != null && !found.isEmpty()) {
       if (!found.getFirst().getValue()) {
         gap(

@@ -1,6 +1,7 @@
 package io.freshet.sources.postgres;
 
 import io.freshet.model.Change;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Endpoint;
@@ -9,8 +10,8 @@ import io.freshet.sources.support.Activity;
 import io.freshet.staging.Staging;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,10 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
       connection = session.connect();
     }
     Set<Long> open = table.openWriters(connection);
-    List<ItemId> ids = debts.stream().map(Staging.Debt::id).toList();
-    Map<ItemId, Table.Tuple> rows;
+    List<Supplier<Change>> answers;
     try {
-      rows = Table.byId(table.read(connection, ids, session.epoch.snapshotVersion()));
+      answers =
+          read(new TableReader(connection, table, session.epoch.snapshotVersion()), debts, open);
     } catch (SQLException e) {
       if (Database.isBadValue(e)) {
         throw new Endpoint.RefusedException(Activity.describe(e));
@@ -50,9 +51,37 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
       throw e;
     }
     session.watermark.catchUp(connection);
-    return debts.stream()
-        .<Supplier<Change>>map(debt -> () -> answer(debt, rows.get(debt.id()), open))
-        .toList();
+    return answers;
+  }
+
+  /** Rows that cannot be used are not kept, so they take no room from the others. */
+  private List<Supplier<Change>> read(TableReader reader, List<Staging.Debt> debts, Set<Long> open)
+      throws SQLException {
+    List<ItemId> ids = debts.stream().map(Staging.Debt::id).toList();
+    List<Supplier<Change>> answers = new ArrayList<>();
+    long bytes = 0;
+    while (answers.size() < ids.size() && bytes < TableReader.RESULT_BYTES) {
+      TableReader.Found found = reader.first(ids.subList(answers.size(), ids.size()));
+      for (ItemId id : found.asked()) {
+        try {
+          Change answer = answer(debts.get(answers.size()), found.rows().get(id), open);
+          bytes += answer instanceof Change.Valued value ? value.fields().bytes().length : 0;
+          answers.add(() -> answer);
+        } catch (InvalidInputException | UnavailableException e) {
+          answers.add(failing(e));
+        }
+      }
+    }
+    while (answers.size() < ids.size()) {
+      answers.add(failing(new UnavailableException("large rows before it are still being read")));
+    }
+    return answers;
+  }
+
+  private static Supplier<Change> failing(RuntimeException failure) {
+    return () -> {
+      throw failure;
+    };
   }
 
   private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Set<Long> open) {

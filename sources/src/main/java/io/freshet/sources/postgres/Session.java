@@ -7,7 +7,6 @@ import io.freshet.sources.resolve.Budget;
 import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.sql.Database;
-import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Lag;
@@ -21,10 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.postgresql.PGConnection;
-import org.postgresql.replication.PGReplicationStream;
 
 /** One connection to an epoch's slot, and the work that goes on beside it. */
 final class Session {
@@ -35,12 +32,13 @@ final class Session {
   final Context context;
   final Activity activity;
   final Epoch epoch;
+  final Catalog catalog;
   final List<Table> tables;
+  final Rivals rivals;
   final Watermark watermark = new Watermark();
 
   private final Connector connector;
-  private final String fingerprint;
-  private final List<Storage> storage;
+
   private final Continuity continuity;
   private final Lag<Long> lag;
   private final Semaphore phaseChanges = new Semaphore(0);
@@ -57,8 +55,8 @@ final class Session {
     context = connector.context;
     activity = connector.activity;
     tables = catalog.tables();
-    fingerprint = catalog.fingerprint();
-    storage = catalog.storage();
+    this.catalog = catalog;
+    rivals = new Rivals(context, epoch);
   }
 
   Connection connect() throws SQLException {
@@ -94,13 +92,17 @@ final class Session {
     return phase != Epoch.Phase.SNAPSHOT && phase != Epoch.Phase.VOID;
   }
 
-  /**
-   * Gives the epoch up if its changes lose to versions from elsewhere, such as an earlier import.
-   * They would lose for ever, and in silence, so the next epoch starts above them.
-   */
-  void outbid(Sink sink) throws InterruptedException {
-    Version rival = sink.highestRival();
-    if (rival != null && rival.part(0) > epoch.number()) {
+  /** Gives the epoch up, and gives what ends the session with no complaint. */
+  SQLException outdated() throws InterruptedException {
+    update(Epoch::voided);
+    outdated = true;
+    return new SQLException("the tables have changed");
+  }
+
+  /** Gives the epoch up if it has met a {@linkplain Rivals rival}. */
+  void outbid() throws InterruptedException {
+    Version rival = rivals.highest();
+    if (rival != null) {
       update(Epoch::voided);
       connector.slots.skipEpochsThrough(rival.part(0));
       throw new UnavailableException(
@@ -110,33 +112,21 @@ final class Session {
 
   /** Streams until something fails, or the epoch is outdated. */
   void run(Connection replication) throws SQLException, IOException, InterruptedException {
-    if (wasRewritten(storage)) {
+    if (wasRewritten(catalog.storage())) {
       return;
     }
-    // The driver sends its status only when a message comes, so an idle stream answers once a
-    // heartbeat.
-    Database.column(replication, "select set_config('wal_sender_timeout', '60s', false)");
-    PGConnection driver = replication.unwrap(PGConnection.class);
-    PGReplicationStream stream =
-        driver
-            .getReplicationAPI()
-            .replicationStream()
-            .logical()
-            .withSlotName(connector.slots.name(epoch))
-            .withSlotOption("proto_version", 1)
-            .withSlotOption("publication_names", connector.source.publication)
-            .withSlotOption("messages", true)
-            .withStatusInterval(500, TimeUnit.MILLISECONDS)
-            .withAutomaticFlush(false)
-            .start();
-    int reader = driver.getBackendPID();
+    int reader = replication.unwrap(PGConnection.class).getBackendPID();
+    LogStream stream =
+        new LogStream(
+            replication, connector.slots.name(epoch), connector.source.publication, catalog.text());
     saveTrail(false);
     List<Running> helpers = startFetchers();
-    helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, reader)));
+    helpers.add(Task.light("postgres-status", activity, stream::keepAlive));
+    helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, stream, reader)));
     helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
     try (LogReader log = new LogReader(this, continuity)) {
-      log.run(stream);
-    } catch (SQLException e) {
+      log.run(stream, catalog.text());
+    } catch (SQLException | IOException e) {
       if (!outdated) {
         throw e;
       }
@@ -147,8 +137,11 @@ final class Session {
     }
   }
 
-  private Epoch saveTrail(boolean exact) throws InterruptedException {
-    return update(now -> now.readTo(watermark.acknowledged(), continuity.trail(exact)));
+  /** Gives the position that the epoch has now recorded. */
+  private long saveTrail(boolean exact) throws InterruptedException {
+    long position = watermark.acknowledged();
+    update(now -> now.readTo(position, continuity.trail(exact)));
+    return position;
   }
 
   /** Records the very last commit read, which spares a snapshot if the server restarts now. */
@@ -167,6 +160,8 @@ final class Session {
   }
 
   private List<Running> startFetchers() {
+    // An operator's creation comes as a debt, from any node.
+    Context paying = ReusedIds.watch(context, tables, change -> change instanceof Change.Put);
     List<Running> started = new ArrayList<>();
     for (Table table : tables) {
       Endpoint<Staging.Debt, Change> rows =
@@ -176,7 +171,7 @@ final class Session {
       for (int shard = 0; shard < context.shards(); shard++) {
         started.add(
             new Resolver(
-                context,
+                paying,
                 new Resolver.Scope(table.group().id(), shard, Resolver.Lane.RARE),
                 claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
                 activity));
@@ -188,9 +183,11 @@ final class Session {
   /**
    * Writes a heartbeat, which shows the lag, and advances the slot while the tables are idle. It
    * also ends the session over what the stream itself would pass in silence: a dead link, a table
-   * that was replaced or rewritten, or one that left the publication.
+   * that was replaced or rewritten, or one that left the publication. The slot passes only what the
+   * epoch has recorded, so that one which is further on was moved by another program.
    */
-  private void watch(Connection replication, int reader) throws SQLException, InterruptedException {
+  private void watch(Connection replication, LogStream stream, int reader)
+      throws SQLException, InterruptedException {
     try (Connection connection = connect()) {
       for (int beat = 0; beat % HEARTBEATS_PER_LOOK > 0 || isSound(connection, reader); beat++) {
         long now = System.nanoTime();
@@ -199,6 +196,7 @@ final class Session {
         lag.logEndsAt(end, now);
         lag.pass(noted -> noted <= watermark.acknowledged());
         Thread.sleep(HEARTBEAT);
+        stream.confirm(saveTrail(false));
       }
       outdated = true;
     } catch (SQLException e) {
@@ -209,13 +207,13 @@ final class Session {
 
   private boolean isSound(Connection connection, int reader)
       throws SQLException, InterruptedException {
-    if (saveTrail(false).phase() == Epoch.Phase.VOID || !holdsSlot(connection, reader)) {
+    if (phase == Epoch.Phase.VOID || !holdsSlot(connection, reader)) {
       return false;
     }
-    Catalog catalog = connector.catalog(connection);
-    return catalog.isSound()
-        && catalog.fingerprint().equals(fingerprint)
-        && !wasRewritten(catalog.storage());
+    Catalog now = connector.catalog(connection);
+    return now.isSound()
+        && now.fingerprint().equals(catalog.fingerprint())
+        && !wasRewritten(now.storage());
   }
 
   private boolean wasRewritten(List<Storage> now) throws InterruptedException {

@@ -10,8 +10,10 @@ import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Task;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,6 +34,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Slots {
   private static final Logger LOG = LoggerFactory.getLogger(Slots.class);
+
+  /** No epoch starts above a higher version, so that numbers are left for those that follow. */
+  static final long HIGHEST_RIVAL = Long.MAX_VALUE - (1L << 32);
+
+  private static final long LAST_EPOCH = Long.MAX_VALUE - (1L << 30);
+  private static final String EPOCHS = "sources/postgres/";
+  private static final int MAX_SOURCES = 1000;
+
   private static final String WHOLE_SLOTS =
       """
       select slot_name, confirmed_flush_lsn from pg_replication_slots
@@ -50,6 +60,7 @@ final class Slots {
    */
   record Opened(Epoch epoch, long position, String server) {}
 
+  private final Metadata metadata;
   private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
   private final String source;
@@ -57,9 +68,9 @@ final class Slots {
 
   Slots(Context context, String source) {
     this.source = source;
-    Metadata metadata = context.metadata();
+    metadata = context.metadata();
     lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
-    stored = new Stored<>(metadata, "sources/postgres/" + source, Epoch.class);
+    stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
     prefix =
         "%s_%08x_"
             .formatted(
@@ -115,16 +126,20 @@ final class Slots {
       epoch = current();
     }
     Long slotAt = epoch == null ? null : wholeSlots(replication).get(epoch.number());
+    boolean rewound =
+        epoch != null
+            && position(system.get(2)) < Math.max(epoch.acknowledged(), epoch.trail().commit());
     String flaw;
     if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
       flaw = "it has no current one";
     } else if (!epoch.origin().equals(origin)) {
       flaw = "the server, the tables, their publication or their mapping changed";
-    } else if (position(system.get(2)) < Math.max(epoch.acknowledged(), epoch.trail().commit())) {
+    } else if (rewound) {
       flaw = "the server was restored to an earlier time";
     } else if (slotAt == null) {
       flaw = "its slot was lost";
-    } else if (epoch.trail().exact() && slotAt > epoch.acknowledged()) {
+    } else if (slotAt > epoch.acknowledged()) {
+      // A reader confirms only what the epoch has recorded.
       flaw = "another program has moved its slot";
     } else if (!epoch.trail().exact() && !epoch.trail().server().equals(server)) {
       flaw = "the server restarted while no connector knew how far it had read";
@@ -133,8 +148,26 @@ final class Slots {
     }
     LOG.info("source {} takes a snapshot, since {}", source, flaw);
     activity.enter("starting", "");
+    if (epoch != null && (rewound || !epoch.trail().server().equals(server))) {
+      noteLastCommitTime(replication, epoch, rewound);
+    }
     Epoch next = begin(replication, origin, activity);
     return new Opened(next, next.acknowledged(), server);
+  }
+
+  /** On a server that it has never read, an epoch has read nothing that was committed there. */
+  private void noteLastCommitTime(Connection connection, Epoch epoch, boolean rewound)
+      throws SQLException, InterruptedException {
+    long started =
+        LogStream.micros(
+            Database.query(
+                    connection,
+                    "select pg_postmaster_start_time()",
+                    row -> row.getObject(1, OffsetDateTime.class).toInstant())
+                .getFirst());
+    Epoch.Trail trail = epoch.trail();
+    boolean isLast = (rewound || trail.exact()) && !epoch.inherits(trail.commit());
+    update(epoch, now -> now.endedAt(isLast ? trail.time() : Math.max(trail.time(), started)));
   }
 
   /** Gives up an epoch with its slot, which cannot be read any further. */
@@ -146,7 +179,8 @@ final class Slots {
   /** Goes well past a rival's version, since the rows that follow may hold somewhat higher ones. */
   void skipEpochsThrough(long rival) throws InterruptedException {
     long floor = rival + Math.min(rival, (Long.MAX_VALUE - rival) / 2);
-    lastEpoch.update(last -> last == null ? floor : Math.max(last, floor));
+    long inUse = highestInUse();
+    lastEpoch.update(last -> Math.max(sound(last, inUse), floor));
   }
 
   /** Drops every slot of the source, so that the server keeps no log for it. */
@@ -157,7 +191,8 @@ final class Slots {
 
   private Epoch begin(Connection replication, String origin, Activity activity)
       throws SQLException, InterruptedException {
-    long number = lastEpoch.update(last -> last == null ? 1 : last + 1);
+    long inUse = highestInUse();
+    long number = lastEpoch.update(last -> sound(last, inUse) + 1);
     Epoch unborn = Epoch.unborn(number, origin, current());
     stored.update(old -> old != null && old.number() > number ? old : unborn);
     boolean copied = copyLastSlot(replication, unborn);
@@ -174,6 +209,17 @@ final class Slots {
     // No reader of an earlier epoch is left, so none has staged a commit past this mark.
     long start = copied ? Watermark.mark(replication) : slotAt;
     return update(unborn, epoch -> epoch.startedAt(start, slotAt));
+  }
+
+  /** 0.3.0 could raise the counter until it overflowed. It then goes on above the epochs in use. */
+  private static long sound(@Nullable Long last, long inUse) {
+    return last == null ? 0 : last < 0 || last > LAST_EPOCH ? inUse : last;
+  }
+
+  private long highestInUse() throws InterruptedException {
+    return Task.await(metadata.list(EPOCHS, EPOCHS, MAX_SOURCES)).stream()
+        .mapToLong(entry -> Stored.decode(entry, Epoch.class).number())
+        .reduce(0, Math::max);
   }
 
   /** A slot from before the epochs that it remembers would give old changes new versions. */

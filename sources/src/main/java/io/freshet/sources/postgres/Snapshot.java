@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -20,7 +21,7 @@ import java.util.Set;
 final class Snapshot {
   private static final int FIRST_CHUNK = 100;
   private static final int LARGEST_CHUNK = 4000;
-  private static final long CHUNK_CHARS = 2 << 20;
+
   private static final long CHECKPOINT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration PAUSE_POLL = Duration.ofMillis(500);
   private static final long SHORTEST_SWEEP_GAP_NANOS = Duration.ofSeconds(2).toNanos();
@@ -31,7 +32,11 @@ final class Snapshot {
 
   Snapshot(Session session) {
     this.session = session;
-    sink = new Sink(session.context, Origin.bulk(session.activity.name()), session.activity);
+    sink =
+        new Sink(
+            session.rivals.before(session.context),
+            Origin.bulk(session.activity.name()),
+            session.activity);
   }
 
   void run() throws SQLException, InterruptedException {
@@ -76,7 +81,11 @@ final class Snapshot {
     try (Connection connection = session.connect()) {
       List<Integer> done = new ArrayList<>(from.done());
       String after = from.after();
-      for (Table table : session.tables) {
+      // No item is served before its owner's row, so none is served without its other rows.
+      for (Table table :
+          session.tables.stream()
+              .sorted(Comparator.comparing(each -> each.mapping().owns()))
+              .toList()) {
         if (!done.contains(table.group().id())) {
           awaitOpenWriters(connection, table);
           copy(connection, table, new Epoch.Cursor(List.copyOf(done), after));
@@ -106,13 +115,15 @@ final class Snapshot {
   private void copy(Connection connection, Table table, Epoch.Cursor from)
       throws SQLException, InterruptedException {
     Version version = session.epoch.snapshotVersion();
+    TableReader reader = new TableReader(connection, table, version);
     String after = from.after();
     int limit = FIRST_CHUNK;
     long savedAt = System.nanoTime();
     while (true) {
       session.activity.enter(
           "snapshot", "copying " + table.name() + (after == null ? "" : ", past id " + after));
-      List<Table.Tuple> rows = table.readAfter(connection, after, limit, version);
+      TableReader.Page page = reader.after(after, limit);
+      List<Table.Tuple> rows = page.rows();
       // Also after the last query: a row that it missed may have been deleted or moved.
       session.watermark.catchUp(connection);
       if (rows.isEmpty()) {
@@ -122,25 +133,16 @@ final class Snapshot {
         row.stage(sink, version, version);
       }
       sink.flush();
-      session.outbid(sink);
-      after = rows.getLast().idText();
-      limit = Math.clamp(CHUNK_CHARS * rows.size() / chars(rows), 1, LARGEST_CHUNK);
+      session.outbid();
+      after = page.cursor();
+      long weight = rows.stream().mapToLong(Table.Tuple::weight).sum();
+      limit = Math.clamp(TableReader.RESULT_BYTES * rows.size() / weight, 1, LARGEST_CHUNK);
       if (System.nanoTime() - savedAt > CHECKPOINT_GAP_NANOS) {
         Epoch.Cursor reached = new Epoch.Cursor(from.done(), after);
         session.update(epoch -> epoch.at(reached));
         savedAt = System.nanoTime();
       }
     }
-  }
-
-  private static long chars(List<Table.Tuple> rows) {
-    long chars = 1;
-    for (Table.Tuple row : rows) {
-      for (Object value : row.values()) {
-        chars += value instanceof String text ? text.length() : 0;
-      }
-    }
-    return chars;
   }
 
   /** While it is paused it looks again now and then, since the rows may have come back. */

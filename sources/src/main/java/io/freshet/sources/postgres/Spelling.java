@@ -30,7 +30,7 @@ final class Spelling {
         columns.set(i, column.foldedBy(column.equality()));
       }
     }
-    return new Table(table.mapping(), table.oid(), table.name(), columns);
+    return table.withColumns(columns);
   }
 
   /** Changes whenever a row that has not changed would be staged with other values. */

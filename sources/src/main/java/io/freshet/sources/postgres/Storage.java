@@ -4,6 +4,7 @@ import io.freshet.sources.sql.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the table of one group is stored. {@code ALTER COLUMN ... USING} may change every value with
@@ -11,9 +12,10 @@ import java.util.List;
  * Either alone is harmless: {@code VACUUM FULL} changes only the file, and {@code SET DEFAULT} only
  * that row.
  *
+ * @param table its oid; missing from what 0.3.0 stored
  * @param columns the transactions that last wrote the mapped columns' rows in the catalog
  */
-record Storage(int group, long file, List<String> columns) {
+record Storage(int group, @Nullable Long table, long file, List<String> columns) {
   private record Part(long file, String column, String writer) {}
 
   /** One statement reads both, so that no rewrite is seen by halves. */
@@ -31,6 +33,7 @@ record Storage(int group, long file, List<String> columns) {
     List<String> mapped = table.columns().stream().map(Column::name).toList();
     return new Storage(
         table.group().id(),
+        table.oid(),
         parts.isEmpty() ? 0 : parts.getFirst().file(),
         parts.stream().filter(part -> mapped.contains(part.column())).map(Part::writer).toList());
   }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * are gone, though the log stated no delete. A takedown among them stands until the user lifts it.
  */
 final class Sweep {
-  private static final int PARTS_OF_A_LOG_VERSION = 3;
 
   private final Session session;
   private final Context context;
@@ -55,7 +54,9 @@ final class Sweep {
     boolean owns = table.mapping().owns();
     for (Staging.Item item : items) {
       // An item's copy of its parent is not a row of the table, and follows the parent by itself.
-      if (item.row().isDeleted() || (table.group().link() != null && item.parentName() == null)) {
+      // A tombstone keeps the groups that can hide, for the id's next item.
+      if ((item.row().isDeleted() && owns)
+          || (table.group().link() != null && item.parentName() == null)) {
         continue;
       }
       Cell cell = item.row().cell(group);
@@ -86,7 +87,7 @@ final class Sweep {
   private static boolean isLeftBehind(Cell cell, Version floor, Table table) {
     Version latest = cell.latest();
     return latest != null
-        && latest.size() >= PARTS_OF_A_LOG_VERSION
+        && latest.size() >= Epoch.PARTS_OF_A_VERSION
         && floor.isAfter(latest)
         && (Context.claimsRow(table.group(), table.mapping().owns(), cell) || cell.owed() != null);
   }

@@ -2,6 +2,7 @@ package io.freshet.sources.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -17,23 +18,19 @@ import io.freshet.model.json.Conversions;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.model.json.Json;
 import io.freshet.sources.sql.Database;
-import io.freshet.sources.sql.SqlText;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.staging.rules.Hiding;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -44,7 +41,19 @@ import tools.jackson.databind.node.ObjectNode;
  * @param name quoted for SQL
  * @param columns the id's, then one for each field
  */
-record Table(TableMapping mapping, long oid, String name, List<Column> columns) {
+record Table(
+    TableMapping mapping,
+    long oid,
+    String name,
+    Name plainName,
+    ServerText text,
+    List<Column> columns) {
+  /** As the log names a table. */
+  record Name(String schema, String table) {}
+
+  /** A letter is never replayed from its own values, so it keeps only the start of each. */
+  private static final int MOST_CHARS_IN_A_LETTER = 1000;
+
   /** Stands for a large value that the log left out because it is unchanged. */
   static final Object UNCHANGED = Fields.Marker.KEEP;
 
@@ -61,7 +70,8 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
       """;
 
   /**
-   * A row's mapped columns: each is its text, null, or {@link #UNCHANGED}.
+   * A row's mapped columns: each is its text, null, {@link #UNCHANGED} or {@link
+   * ServerText.Unreadable}.
    *
    * @param place names the row within its epoch
    * @param isCreation whether the log says that the id had no row before
@@ -70,6 +80,26 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
       implements Event {
     Tuple asCreation() {
       return new Tuple(table, place, values, table.mapping().owns());
+    }
+
+    /** What is kept of a row whose values are not staged, since nothing else counts its bytes. */
+    Tuple abridged() {
+      @Nullable Object[] starts = values.clone();
+      for (int i = 1; i < starts.length; i++) {
+        if (starts[i] instanceof String text) {
+          starts[i] = Ascii.truncate(text, MOST_CHARS_IN_A_LETTER, "...");
+        }
+      }
+      return new Tuple(table, place, starts, isCreation);
+    }
+
+    /** About what it takes on the heap. */
+    long weight() {
+      long weight = 0;
+      for (Object value : values) {
+        weight += 48 + (value instanceof String text ? text.length() : 0);
+      }
+      return weight;
     }
 
     @Override
@@ -93,7 +123,10 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
     ItemId id() {
       String text = idText();
       if (text == null) {
-        throw new InvalidInputException("the row has no id");
+        throw new InvalidInputException(
+            values[0] instanceof ServerText.Unreadable id
+                ? "the id: " + id.why()
+                : "the row has no id");
       }
       return ItemId.of(text);
     }
@@ -107,6 +140,9 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
       @Nullable Object[] fields = new Object[group.fieldSlots()];
       for (int i = 1; i < values.length; i++) {
         FieldSpec field = group.fields().get(i - 1);
+        if (values[i] instanceof ServerText.Unreadable value) {
+          throw new InvalidInputException(field.name() + ": " + value.why());
+        }
         fields[field.id()] =
             values[i] instanceof String text
                 ? table.columns().get(i).read(text, field, group)
@@ -130,7 +166,7 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
                     : new Change.Put(id, group, version, fields());
       } catch (InvalidInputException e) {
         String reason = table.mapping().table() + ": " + e.getMessage();
-        sink.reject(this, new Rejection(id, group, id == null ? null : ifIncomplete, reason));
+        sink.reject(abridged(), new Rejection(id, group, id == null ? null : ifIncomplete, reason));
         return;
       }
       sink.add(change, this);
@@ -152,7 +188,7 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
     public JsonNode content() {
       ObjectNode row = Json.MAPPER.createObjectNode();
       for (int i = 0; i < values.length; i++) {
-        if (!UNCHANGED.equals(values[i])) {
+        if (values[i] == null || values[i] instanceof String) {
           row.put(table.columns().get(i).name(), (String) values[i]);
         }
       }
@@ -163,6 +199,10 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
     public boolean canBeReadAgain() {
       return true;
     }
+  }
+
+  Table withColumns(List<Column> others) {
+    return new Table(mapping, oid, name, plainName, text, others);
   }
 
   GroupSpec group() {
@@ -197,45 +237,11 @@ record Table(TableMapping mapping, long oid, String name, List<Column> columns) 
     return byId;
   }
 
-  /** The next rows in the order of the id column. */
-  List<Tuple> readAfter(Connection connection, @Nullable String id, int limit, Version place)
-      throws SQLException {
-    String key = columns.getFirst().quoted();
-    String above = key + " " + columns.getFirst().operator(">") + " ?";
-    String tail = " order by " + key + " limit " + limit;
-    return id == null
-        ? select(connection, key + " is not null" + tail, place)
-        : select(connection, above + tail, place, id);
-  }
-
-  List<Tuple> read(Connection connection, Collection<ItemId> ids, Version place)
-      throws SQLException {
-    Column key = columns.getFirst();
-    String among = key.quoted() + " " + key.operator("=") + " any(?)";
-    return select(connection, among, place, SqlText.array(ids));
-  }
-
   /** The transactions that have written to the table or a partition, and do not show yet. */
   Set<Long> openWriters(Connection connection) throws SQLException {
     String table = Long.toString(oid);
     return new HashSet<>(
         Database.query(
             connection, OPEN_WRITERS, row -> Long.parseLong(row.getString(1)), table, table));
-  }
-
-  private List<Tuple> select(
-      Connection connection, String condition, Version place, String... parameters)
-      throws SQLException {
-    String list = columns.stream().map(Column::quoted).collect(Collectors.joining(", "));
-    String sql = "select " + list + " from " + name + " where " + condition;
-    return Database.query(connection, sql, row -> tuple(row, place), parameters);
-  }
-
-  private Tuple tuple(ResultSet row, Version place) throws SQLException {
-    @Nullable Object[] values = new Object[columns.size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = row.getString(i + 1);
-    }
-    return new Tuple(this, place, values, false);
   }
 }

@@ -66,30 +66,45 @@ final class TableCheck implements Check {
     try (Connection connection =
         source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
-      Map<ItemId, Table.Tuple> found;
+      TableReader reader = new TableReader(connection, table, epoch.snapshotVersion());
+      List<ItemId> suspects = new ArrayList<>();
       Map<ItemId, Cell> cells;
       Place next;
       if (place.inSource()) {
-        List<Table.Tuple> read =
-            table.readAfter(connection, place.sourceRow(), rows, epoch.snapshotVersion());
-        found = Table.byId(read);
+        TableReader.Page read = reader.after(place.sourceRow(), rows);
+        Map<ItemId, Table.Tuple> found = Table.byId(read.rows());
         cells = cells(found.keySet());
-        next =
-            read.size() < rows
-                ? null
-                : Place.afterSourceRow(requireNonNull(read.getLast().idText()));
+        suspects.addAll(differing(cells, found));
+        next = read.mayHaveMore() ? Place.afterSourceRow(requireNonNull(read.cursor())) : null;
       } else {
         Place.Cells scanned = place.scan(context, group, rows);
-        cells = Maps.filterValues(scanned.byId(), cell -> cameFromRow(cell, epoch));
-        found = Table.byId(table.read(connection, cells.keySet(), epoch.snapshotVersion()));
+        cells = Maps.filterValues(scanned.byId(), this::cameFromRow);
+        for (List<ItemId> rest = List.copyOf(cells.keySet()); !rest.isEmpty(); ) {
+          TableReader.Found found = reader.first(rest);
+          suspects.addAll(
+              differing(
+                  Maps.toMap(found.asked(), id -> requireNonNull(cells.get(id))), found.rows()));
+          rest = rest.subList(found.asked().size(), rest.size());
+        }
         next = Objects.requireNonNullElse(scanned.next(), Place.afterSourceRow(""));
       }
-      List<ItemId> suspects = differing(cells, found, epoch);
       try {
-        List<Missed> missed =
-            suspects.isEmpty()
-                ? List.of()
-                : repair(connection, epoch, table, suspects, cells.size());
+        List<Missed> missed = new ArrayList<>();
+        for (List<ItemId> rest = suspects; !rest.isEmpty(); ) {
+          MarkedRead read =
+              MarkedRead.of(
+                  connection,
+                  slots,
+                  epoch,
+                  () -> source.table(connection, epoch, group.id()),
+                  rest);
+          missed.addAll(repair(epoch, table, read));
+          rest = rest.subList(read.asked().size(), rest.size());
+        }
+        if (missed.size() >= MANY_ROWS && 2 * missed.size() > cells.size()) {
+          // The rest of the table is likely as wrong, and a snapshot is much faster than this.
+          slots.update(epoch, Epoch::voided);
+        }
         return new Page(cells.size(), 0, "", missed, next);
       } catch (TimeoutException e) {
         return new Page(0, cells.size(), describe(e), List.of(), next);
@@ -97,16 +112,12 @@ final class TableCheck implements Check {
     }
   }
 
-  private List<Missed> repair(
-      Connection connection, Epoch epoch, Table table, List<ItemId> suspects, int sampled)
-      throws InterruptedException, SQLException, TimeoutException {
-    MarkedRead read =
-        MarkedRead.of(
-            connection, slots, epoch, () -> source.table(connection, epoch, group.id()), suspects);
+  private List<Missed> repair(Epoch epoch, Table table, MarkedRead read)
+      throws InterruptedException {
     Version mark = read.mark();
-    Map<ItemId, Cell> cells = cells(suspects);
+    Map<ItemId, Cell> cells = cells(read.asked());
     cells.values().removeIf(cell -> !mark.isAfter(cell.latest()));
-    List<ItemId> wrong = differing(cells, read.rows(), epoch);
+    List<ItemId> wrong = differing(cells, read.rows());
 
     Origin origin = Origin.live("audit");
     Sink sink = new Sink(context, origin, activity);
@@ -124,10 +135,7 @@ final class TableCheck implements Check {
     }
     sink.flush();
     context.deliver(origin, withdrawals, activity);
-    if (wrong.size() >= MANY_ROWS && 2 * wrong.size() > sampled) {
-      // The rest of the table is likely as wrong, and a snapshot is much faster than this.
-      slots.update(epoch, Epoch::voided);
-    } else if (takedownLostItsRow) {
+    if (takedownLostItsRow) {
       slots.update(epoch, now -> now.moved(Epoch.Phase.STREAM, Epoch.Phase.SWEEP, ""));
     }
     return wrong.stream()
@@ -153,12 +161,11 @@ final class TableCheck implements Check {
   }
 
   /** An owed cell is left to its resolver. */
-  private List<ItemId> differing(
-      Map<ItemId, Cell> cells, Map<ItemId, Table.Tuple> found, Epoch epoch) {
+  private List<ItemId> differing(Map<ItemId, Cell> cells, Map<ItemId, Table.Tuple> found) {
     List<ItemId> ids = new ArrayList<>();
     cells.forEach((id, cell) -> {
       Table.Tuple row = found.get(id);
-      if (cell.owed() == null && (row == null ? cameFromRow(cell, epoch) : !holds(cell, row))) {
+      if (cell.owed() == null && (row == null ? cameFromRow(cell) : !holds(cell, row))) {
         ids.add(id);
       }
     });
@@ -166,11 +173,10 @@ final class TableCheck implements Check {
   }
 
   /** Whether the cell says that the table has a row. A value that came from elsewhere does not. */
-  private boolean cameFromRow(Cell cell, Epoch epoch) {
+  private boolean cameFromRow(Cell cell) {
     Version version = cell.sourceVersion();
     return version != null
-        && version.part(0) == epoch.number()
-        && !epoch.snapshotVersion().isAfter(version)
+        && version.size() >= Epoch.PARTS_OF_A_VERSION
         && Context.claimsRow(group, isOwner(), cell);
   }
 

@@ -2,6 +2,8 @@ package io.freshet.sources.resolve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import io.freshet.model.CaseFolding;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -11,10 +13,12 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
+import io.freshet.sources.sql.Caseless;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -23,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +40,54 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
   /** What to ask each copy of the database. */
   record Query(String sql, GroupSpec group, Duration timeout) {}
 
+  /** The ids of a larger reply are asked for in halves. */
+  private static final long MAX_REPLY_BYTES = 16 << 20;
+
+  /** What is known of the query's columns. A connection learns it from its first row. */
+  private static final class Link {
+    final Connection connection;
+    final Map<Integer, CaseFolding> equalities = new HashMap<>();
+
+    Link(Connection connection) {
+      this.connection = connection;
+    }
+
+    CaseFolding equality(ResultSet row, int column) throws SQLException {
+      CaseFolding known = equalities.get(column);
+      if (known == null) {
+        known = Caseless.of(connection, row.getMetaData(), column);
+        equalities.put(column, known);
+      }
+      return known;
+    }
+  }
+
+  /** How the server compares ids. It may print one otherwise than it was asked for. */
+  private record IdColumn(SqlText.Shape shape, CaseFolding equality) {
+    /** The same for all the spellings of one id. */
+    String key(String id) {
+      return switch (shape.type()) {
+        case "uuid" -> CaseFolding.ASCII.fold(CharMatcher.anyOf("{-}").removeFrom(id));
+        case "int2", "int4", "int8", "smallserial", "serial", "bigserial", "numeric" -> number(id);
+        default -> equality.fold(shape.unpadded(id));
+      };
+    }
+
+    private static String number(String id) {
+      try {
+        return new BigDecimal(id.strip()).stripTrailingZeros().toString();
+      } catch (NumberFormatException e) {
+        return id;
+      }
+    }
+  }
+
+  private record Answer(IdColumn column, String id, Supplier<Found> found) {}
+
   private final Database database;
   private final Query query;
   private final Secrets secrets;
-  private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
+  private final Queue<Link> idle = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
 
   SqlLookup(Database database, Query query, Secrets secrets) {
@@ -50,22 +99,28 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
   @Override
   public List<Supplier<Found>> call(List<ItemId> ids)
       throws SQLException, Endpoint.RefusedException {
-    Connection pooled = idle.poll();
-    Connection connection = pooled != null ? pooled : database.connect(secrets, query.timeout());
+    Link pooled = idle.poll();
+    Link link =
+        pooled != null
+            ? pooled
+            : new Link(database.connect(secrets, query.timeout(), MAX_REPLY_BYTES));
+    Connection connection = link.connection;
     try {
-      Map<String, Supplier<Found>> byId = HashMap.newHashMap(ids.size());
-      Database.query(connection, query.sql(), this::read, SqlText.array(ids))
-          .forEach(row -> byId.put(row.getKey(), row.getValue()));
-      return ids.stream().map(id -> byId.getOrDefault(id.toString(), () -> Found.NOTHING)).toList();
+      return inOrder(
+          ids, Database.query(connection, query.sql(), row -> read(link, row), SqlText.array(ids)));
     } catch (SQLException e) {
       if (Database.isBadValue(e)) {
         throw new Endpoint.RefusedException(Activity.describe(e));
       }
       Database.abort(connection);
+      if (Database.isTooLarge(e)) {
+        throw new Endpoint.RefusedException(
+            "the reply is over " + (MAX_REPLY_BYTES >> 20) + " MiB");
+      }
       throw e;
     } finally {
       if (!connection.isClosed()) {
-        idle.add(connection);
+        idle.add(link);
       }
       if (closed) {
         close();
@@ -73,13 +128,35 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     }
   }
 
-  private Map.Entry<String, Supplier<Found>> read(ResultSet row) throws SQLException {
-    String id = String.valueOf(row.getString("id"));
+  private static List<Supplier<Found>> inOrder(List<ItemId> ids, List<Answer> answers) {
+    Map<String, Supplier<Found>> exact = HashMap.newHashMap(answers.size());
+    Map<String, Supplier<Found>> equal = HashMap.newHashMap(answers.size());
+    for (Answer answer : answers) {
+      exact.put(answer.id(), answer.found());
+      equal.put(answer.column().key(answer.id()), answer.found());
+    }
+    return ids.stream()
+        .map(ItemId::toString)
+        .map(id ->
+            exact.getOrDefault(
+                id,
+                equal.getOrDefault(
+                    answers.isEmpty() ? id : answers.getFirst().column().key(id),
+                    () -> Found.NOTHING)))
+        .toList();
+  }
+
+  private Answer read(Link link, ResultSet row) throws SQLException {
+    int place = row.findColumn("id");
+    IdColumn column =
+        new IdColumn(SqlText.Shape.of(row.getMetaData(), place), link.equality(row, place));
+    String id = String.valueOf(row.getString(place));
     try {
-      Found found = new Found(version(row), isDeleted(row) ? null : fields(row));
-      return Map.entry(id, () -> found);
+      Found found = new Found(version(row), isDeleted(row) ? null : fields(link, row));
+      return new Answer(column, id, () -> found);
     } catch (InvalidInputException e) {
-      return Map.entry(
+      return new Answer(
+          column,
           id,
           () -> {
             throw e;
@@ -103,14 +180,20 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     return false;
   }
 
-  private Fields fields(ResultSet row) throws SQLException {
+  private Fields fields(Link link, ResultSet row) throws SQLException {
     @Nullable Object[] values = new Object[query.group().fieldSlots()];
     for (FieldSpec field : query.group().fields()) {
       int column = row.findColumn(field.name());
       String text = row.getString(column);
       if (text != null) {
         SqlText.Shape shape = SqlText.Shape.of(row.getMetaData(), column);
-        values[field.id()] = SqlText.read(text, shape, field);
+        Object value = SqlText.read(text, shape, field);
+        Set<Object> hiding = query.group().hideWhen().get(field.id());
+        values[field.id()] =
+            hiding == null
+                ? value
+                : Caseless.spell(
+                    value, hiding, shape, link.equality(row, column), CaseFolding.NONE);
       }
     }
     return FieldsReader.encode(values);
@@ -119,8 +202,8 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
   @Override
   public void close() {
     closed = true;
-    for (Connection connection = idle.poll(); connection != null; connection = idle.poll()) {
-      Database.abort(connection);
+    for (Link link = idle.poll(); link != null; link = idle.poll()) {
+      Database.abort(link.connection);
     }
   }
 }

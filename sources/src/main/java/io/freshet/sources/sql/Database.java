@@ -3,6 +3,8 @@ package io.freshet.sources.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.support.Secrets;
@@ -17,11 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.util.PSQLState;
 
 /** A PostgreSQL database, and how to log in to it. It holds secrets, so it has no text form. */
 public final class Database {
@@ -30,6 +34,28 @@ public final class Database {
           "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?"
               + "(?<place>[^/?@]+/[^/?@]+)(?:\\?(?<options>.*))?");
   private static final String SHAPE = "expected postgresql://host:port/database";
+  private static final Duration LONGEST_CONNECT = Duration.ofSeconds(3);
+  private static final Duration LONGEST_LOGIN = Duration.ofSeconds(10);
+
+  /** So that the server's own timeout, which names its cause, usually comes first. */
+  private static final Duration GRACE = Duration.ofMillis(250);
+
+  /**
+   * No result may depend on the defaults of the server, the role or the node. Under a stricter
+   * isolation a rewritten table looks empty, and under row security a filtered one, where an empty
+   * result is taken as proof of absence. The server does not notice a closed socket while a query
+   * waits, so it must end the query itself. Compiling a query would take longer than running it.
+   */
+  @SuppressWarnings("InlineFormatString")
+  private static final String PINNED =
+      """
+      select set_config(name, value, false) from (values ('TimeZone', 'UTC'),
+          ('extra_float_digits', '1'), ('bytea_output', 'hex'), ('IntervalStyle', 'postgres'),
+          ('default_transaction_isolation', 'read committed'), ('row_security', 'off'),
+          ('statement_timeout', '%d'), ('lock_timeout', '0'), ('idle_session_timeout', '0'),
+          ('transaction_timeout', '0'), ('jit', 'off')) pinned(name, value)
+      where current_setting(name, true) is not null
+      """;
 
   /** Reads the row that a result set stands on. */
   public interface RowReader<T> {
@@ -56,23 +82,37 @@ public final class Database {
   }
 
   /**
-   * @param patience the longest silence from the server; zero for no limit
+   * @param patience the longest that a query may take
    */
   public Connection connect(Secrets secrets, Duration patience) throws SQLException {
-    long seconds = Math.ceilDiv(patience.toMillis(), 1000);
-    return connect(secrets, Map.of("socketTimeout", Long.toString(seconds)));
+    return connect(secrets, patience, Map.of());
   }
 
-  /** Opens a connection that speaks the replication protocol. */
+  /**
+   * @param resultBytes a larger result fails with {@link #isTooLarge}, and ruins the connection
+   */
+  public Connection connect(Secrets secrets, Duration patience, long resultBytes)
+      throws SQLException {
+    return connect(secrets, patience, Map.of("maxResultBuffer", Long.toString(resultBytes)));
+  }
+
+  /** Opens a connection that speaks the replication protocol. Its commands may take any time. */
   public Connection connectForReplication(Secrets secrets) throws SQLException {
-    // With any socketTimeout, the driver ends a stream that is silent for one status interval.
     return connect(
         secrets,
-        Map.of("replication", "database", "preferQueryMode", "simple", "socketTimeout", "0"));
+        Duration.ZERO,
+        Map.of(
+            "replication",
+            "database",
+            "preferQueryMode",
+            "simple",
+            "allowEncodingChanges",
+            "true"));
   }
 
   // The driver logs a URL that it cannot parse, so it gets one that holds no secret.
-  private Connection connect(Secrets secrets, Map<String, String> needed) throws SQLException {
+  private Connection connect(Secrets secrets, Duration patience, Map<String, String> needed)
+      throws SQLException {
     Matcher parts = URL.matcher(secrets.expand(url));
     if (!parts.matches()) {
       throw new InvalidInputException("the url: " + SHAPE);
@@ -80,7 +120,12 @@ public final class Database {
     Properties properties = new Properties();
     properties.setProperty("ApplicationName", "freshet");
     properties.setProperty("tcpKeepAlive", "true");
-    properties.setProperty("loginTimeout", "10");
+    // A silent server must leave time for the others that the URL lists.
+    Duration each = patience.isZero() ? LONGEST_LOGIN : Comparators.min(patience, LONGEST_LOGIN);
+    int servers = CharMatcher.is(',').countIn(parts.group("place")) + 1;
+    properties.setProperty("connectTimeout", seconds(Comparators.min(each, LONGEST_CONNECT)));
+    properties.setProperty("socketTimeout", seconds(each));
+    properties.setProperty("loginTimeout", seconds(each.multipliedBy(servers)));
     for (String key : List.of("user", "password")) {
       if (parts.group(key) != null) {
         properties.setProperty(key, unescape(parts.group(key)));
@@ -101,15 +146,19 @@ public final class Database {
     Connection connection =
         requireNonNull(
             new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
-    // The text of a value must depend neither on the node's time zone nor on the server's rounding.
-    // Compiling a query of the catalog would take longer than running it.
     try (Statement statement = connection.createStatement()) {
-      statement.execute("set timezone = 'UTC'; set extra_float_digits = 1; set jit = off");
+      statement.execute(String.format(Locale.ROOT, PINNED, patience.toMillis()));
+      connection.setNetworkTimeout(
+          Runnable::run, patience.isZero() ? 0 : Math.toIntExact(patience.plus(GRACE).toMillis()));
     } catch (SQLException e) {
       abort(connection);
       throw e;
     }
     return connection;
+  }
+
+  private static String seconds(Duration duration) {
+    return Long.toString(Math.ceilDiv(duration.toMillis(), 1000));
   }
 
   private static String unescape(String part) {
@@ -146,6 +195,11 @@ public final class Database {
   /** Whether the server refused a value, as when an id does not fit its column's type. */
   public static boolean isBadValue(SQLException failure) {
     return failure.getSQLState() != null && failure.getSQLState().startsWith("22");
+  }
+
+  /** Whether a result had more bytes than its connection allows. */
+  public static boolean isTooLarge(SQLException failure) {
+    return PSQLState.COMMUNICATION_ERROR.getState().equals(failure.getSQLState());
   }
 
   /** Closes a connection from any thread, even while another is blocked on it. */

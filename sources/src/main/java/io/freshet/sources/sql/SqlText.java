@@ -78,7 +78,8 @@ public final class SqlText {
         case DOUBLE -> number(text, field, -Double.MAX_VALUE, Double.MAX_VALUE);
         case VECTOR -> json(text.replace('{', '[').replace('}', ']'), field);
       };
-    } catch (InvalidInputException e) {
+    } catch (RuntimeException e) {
+      // Whatever fails here fails for this text alone, and would do so again.
       throw new InvalidInputException(field.name() + ": " + e.getMessage());
     }
   }
@@ -136,8 +137,12 @@ public final class SqlText {
 
   /** An array's elements without its NULLs, in one list however many dimensions it has. */
   private static List<String> elements(String text, Shape shape) {
+    int start = text.indexOf('{');
+    if (start < 0) {
+      throw new InvalidInputException(Names.quote(text) + " is not an array");
+    }
     List<String> elements = new ArrayList<>();
-    Matcher element = ELEMENT.matcher(text).region(text.indexOf('{'), text.length());
+    Matcher element = ELEMENT.matcher(text).region(start, text.length());
     while (element.find()) {
       if (element.group(1) != null) {
         elements.add(shape.unpadded(ESCAPE.matcher(element.group(1)).replaceAll("$1")));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Version;
 import io.freshet.sources.support.Stored;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EpochTest {
@@ -35,7 +36,7 @@ class EpochTest {
     assertThat(versionAt(last, 300)).isEqualTo(Version.of(4, 300, 1));
     assertThat(versionAt(last, 199)).isGreaterThan(versionAt(second, 199));
     assertThat(Epoch.unborn(5, "", last).startedAt(400, 350).earlier())
-        .containsExactly(new Epoch.Span(4, 300));
+        .containsExactly(new Epoch.Span(4, 300, List.of(), null));
   }
 
   private static Version versionAt(Epoch epoch, long commit) {

@@ -103,6 +103,14 @@ abstract class PostgresFixture {
     expectTitle(id, "marker");
   }
 
+  /** Returns once the slot has passed everything committed so far. */
+  void awaitSlot() throws SQLException {
+    String passed =
+        "select 1 from pg_replication_slots where database = current_database() and confirmed_flush_lsn >= '%s'"
+            .formatted(query("select pg_current_wal_insert_lsn()").getFirst());
+    Rig.eventually(() -> assertThat(query(passed)).isNotEmpty());
+  }
+
   void sql(String statements) {
     server.execute(database, statements);
   }

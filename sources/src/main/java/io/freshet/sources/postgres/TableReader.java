@@ -1,0 +1,149 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.sql.SqlText;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table's rows, in queries whose results the server bounds in bytes.
+ *
+ * @param place the one that the rows are given
+ */
+record TableReader(Connection connection, Table table, Version place) {
+  /** A result ends with the row that passes this. */
+  static final long RESULT_BYTES = 2 << 20;
+
+  /** Begins a cursor that holds an id's bytes in hex. No text in PostgreSQL has this character. */
+  private static final String RAW_ID = "\0";
+
+  /**
+   * Rows in the order of the id column.
+   *
+   * @param cursor where the next page starts; null if this one is empty
+   * @param mayHaveMore false if the table has no further row
+   */
+  record Page(List<Table.Tuple> rows, @Nullable String cursor, boolean mayHaveMore) {}
+
+  /**
+   * The rows of some ids.
+   *
+   * @param asked the ids; one that has no row here has none in the table
+   * @param writers by id, the transaction, or the part of one, that wrote each row
+   */
+  record Found(List<ItemId> asked, Map<ItemId, Table.Tuple> rows, Map<String, Long> writers) {}
+
+  /**
+   * @param matched how many rows the query would have given with no bound
+   */
+  private record Line(Table.Tuple row, long writer, int matched) {}
+
+  /**
+   * @param cursor an earlier page's; null for the first
+   */
+  Page after(@Nullable String cursor, int limit) throws SQLException {
+    Column key = table.columns().getFirst();
+    String above = key.quoted() + " " + key.operator(">");
+    List<Line> lines;
+    if (cursor == null) {
+      lines = select(key.quoted() + " is not null", limit);
+    } else if (cursor.startsWith(RAW_ID)) {
+      byte[] id = HexFormat.of().parseHex(cursor.substring(RAW_ID.length()));
+      lines = select(above + " E'" + HexFormat.of().withPrefix("\\x").formatHex(id) + "'", limit);
+    } else {
+      lines = select(above + " ?", limit, cursor);
+    }
+    if (lines.isEmpty()) {
+      return new Page(List.of(), null, false);
+    }
+    Table.Tuple last = lines.getLast().row();
+    return new Page(
+        lines.stream().map(Line::row).toList(),
+        last.values()[0] instanceof ServerText.Unreadable id ? RAW_ID + id.hex() : last.idText(),
+        lines.size() == limit || isCut(lines));
+  }
+
+  /** The rows of the first ids: of one at least, and of all if they are small. */
+  Found first(List<ItemId> ids) throws SQLException {
+    Column key = table.columns().getFirst();
+    String among = key.quoted() + " " + key.operator("=") + " any(?)";
+    List<ItemId> asked = ids;
+    while (true) {
+      List<Line> lines = select(among, asked.size(), SqlText.array(asked));
+      if (!isCut(lines)) {
+        Map<String, Long> writers = new HashMap<>();
+        lines.forEach(line -> writers.put(String.valueOf(line.row().idText()), line.writer()));
+        return new Found(asked, Table.byId(lines.stream().map(Line::row).toList()), writers);
+      }
+      asked = asked.subList(0, Math.min(lines.size(), asked.size() / 2));
+    }
+  }
+
+  private static boolean isCut(List<Line> lines) {
+    return !lines.isEmpty() && lines.size() < lines.getFirst().matched();
+  }
+
+  private List<Line> select(String condition, int limit, String... parameters) throws SQLException {
+    StringJoiner inner = new StringJoiner(", ");
+    StringJoiner sizes = new StringJoiner(" + ");
+    StringJoiner outer = new StringJoiner(", ");
+    for (int i = 0; i < table.columns().size(); i++) {
+      Column column = table.columns().get(i);
+      inner.add(column.quoted() + " as c" + i).add(sizeOf(column) + " as s" + i);
+      sizes.add("s" + i);
+      String fits = "s" + i + " <= " + ServerText.MAX_VALUE_BYTES;
+      outer
+          .add(fits)
+          .add("case when " + fits + " then " + table.text().select("c" + i) + " end as v" + i);
+    }
+    String sql =
+        """
+        select writer, matched, %s from (
+          select *, count(*) over () as matched,
+            sum(%s) over (order by c0 rows between unbounded preceding and 1 preceding) as before
+          from (select xmin::text as writer, %s from %s where %s order by 2 limit %s) picked) summed
+        where coalesce(before, 0) < %s order by c0
+        """
+            .formatted(outer, sizes, inner, table.name(), condition, limit, RESULT_BYTES);
+    return Database.query(connection, sql, this::line, parameters);
+  }
+
+  /** The SQL for the length of a value's text. It spares the server from printing a huge one. */
+  private static String sizeOf(Column column) {
+    String form =
+        switch (column.shape().array() ? "array" : column.shape().type()) {
+          case "text", "varchar", "bpchar" -> "coalesce(octet_length(%1$s), 0)::bigint";
+          case "bytea" -> "coalesce(octet_length(%1$s), 0)::bigint * 2";
+          default ->
+              "case when pg_column_size(%1$s) > 8 * %2$s then pg_column_size(%1$s)"
+                  + " else octet_length(concat(%1$s)) end::bigint";
+        };
+    return String.format(Locale.ROOT, form, column.quoted(), ServerText.MAX_VALUE_BYTES);
+  }
+
+  private Line line(ResultSet row) throws SQLException {
+    @Nullable Object[] values = new Object[table.columns().size()];
+    for (int i = 0; i < values.length; i++) {
+      int fits = 3 + 2 * i;
+      if (!row.getBoolean(fits)) {
+        values[i] = ServerText.Unreadable.TOO_LONG;
+      } else if (table.text().raw()) {
+        byte[] bytes = row.getBytes(fits + 1);
+        values[i] = bytes == null ? null : table.text().read(bytes);
+      } else {
+        values[i] = row.getString(fits + 1);
+      }
+    }
+    return new Line(new Table.Tuple(table, place, values, false), row.getLong(1), row.getInt(2));
+  }
+}

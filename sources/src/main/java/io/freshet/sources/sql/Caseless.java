@@ -1,0 +1,79 @@
+package io.freshet.sources.sql;
+
+import io.freshet.model.CaseFolding;
+import java.sql.Connection;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGResultSetMetaData;
+
+/** Values that the server holds equal although their text differs, in case or in padding. */
+public final class Caseless {
+  private Caseless() {}
+
+  /**
+   * The differences of case that a collation ignores.
+   *
+   * @param collation as in SQL; null for a deterministic one
+   */
+  public static CaseFolding under(Connection connection, @Nullable String collation)
+      throws SQLException {
+    return collation != null
+            && Database.column(connection, "select 'a' = 'A' collate " + collation).contains("t")
+        ? CaseFolding.UNICODE
+        : CaseFolding.NONE;
+  }
+
+  /** The differences of case that the server ignores in a result's column. */
+  public static CaseFolding of(Connection connection, ResultSetMetaData result, int column)
+      throws SQLException {
+    // The driver quotes and qualifies a type that is off the search path.
+    if (result.getColumnTypeName(column).matches("(.*\\.)?\"?_?citext\"?")) {
+      return CaseFolding.UNICODE;
+    }
+    PGResultSetMetaData origin = result.unwrap(PGResultSetMetaData.class);
+    List<String> collations =
+        Database.column(
+            connection,
+            """
+            select format('%s.%I', l.collnamespace::regnamespace, l.collname) from pg_attribute a
+              join pg_class c on c.oid = a.attrelid join pg_namespace n on n.oid = c.relnamespace
+              join pg_collation l on l.oid = a.attcollation
+            where n.nspname = ? and c.relname = ? and a.attname = ?
+              and to_jsonb(l) ->> 'collisdeterministic' = 'false'
+            """,
+            origin.getBaseSchemaName(column),
+            origin.getBaseTableName(column),
+            origin.getBaseColumnName(column));
+    return under(connection, collations.isEmpty() ? null : collations.getFirst());
+  }
+
+  /**
+   * A field's value, in which each text that equals one under {@code hide_when} is spelled as it is
+   * there.
+   *
+   * @param equality the differences of case that the server ignores
+   * @param folding those that any other text loses
+   */
+  public static @Nullable Object spell(
+      @Nullable Object value,
+      Set<Object> hiding,
+      SqlText.Shape shape,
+      CaseFolding equality,
+      CaseFolding folding) {
+    return switch (value) {
+      case String one ->
+          hiding.stream()
+              .map(Object::toString)
+              .filter(listed -> equality.fold(shape.unpadded(listed)).equals(equality.fold(one)))
+              .sorted()
+              .findFirst()
+              .orElseGet(() -> folding.fold(one));
+      case List<?> many ->
+          many.stream().map(one -> spell(one, hiding, shape, equality, folding)).toList();
+      case null, default -> value;
+    };
+  }
+}

@@ -1,0 +1,222 @@
+package io.freshet.testbed.sources;
+
+import static io.freshet.sources.DeadLetter.Selection.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.sources.support.Stored;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Items whose groups come from several rows, or from one row by several changes. */
+class PostgresItemsTest extends PostgresFixture {
+  private static final String OFFERS = "create table offers (id text primary key, price bigint)";
+
+  private String yamlWithOffers() {
+    sql(OFFERS);
+    return yaml().replace("sources:", "  offer: {fields: {price: long}}\nsources:")
+        + "      - {table: offers, group: offer}\n";
+  }
+
+  private String yamlWithAccess() {
+    sql("alter table videos add state text");
+    return yaml()
+            .replace(
+                "sources:",
+                "  access: {fields: {state: keyword}, hide_when: {state: [draft]}}\nsources:")
+        + "      - {table: videos, group: access}\n";
+  }
+
+  private List<String> groupsInOrderOfArrival(String id) {
+    return rig.appliedTo(id).stream()
+        .map(change -> rig.node.configuration().group(change.group()).name())
+        .toList();
+  }
+
+  @Test
+  void rowUnderADeletedIdFillsTheGroupsThatAreListedBeforeTheOwner() {
+    rig.close();
+    String yaml =
+        yaml().replace("groups:", "groups:\n  stats: {fields: {views: long}}")
+            + "      - {table: videos, group: stats}\n";
+    rig = new Rig(yaml, folder);
+    sql("insert into videos values ('a', 'old', null, 1)");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    sql("insert into videos values ('a', 'new', null, 2)");
+    expectTitle("a", "new");
+    rig.expect("a", "stats", "{'views':2}");
+  }
+
+  @Test
+  void rowOfAnotherTableMayComeBeforeTheCreation() {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')");
+    sql("insert into offers values ('c', 3)");
+    startWithoutAudit(yaml);
+    sql("delete from videos; delete from offers");
+    sql("insert into offers values ('a', 1)");
+    sql(
+        "begin; insert into offers values ('b', 2); insert into videos values ('b', 'new'); commit");
+    sql("insert into videos values ('a', 'new'), ('c', 'new'), ('fresh', 'new')");
+    rig.expect("a", "offer", "{'price':1}");
+    rig.expect("b", "offer", "{'price':2}");
+    rig.expect("c", "offer", "{}");
+    expectTitle("fresh", "new");
+    rig.expect("fresh", "offer", "absent");
+  }
+
+  @Test
+  void hidingGroupComesBeforeTheOwnerInTheLog() {
+    startWithoutAudit(yamlWithAccess());
+    sql("insert into videos (id, name, state) values ('a', 'secret', 'draft')");
+    catchUp();
+    assertThat(groupsInOrderOfArrival("a")).containsExactly("access", "catalog");
+  }
+
+  @Test
+  void hidingGroupComesBeforeTheOwnerInTheSnapshot() {
+    String yaml = yamlWithAccess();
+    sql("insert into videos (id, name, state) values ('a', 'secret', 'draft')");
+    startWithoutAudit(yaml);
+    assertThat(groupsInOrderOfArrival("a")).containsExactly("access", "catalog");
+  }
+
+  @Test
+  void itemIsDeletedBeforeItsTakedownIsRemoved() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'old'); insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml);
+    rig.applied.clear();
+    sql("begin; delete from verdicts; delete from videos; commit");
+    catchUp();
+    rig.expect("a", "catalog", "deleted");
+    assertThat(rig.appliedTo("a").getFirst()).matches(Change::deletes);
+  }
+
+  @Test
+  void itemsOfALargeTransactionAppearOnlyWithTheirOtherRows() {
+    startWithoutAudit(yamlWithOffers());
+    sql(
+        """
+        begin;
+        insert into videos select n, 'new', repeat('x', 10000) from generate_series(1, 1000) n;
+        update videos set name = 'edited' where id = '1';
+        delete from videos where id = '2';
+        insert into offers select n, n from generate_series(1, 1000) n;
+        commit
+        """);
+    expectLongRow("1", "edited");
+    expectLongRow("1000", "new");
+    rig.expect("2", "catalog", "deleted");
+    for (int id = 3; id <= 1000; id++) {
+      expectLongRow("" + id, "new");
+      assertThat(groupsInOrderOfArrival("" + id)).containsExactly("offer", "catalog");
+    }
+  }
+
+  @Test
+  void rowThatIsDeclaredNewIsReadAfterItsCreationWithItsOtherRows() {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('a', 'old'); insert into offers values ('a', 1)");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    rig.expect("a", "catalog", "deleted");
+    loseSlot();
+    sql("insert into videos values ('a', 'back')");
+    startStreaming();
+    AtomicBoolean read = new AtomicBoolean();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> {
+          boolean creates =
+              change.id().toString().equals("a")
+                  && (change instanceof Change.Create || change instanceof Change.AnnounceCreation);
+          read.compareAndSet(false, creates);
+          return creates;
+        });
+    CompletableFuture<?> replay = rig.sources.replay("db", ALL, true);
+    Rig.eventually(() -> assertThat(read).isTrue());
+    sql("update videos set name = 'edited meanwhile'");
+    Rig.eventually(() -> assertThat(rig.letters("db")).hasSize(2));
+    gate.complete(null);
+    replay.join();
+    expectTitle("a", "edited meanwhile");
+    rig.expect("a", "offer", "{'price':1}");
+  }
+
+  @Test
+  void truncationReachesTheVerdictThatATombstoneKeeps() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    sql("insert into verdicts values ('a', 'fine'), ('b', 'fine')");
+    startWithoutAudit(yaml);
+    sql("delete from videos where id = 'a'");
+    sql("truncate verdicts");
+    rig.expect("b", "verdict", "{}");
+    sql("insert into videos values ('a', 'new')");
+    expectTitle("a", "new");
+    rig.expect("a", "verdict", "{}");
+  }
+
+  @Test
+  void deleteAndInsertThatLoseToAnImportStillCount() {
+    startWithoutAudit(yaml());
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    catchUp();
+    for (String id : List.of("a", "b")) {
+      rig.write(new Change.Put(ItemId.of(id), rig.group("catalog"), Version.of(5), Fields.EMPTY));
+    }
+    rig.stop();
+    sql("delete from videos where id in ('a', 'b')");
+    sql("insert into videos values ('b', 'again')");
+    rig.start();
+    rig.expect("a", "catalog", "deleted");
+    expectTitle("b", "again");
+    rig.expectState("db", "running", "");
+    assertThat(epochOf("b")).isGreaterThan(5);
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void tombstoneOfAnotherWriterIsNoRivalOfAnotherGroup() throws SQLException {
+    sql(OFFERS + "; insert into offers values ('a', 1), ('b', 1)");
+    startWithoutAudit(
+        yaml()
+            .replace("sources:", "  offer: {fields: {price: long}}\nsources:")
+            .replace("videos, group: catalog, columns: {title: name}", "offers, group: offer"));
+    rig.write(new Change.Delete(ItemId.of("a"), rig.group("catalog"), Version.of(Long.MAX_VALUE)));
+    sql("update offers set price = 2");
+    rig.expect("b", "offer", "{'price':2}");
+    awaitSlot();
+    sql("update offers set price = 3");
+    rig.expect("b", "offer", "{'price':3}");
+    assertThat(rig.cell("b", "offer").version().part(0)).isEqualTo(1);
+  }
+
+  @Test
+  void rivalThatNoEpochCanPassIsOneLetter() throws SQLException {
+    startWithoutAudit(yaml());
+    Version highest = Version.of(Long.MAX_VALUE);
+    rig.write(new Change.Put(ItemId.of("a"), rig.group("catalog"), highest, Fields.EMPTY));
+    sql("insert into videos values ('a', 'loses')");
+    awaitSlot();
+    assertThat(rig.letters("db")).singleElement().asString().contains("no epoch can start above");
+    catchUp();
+  }
+
+  @Test
+  void counterOfEpochsThatHasOverflowedIsMended() {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    loseSlot();
+    rig.node.metadata().put("sources/last-epoch", Stored.encode(Long.MIN_VALUE + 5)).join();
+    startStreaming();
+    assertThat(epochOf("a")).isEqualTo(2);
+  }
+}

@@ -1,0 +1,239 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.freshet.model.Change;
+import io.freshet.model.config.Configuration;
+import io.freshet.sources.Finding;
+import io.freshet.sources.Sources;
+import java.io.IOException;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Migrations, locks, settings and restores: what a database's operator does beside the connector.
+ */
+class PostgresUpkeepTest extends PostgresFixture {
+  private static final String PARTITIONED =
+      """
+      drop table videos;
+      create table videos (id text primary key, name text, body text) partition by range (id);
+      create table early partition of videos for values from (minvalue) to ('x')
+      """;
+
+  @Test
+  void slotThatWasMovedAfterACrashCostsASnapshot() throws SQLException {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    awaitSlot();
+    String key = "sources/postgres/db";
+    ByteString unsealed = rig.node.metadata().get(key).join().orElseThrow().value();
+    rig.stop();
+    rig.node.metadata().put(key, unsealed).join();
+    sql("update videos set name = 'skipped'");
+    Rig.eventually(
+        () -> assertThat(query("select 1 from pg_replication_slots where active")).isEmpty());
+    sql(
+        "select pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) from pg_replication_slots where database = current_database()");
+    rig.start();
+    expectTitle("a", "skipped");
+  }
+
+  @Test
+  void rewriteDuringTheSnapshotDoesNotEndItUnderRepeatableRead() throws SQLException {
+    sql("alter database " + database + " set default_transaction_isolation = 'repeatable read'");
+    sql("insert into videos select n, 'old' from generate_series(101, 300) n");
+    startWithSnapshotHeld();
+    try (Connection migration = begin("alter table videos alter views type numeric")) {
+      rig.throttle = _ -> false;
+      Rig.eventually(() ->
+          assertThat(
+                  query(
+                      "select 1 from pg_stat_activity where wait_event_type = 'Lock' and query like '%limit%'"))
+              .isNotEmpty());
+      migration.commit();
+    }
+    rig.expectState("db", "running", "");
+    assertThat(rig.applied).hasSize(200);
+  }
+
+  @Test
+  void newCollationOfTheIdDuringTheSnapshotSkipsNoRow() {
+    sql(
+        "insert into videos select c || n, 'old' from generate_series(101, 300) n, unnest('{a,B}'::text[]) c");
+    rig.node.apply(yaml().replace("type: postgres", "type: postgres\n    audit_per_second: 0"));
+    startWithSnapshotHeld();
+    sql("alter table videos alter id type text collate \"und-x-icu\"");
+    rig.throttle = _ -> false;
+    expectTitle("a101", "old");
+    expectTitle("B300", "old");
+  }
+
+  @Test
+  void columnMayBecomeAnArrayWhileTheSlotHoldsOlderChanges() {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    rig.stop();
+    sql("update videos set name = 'x,y'");
+    sql("alter table videos alter name type text[] using string_to_array(name, ',')");
+    rig.start();
+    expectTitle("a", "x, y");
+    rig.expectState("db", "running", "");
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void fixesForADeferrableKeyLeaveTheTableWritable() {
+    sql("alter table videos drop constraint videos_pkey, add primary key (id) deferrable");
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    for (Finding finding : Sources.check(Configuration.parse(yaml()))) {
+      sql(finding.fix().replaceFirst("^.*?(CREATE|ALTER) ", "$1 "));
+    }
+    startWithoutAudit(yaml());
+    sql("update videos set name = 'new' where id = 'a'; delete from videos where id = 'b'");
+    expectTitle("a", "new");
+    rig.expect("b", "catalog", "deleted");
+  }
+
+  @Test
+  void rowSecurityStopsTheSourceAndWithdrawsNothing() {
+    String role = "reader_" + database;
+    sql(
+        """
+        create role %1$s login replication password '%2$s'; grant select on videos to %1$s;
+        create publication freshet_db for table videos;
+        alter table videos add slug text generated always as (upper(name)) stored;
+        insert into videos values ('a', 'old')
+        """
+            .formatted(role, server.password()));
+    startWithoutAudit(
+        yaml()
+            .replace(server.url(database), server.url(role, database))
+            .replace("body: text}", "body: text, slug: keyword}"));
+    sql("alter table videos enable row level security; update videos set name = 'new'");
+    rig.expectState("db", "retrying", "BYPASSRLS");
+    sql("alter role " + role + " bypassrls");
+    rig.expect("a", "catalog", "{'title':'new','slug':'NEW'}");
+    assertThat(List.copyOf(rig.applied)).noneMatch(Change.Withdraw.class::isInstance);
+  }
+
+  @Test
+  void textOfAValueDoesNotDependOnTheServersSettings() {
+    sql(
+        "alter database %1$s set bytea_output = 'escape'; alter database %1$s set intervalstyle = 'iso_8601'"
+            .formatted(database));
+    sql("drop table videos; create table videos (id bytea primary key, name interval, body text)");
+    sql("insert into videos values ('a', '26 hours')");
+    startWithoutAudit(yaml());
+    sql("insert into videos values ('b', '27 hours')");
+    expectTitle("\\x61", "26:00:00");
+    expectTitle("\\x62", "27:00:00");
+  }
+
+  @Test
+  void statementsOnATableCountWhileItHasTheMappedName() throws SQLException {
+    sql("insert into videos values ('a', 'old'), ('b', 'old'), ('c', 'old')");
+    sql("create publication freshet_db for all tables");
+    startWithoutAudit(yaml());
+    sql("delete from videos where id = 'b'");
+    awaitSlot();
+    rig.stop();
+    sql("delete from videos where id = 'a'; insert into videos values ('b', 'again')");
+    sql("create table copy (like videos including all); insert into copy select * from videos");
+    sql("delete from copy");
+    sql("insert into copy select * from videos");
+    sql("alter table videos rename to old; alter table copy rename to videos");
+    sql("delete from old");
+    startStreaming();
+    rig.expect("a", "catalog", "deleted");
+    expectTitle("b", "again");
+    expectTitle("c", "old");
+    assertThat(rig.appliedTo("c")).noneMatch(Change::deletes);
+  }
+
+  @Test
+  void tableThatIsSwappedUnderTheStreamIsFollowedFromThatCommit() {
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    sql("create publication freshet_db for all tables");
+    startWithoutAudit(yaml());
+    sql(
+        """
+        create table copy (like videos including all); insert into copy select * from videos;
+        alter table videos rename to old; alter table copy rename to videos;
+        delete from old; delete from videos where id = 'a'
+        """);
+    rig.expect("a", "catalog", "deleted");
+    catchUp();
+    rig.expectState("db", "running", "");
+    expectTitle("b", "old");
+  }
+
+  @Test
+  void deleteAfterARestoreOutranksTheEditThatWasLost() throws IOException {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    server.kill();
+    server.snapshotDisk();
+    server.restart();
+    sql("insert into other select generate_series(1, 50000)");
+    sql("update videos set name = 'lost'");
+    expectTitle("a", "lost");
+    rig.stop();
+    server.kill();
+    server.restoreDisk();
+    server.restart();
+    sql("delete from videos");
+    rig.start();
+    rig.expect("a", "catalog", "deleted");
+  }
+
+  @Test
+  void rowsOfAPartitionThatCameAndWentAreWithdrawn() {
+    sql(PARTITIONED + "; insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    catchUp();
+    assertThat(epochOf("a")).isEqualTo(1);
+    rig.stop();
+    sql("create table late partition of videos default; insert into videos values ('z', 'ghost')");
+    sql("drop table late");
+    rig.start();
+    expectWithdrawn("z");
+    expectTitle("a", "old");
+  }
+
+  @Test
+  void lockOnOneTableStopsNoOther() throws SQLException {
+    sql(
+        PARTITIONED
+            + "; alter table videos add slug text generated always as (lower(name)) stored");
+    String yaml = yamlWithVerdicts().replace("body: text}", "body: text, slug: keyword}");
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql("insert into videos values ('a', 'New')");
+    try (Connection _ = begin("lock table videos")) {
+      sql("insert into verdicts values ('a', 'banned')");
+      rig.start();
+      rig.expect("a", "verdict", "{'state':'banned'}");
+    }
+    rig.expect("a", "catalog", "{'title':'New','slug':'new'}");
+  }
+
+  @Test
+  void serverThatVanishesWhileASlotIsMadeIsNoticed() throws IOException, SQLException {
+    try (Relay relay = new Relay(URI.create(server.url(database)).getPort())) {
+      rig.node.apply(yaml().replaceFirst(":\\d+/", ":" + relay.port() + "/"));
+      String making = " from pg_stat_activity where wait_event = 'transactionid'";
+      try (Connection _ = begin("insert into other values (1)")) {
+        rig.start();
+        Rig.eventually(() -> assertThat(query("select 1" + making)).isNotEmpty());
+        relay.silenceOpenConnections();
+        sql("select pg_terminate_backend(pid, 10000)" + making);
+      }
+      catchUp();
+    }
+  }
+}
