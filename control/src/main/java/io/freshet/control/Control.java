@@ -5,6 +5,7 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.cut.KeeperService;
 import io.freshet.control.cut.QuorumCuts;
 import io.freshet.control.group.ControlServer;
+import io.freshet.control.layout.Layout;
 import io.freshet.control.node.AdminClient;
 import io.freshet.control.node.ControlSeat;
 import io.freshet.control.node.Deputy;
@@ -14,12 +15,14 @@ import io.freshet.control.node.LocalLayout;
 import io.freshet.control.node.MetadataClient;
 import io.freshet.control.node.Reception;
 import io.freshet.control.node.ShardHost;
+import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Usage;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -71,7 +74,7 @@ public final class Control {
             node,
             cluster.configuration(),
             new KeeperService(env).incarnation(),
-            consensus::problems);
+            consensus);
     cuts = new QuorumCuts(env);
     cuts.follow(local.latest().epochs());
     local.onChange(() -> cuts.follow(local.latest().epochs()));
@@ -90,6 +93,12 @@ public final class Control {
 
   public ClusterView view() {
     return local;
+  }
+
+  /** How often a shard's Raft group was begun anew, as far as this node knows. */
+  public int attemptOf(int shard) {
+    List<Shard> shards = local.latest().shards();
+    return shard < shards.size() ? Layout.attempt(shards.get(shard)) : 0;
   }
 
   public Cuts cuts() {

@@ -2,6 +2,7 @@ package io.freshet.control;
 
 import io.freshet.runtime.NodeId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why this node has no map yet or gets no news of it, for the operator
  * @param shardsWanted how many shards there will be once the splits that were begun or asked for
  *     have ended
+ * @param dutiesLeft for each draining node, what the cluster still relies on it for
  */
 public record ControlStatus(
     @Nullable NodeId leader,
@@ -21,4 +23,5 @@ public record ControlStatus(
     int moving,
     @Nullable String problem,
     int shardsWanted,
-    boolean automaticSplits) {}
+    boolean automaticSplits,
+    Map<NodeId, List<String>> dutiesLeft) {}

@@ -208,7 +208,11 @@ class CutTest {
     List.of("n0", "n1", "n2").forEach(name -> world.await(admin.drain(new NodeId(name))));
     world.runFor(Duration.ofSeconds(30));
     world.network().heal();
-    world.network().partition(List.of(new NodeId("stale")), admin.status().controllers());
+    world
+        .network()
+        .drop(message ->
+            message.to().address().equals("stale")
+                && message.header().name().startsWith("control."));
 
     Cuts stale = cluster.control("stale").cuts();
     assertThatThrownBy(() -> world.await(stale.release(0, cluster.commit(0))))

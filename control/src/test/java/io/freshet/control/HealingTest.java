@@ -3,12 +3,16 @@ package io.freshet.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.consensus.wire.Envelope;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.NodeId;
+import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -211,5 +215,130 @@ class HealingTest {
     assertThat(holders(cluster.map())).doesNotContain("n0", "n3", "n6");
     cluster.assertReplicasMatchPlacement();
     assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+
+  @Test
+  void aNodeWhoseDiskKeepsFailingIsNamedAndThenReplaced() {
+    TestCluster cluster = TestCluster.of(1, 5);
+    List<Placement> before = cluster.map().shards();
+    cluster.world.node("n1").disk().failSyncs();
+
+    cluster.world.runFor(TestCluster.GRACE.dividedBy(2));
+    assertThat(cluster.world.await(cluster.any().admin().missingCopies()))
+        .anyMatch(line -> line.contains("the disk of n1"));
+    assertThat(cluster.map().shards()).isEqualTo(before);
+
+    cluster.world.runUntil(() ->
+        cluster.map().shards().stream()
+            .noneMatch(shard -> shard.staging().contains(new NodeId("n1"))));
+    assertThat(cluster.writeToEachShard()).containsOnly(1L);
+
+    cluster.world.node("n1").disk().heal();
+    cluster.settle();
+    assertThat(holders(cluster.map())).contains("n1");
+  }
+
+  @Test
+  void aVoterThatLagsIsNamedUntilItHasCaughtUp() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    Admin admin = cluster.any().admin();
+    cluster
+        .world
+        .network()
+        .drop(message ->
+            message.to().address().equals("n2")
+                && message.body() instanceof Envelope envelope
+                && envelope.getMessagesList().stream()
+                    .anyMatch(each -> each.getAppend().getEntriesCount() > 0));
+    cluster.writeToEachShard();
+    cluster.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.world.await(admin.missingCopies()))
+        .anyMatch(line -> line.contains("staging copy on n2 has not caught up"));
+
+    cluster.world.network().heal();
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.world.await(admin.missingCopies())).isEmpty();
+  }
+
+  @Test
+  void aDeadNodeIsNoRoomForADrain() {
+    TestCluster cluster = TestCluster.of(1, 4);
+    cluster.world.node("n3").kill();
+    cluster.world.runUntil(() -> !cluster.map().isAlive(new NodeId("n3")));
+
+    assertThatThrownBy(() -> cluster.world.await(cluster.any().admin().drain(new NodeId("n2"))))
+        .hasMessageContaining("would leave 2 staging nodes for 3 copies");
+  }
+
+  @Test
+  void aDeadNodeThatIsDrainedIsNamedWhileItHoldsCopies() {
+    TestCluster cluster = TestCluster.of(1, 4);
+    Admin admin = cluster.any().admin();
+    cluster.world.node("n3").kill();
+    cluster.world.await(admin.drain(new NodeId("n2")));
+    cluster.world.await(admin.drain(new NodeId("n3")).exceptionally(_ -> null));
+    cluster.world.node("n2").kill();
+    cluster.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.world.await(admin.missingCopies()))
+        .anyMatch(line -> line.startsWith("node n2 is down"));
+  }
+
+  @Test
+  void theLastAssemblerAndTheLastSourceNodeCannotBeDrained() {
+    TestCluster cluster = new TestCluster(new World(1), ClusterSettings.of(3), "data");
+    cluster.add("data", "", EnumSet.of(Role.CONTROL, Role.STAGING, Role.SEARCH));
+    cluster.add("lone-assembler", "", EnumSet.of(Role.ASSEMBLER));
+    cluster.add("lone-source", "", EnumSet.of(Role.SOURCE));
+    cluster.settle();
+    Admin admin = cluster.any().admin();
+    cluster.world.await(
+        admin.apply("{owner: a, groups: {a: {fields: {title: text}}}, sources: {s: {type: t}}}"));
+    cluster.settle();
+
+    for (String role : List.of("assembler", "source")) {
+      assertThatThrownBy(() -> cluster.world.await(admin.drain(new NodeId("lone-" + role))))
+          .hasMessageContaining("no live node with the " + role + " role");
+    }
+
+    cluster.world.node("lone-assembler").kill();
+    cluster.world.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.world.await(admin.missingCopies()))
+        .contains("shard 0 has no live assembler");
+  }
+
+  @Test
+  void aNewControlLeaderDoesNotBeginTheWaitForADeadNodeAgain() {
+    TestCluster cluster = TestCluster.of(1, 6);
+    cluster.world.node("n5").crash();
+
+    for (int round = 0; round < 4; round++) {
+      cluster.world.runFor(TestCluster.GRACE.dividedBy(2));
+      String leader = cluster.controlLeader();
+      cluster.world.node(leader).pause();
+      cluster.world.runFor(Duration.ofMillis(900));
+      cluster.world.node(leader).resume();
+    }
+
+    assertThat(holders(cluster.map())).doesNotContain("n5");
+  }
+
+  @Test
+  void aDrainedNodeHasDutiesUntilItsLastCopyHasMoved() {
+    TestCluster cluster = TestCluster.of(1, 4);
+    NodeId drained = new NodeId("n0");
+    Admin admin = cluster.control("n1").admin();
+    cluster.world.await(admin.drain(drained));
+    assertThat(admin.status().dutiesLeft().get(drained))
+        .contains("the control group")
+        .anyMatch(duty -> duty.startsWith("shard "));
+
+    cluster.world.runUntil(() -> admin.status().dutiesLeft().get(drained).isEmpty());
+
+    assertThat(IntStream.range(0, 4).mapToObj(cluster::leaderOf))
+        .filteredOn(Objects::nonNull)
+        .noneMatch(leader -> leader.members().voters().contains(drained));
+    assertThat(admin.status().controllers()).doesNotContain(drained);
   }
 }

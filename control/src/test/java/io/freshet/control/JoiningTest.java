@@ -3,14 +3,20 @@ package io.freshet.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
 import io.freshet.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoiningTest {
   private static final Set<Role> ALL = EnumSet.allOf(Role.class);
@@ -98,6 +104,88 @@ class JoiningTest {
   }
 
   @Test
+  void theOnlySeedRejoinsAlsoOnceItHasBeenForgotten() {
+    TestCluster cluster = new TestCluster(new World(1), ClusterSettings.of(1), "n0");
+    cluster.add(0);
+    cluster.settle();
+    IntStream.range(1, 4).forEach(cluster::add);
+    cluster.settle();
+    String id = cluster.map().clusterId();
+    cluster.world.node("n0").crash();
+    cluster.world.runUntil(() -> cluster.map().nodes().size() == 3);
+
+    cluster.wipeAndRestart("n0");
+    cluster.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.control("n0").view().map().clusterId()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n0", "n1"})
+  void eitherOfTwoNodesRejoinsAfterAWipe(String wiped) {
+    TestCluster cluster = new TestCluster(new World(1), ClusterSettings.of(1), "n0");
+    cluster.add(0);
+    cluster.settle();
+    cluster.add(1);
+    cluster.settle();
+    cluster.writeToEachShard();
+
+    cluster.wipeAndRestart(wiped);
+    cluster.settle();
+
+    assertThat(cluster.writeToEachShard()).containsExactly(2L);
+    cluster.assertReplicasMatchPlacement();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void shardsBeginWithoutAMachineThatIsLostAsTheyArePlaced(int size) {
+    TestCluster cluster = TestCluster.unstarted(1, size, ClusterSettings.of(size).withShards(size));
+    IntStream.range(0, size).forEach(cluster::add);
+    cluster.world.runUntil(() ->
+        cluster.nodes.values().stream().anyMatch(node -> node.control().view().map() != null));
+    String lost = cluster.controlLeader().equals("n2") ? "n1" : "n2";
+    cluster.world.node(lost).crash();
+    cluster.world.runFor(TestCluster.GRACE.multipliedBy(2));
+    assertThat(cluster.writeToEachShard()).containsOnly(1L);
+
+    cluster.restart(lost);
+    cluster.settle();
+    assertThat(cluster.writeToEachShard()).containsOnly(2L);
+    assertThat(cluster.map().shards()).allMatch(shard -> shard.staging().size() == 3);
+  }
+
+  @Test
+  void nodesOfDifferentClustersExchangeNothing() {
+    TestCluster ours = TestCluster.of(1, 1);
+    TestCluster theirs = new TestCluster(ours.world, ClusterSettings.of(1), "other");
+    theirs.add("other", "", ALL);
+    theirs.settle();
+    Rpc.Method<Empty, Empty> write = new Rpc.Method<>("write", Empty.parser(), Empty.parser());
+    List<NodeId> served = new ArrayList<>();
+    ours.world
+        .node("n0")
+        .environment()
+        .rpc()
+        .serve(
+            write,
+            (from, request) -> {
+              served.add(from);
+              return CompletableFuture.completedFuture(request);
+            });
+
+    Rpc foreign = ours.world.node("other").restart().rpc();
+    theirs.add("other", "", ALL);
+
+    assertThatThrownBy(() ->
+            ours.world.await(
+                foreign.call(
+                    new NodeId("n0"), write, Empty.getDefaultInstance(), Duration.ofSeconds(1))))
+        .hasMessageContaining("belongs to cluster");
+    assertThat(served).isEmpty();
+  }
+
+  @Test
   void aWipedSeedThatIsCutOffFoundsNothing() {
     TestCluster cluster = new TestCluster(new World(1), ClusterSettings.of(3), "n0");
     IntStream.range(0, 3).forEach(cluster::add);
@@ -156,5 +244,17 @@ class JoiningTest {
 
     cluster.assertReplicasMatchPlacement();
     assertThat(cluster.writeToEachShard()).containsOnly(2L);
+  }
+
+  @Test
+  void soIsOneThatCannotBeRead() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    cluster.world.node("n0").crash();
+    cluster.world.node("n0").disk().spoil("cluster-map", 20);
+
+    cluster.restart("n0");
+    cluster.settle();
+
+    cluster.assertReplicasMatchPlacement();
   }
 }

@@ -33,6 +33,9 @@ public interface Rpc {
 
   NodeId self();
 
+  /** From now on, nothing is exchanged with a node of another cluster. Call it on the loop. */
+  void joinCluster(String id);
+
   /**
    * The handler's future may complete on any thread. Its failure reaches the caller as a plain
    * {@link UnavailableException} with the same message. A broken invariant (an {@link Error} or a

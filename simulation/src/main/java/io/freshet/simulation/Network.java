@@ -148,6 +148,7 @@ public final class Network {
     private final SimulatedLoop loop;
     private final Map<Peer, Long> lastArrival = new HashMap<>();
     private @Nullable Receiver receiver;
+    private String cluster = "";
 
     Endpoint(NodeId self, SimulatedLoop loop) {
       this.self = self;
@@ -157,6 +158,11 @@ public final class Network {
     @Override
     public NodeId self() {
       return self;
+    }
+
+    @Override
+    public void joinCluster(String id) {
+      cluster = id;
     }
 
     @Override
@@ -182,7 +188,16 @@ public final class Network {
       Endpoint target = listening.get(to);
       if (target != null) {
         byte[] bytes = body.toByteArray();
-        Consumer<Receiver> arrival = r -> r.received(self, lane, header, ByteBuffer.wrap(bytes));
+        String sentFor = cluster;
+        Consumer<Receiver> arrival =
+            r -> {
+              String clash = Transport.clash(to, target.cluster, self, sentFor);
+              if (clash == null) {
+                r.received(self, lane, header, ByteBuffer.wrap(bytes));
+              } else {
+                reset(to, new Peer(self, lane), clash);
+              }
+            };
         boolean late = happens(conditions.reordering());
         target.hearAt(late ? outOfOrder() : inOrder(new Peer(to, lane)), arrival);
         if (happens(conditions.duplication())) {

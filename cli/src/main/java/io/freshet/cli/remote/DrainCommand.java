@@ -27,6 +27,6 @@ public final class DrainCommand extends RemoteCommand {
                     ? node + " takes replicas again."
                     : "Draining "
                         + node
-                        + ". Stop it once 'freshet status' lists no shard on it."));
+                        + ". Stop it once 'freshet status' says that it is drained."));
   }
 }

@@ -66,11 +66,11 @@ public final class StatusCommand extends RemoteCommand {
                 node ->
                     liveness(status, node)
                         + (node.path("slow").asBoolean() ? ", slow" : "")
-                        + (node.path("draining").asBoolean() ? ", draining" : ""))
+                        + drainage(node))
             .properties("url", "zone", "roles"));
     section(
         status.path("shards"),
-        new TextTable().properties("shard", "leader", "items", "head", "cut", "search"));
+        new TextTable().properties("shard", "leader", "items", "head", "cut", "staging", "search"));
     JsonNode splitting = status.path("splitting");
     section(
         splitting.path("splits"),
@@ -84,6 +84,18 @@ public final class StatusCommand extends RemoteCommand {
               + splitting.path("shards_wanted").asInt()
               + ".");
     }
+  }
+
+  private static String drainage(JsonNode node) {
+    JsonNode duties = node.path("duties_left");
+    if (!duties.isArray()) {
+      return node.path("draining").asBoolean() ? ", draining" : "";
+    }
+    return duties.isEmpty()
+        ? ", drained: safe to stop"
+        : ", draining: "
+            + duties.path(0).asString()
+            + (duties.size() > 1 ? " and " + (duties.size() - 1) + " more" : "");
   }
 
   /** Only the control group finds out who is alive. */

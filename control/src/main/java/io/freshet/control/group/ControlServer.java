@@ -37,6 +37,9 @@ public final class ControlServer {
 
     List<NodeId> seeds();
 
+    /** For how long this node has seen another as not alive. */
+    Duration absenceOf(String node);
+
     /** Notes that a peer spoke for a cluster, and gives the reason if it is not this node's. */
     @Nullable String refusal(NodeId peer, String cluster);
   }
@@ -89,7 +92,7 @@ public final class ControlServer {
     }
     if (controller == null && replica != null && machine != null) {
       if (machine.layout().exists()) {
-        controller = new Controller(env, replica, machine, seat.seeds(), heads, formerLeader);
+        controller = new Controller(env, replica, machine, seat, heads, formerLeader);
         formerLeader = null;
       } else {
         found(replica);

@@ -67,15 +67,16 @@ final class Controller {
       Environment env,
       Replica<ControlMachine, Reply> replica,
       ControlMachine machine,
-      List<NodeId> seeds,
+      ControlServer.Seat seat,
       Supplier<CompletableFuture<Fence>> heads,
       @Nullable NodeId formerLeader) {
     this.env = env;
     this.replica = replica;
     this.machine = machine;
-    this.seeds = seeds.stream().map(NodeId::address).toList();
+    this.seeds = seat.seeds().stream().map(NodeId::address).toList();
     planner = env.workers().serial("planner");
     roster = new Roster(machine.layout());
+    roster.resumeWaits(machine.layout(), seat::absenceOf);
     if (formerLeader != null) {
       roster.suspect(formerLeader.address());
     }
@@ -109,8 +110,7 @@ final class Controller {
   }
 
   List<String> missingCopies() {
-    return MissingCopies.of(
-        machine.layout(), roster.heartbeats(), Layout.report(replica.members()));
+    return MissingCopies.of(machine.layout(), roster.heartbeats(), Layout.reportWithLag(replica));
   }
 
   long oldestVersion() {

@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,19 @@ final class Roster {
       contacts.forEach((node, contact) ->
           contact.via = Deputies.goesDirect(layout, node) ? null : unknownDeputy);
     }
+  }
+
+  /**
+   * Counts the time that nodes were absent under earlier leaders, or frequent elections would put
+   * off their replacement for ever. Each is still given some time to be heard by this one.
+   */
+  void resumeWaits(Layout layout, Function<String, Duration> absence) {
+    long longest = Math.max(0, grace(layout) - 2 * patience);
+    contacts.forEach((node, contact) -> {
+      if (!contact.alive) {
+        contact.heardAt = now - Math.min(longest, ticks(absence.apply(node)));
+      }
+    });
   }
 
   /** The leader before this one was silent for an election's timeout already, or else it left. */
@@ -282,11 +296,17 @@ final class Roster {
     return new Observations(
         heartbeats(),
         controllers,
-        Set.copyOf(nodesWhere(node -> node.alive && now - node.aliveSince >= STEADY_TICKS)),
-        Set.copyOf(nodesWhere(node -> !node.alive && now - node.heardAt >= grace)),
+        Set.copyOf(
+            nodesWhere(
+                node -> node.alive && !isFailing(node) && now - node.aliveSince >= STEADY_TICKS)),
+        Set.copyOf(nodesWhere(node -> node.alive ? isFailing(node) : now - node.heardAt >= grace)),
         sources,
         floors,
         growth.isCalm());
+  }
+
+  private static boolean isFailing(Contact contact) {
+    return contact.last != null && contact.last.getSelf().getFailing();
   }
 
   private List<String> nodesWhere(Predicate<Contact> test) {

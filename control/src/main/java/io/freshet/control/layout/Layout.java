@@ -3,6 +3,7 @@ package io.freshet.control.layout;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.Members;
+import io.freshet.consensus.Replica;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
@@ -193,7 +194,7 @@ public record Layout(
   /** The live members that can be given work of this kind, by address. */
   public List<Member> candidates(Role role) {
     return members.values().stream()
-        .filter(member -> member.getAlive() && accepts(member, role))
+        .filter(member -> member.getAlive() && !member.getFailing() && accepts(member, role))
         .toList();
   }
 
@@ -224,6 +225,43 @@ public record Layout(
         .addAllVoters(members.voters().stream().map(NodeId::address).toList())
         .addAllLearners(members.learners().stream().map(NodeId::address).toList())
         .build();
+  }
+
+  /** The members of a group that this node leads, and those that lag. */
+  public static GroupMembers reportWithLag(Replica<?, ?> leader) {
+    return report(leader.members()).toBuilder()
+        .addAllLagging(leader.lagging().stream().map(NodeId::address).toList())
+        .build();
+  }
+
+  /** How often a shard's founders were chosen anew. Each attempt is another Raft group. */
+  public static int attempt(Shard shard) {
+    return shard.hasSplit() ? shard.getSplit().getAttempt() : shard.getAttempt();
+  }
+
+  /** What the cluster still relies on a node for, in words. */
+  public List<String> dutiesOf(String node) {
+    List<String> duties = new ArrayList<>();
+    if (holders(controllers).contains(node)) {
+      duties.add("the control group");
+    }
+    if (epochs.stream().anyMatch(epoch -> keepers(epoch).contains(node))) {
+      duties.add("the cut");
+    }
+    for (Shard shard : shards) {
+      if (holders(shard.getStaging()).contains(node)
+          || holders(shard.getSearch()).contains(node)
+          || shard.getAssemblersList().contains(node)) {
+        duties.add("shard " + shard.getNumber());
+      }
+    }
+    new TreeMap<>(connectors.getNodeBySourceMap())
+        .forEach((source, runner) -> {
+          if (runner.equals(node)) {
+            duties.add("source " + source);
+          }
+        });
+    return duties;
   }
 
   /** Every set of replicas that holds data: the control group, then each shard's two. */

@@ -37,8 +37,13 @@ public final class MissingCopies {
     layout.members().keySet().stream()
         .filter(node -> layout.isAlive(node) && !layout.isReady(node))
         .forEach(node -> missing.add("node " + node + " is still warming up"));
+    layout.members().values().stream()
+        .filter(member -> !member.getAlive() && member.getDraining())
+        .map(Member::getAddress)
+        .filter(node -> !layout.dutiesOf(node).isEmpty())
+        .forEach(node -> missing.add("node " + node + " is down, and its drain has not ended"));
     for (String node : layout.controllers().getWantedList()) {
-      if (layout.isAlive(node) && !controllers.getVotersList().contains(node)) {
+      if (layout.isAlive(node) && !keepsUp(node, controllers)) {
         missing.add("the control group's copy on " + node + " has not caught up");
       }
     }
@@ -63,11 +68,13 @@ public final class MissingCopies {
           capacity.fit(Capacity.Kind.SEARCH, shard))) {
         missing.add("no node has room for shard " + number + "'s search copy; add a node");
       }
-      List<String> voters =
-          led.getOrDefault(number, GroupMembers.getDefaultInstance()).getVotersList();
+      if (shard.getAssemblersList().stream().noneMatch(layout::isAlive)) {
+        missing.add("shard " + number + " has no live assembler");
+      }
+      GroupMembers members = led.getOrDefault(number, GroupMembers.getDefaultInstance());
       for (String node : shard.getStaging().getWantedList()) {
         if (layout.isAlive(node)
-            && !(voters.contains(node)
+            && !(keepsUp(node, members)
                 && last(heartbeats, node).getStagingReadyList().contains(number))) {
           missing.add("shard " + number + "'s staging copy on " + node + " has not caught up");
         }
@@ -81,6 +88,10 @@ public final class MissingCopies {
       }
     }
     return missing.stream().distinct().limit(MAX_LINES).toList();
+  }
+
+  private static boolean keepsUp(String node, GroupMembers members) {
+    return members.getVotersList().contains(node) && !members.getLaggingList().contains(node);
   }
 
   /** Whether a copy needs a node, and each that could take it is too full. */

@@ -14,7 +14,8 @@ import java.util.Set;
  * @param heartbeats the last one of each live node
  * @param controllers the members of the control group
  * @param steady the nodes that have been alive for some seconds; only they are given optional work
- * @param lost the nodes that have been away for longer than the grace time
+ * @param lost the nodes that have been away, or unable to write to their disks, for longer than the
+ *     grace time
  * @param sources the names of the configured sources
  * @param floors for each epoch of the cut that has been sealed, where the next must start
  * @param calm whether the cluster holds items, and is not being loaded with more

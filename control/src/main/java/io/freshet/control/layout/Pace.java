@@ -13,6 +13,7 @@ final class Pace {
   private final Map<String, Integer> incoming = new HashMap<>();
   private final int repairsANode;
   private int rebalancesLeft;
+  private boolean onlyForRoom;
 
   private Pace(int repairsANode, int rebalances) {
     this.repairsANode = repairsANode;
@@ -49,14 +50,23 @@ final class Pace {
 
   /** Takes a slot for a copy that only evens things out, if there is one. */
   boolean tryRebalance(String target) {
-    return mayRebalance() && !incoming.containsKey(target) && started(target);
+    return mayMakeRoom() && !incoming.containsKey(target) && started(target);
   }
 
   void stopRebalancing() {
     rebalancesLeft = 0;
   }
 
+  /** From now on a copy moves only off a node that is full. */
+  void onlyMakeRoom() {
+    onlyForRoom = true;
+  }
+
   boolean mayRebalance() {
+    return mayMakeRoom() && !onlyForRoom;
+  }
+
+  boolean mayMakeRoom() {
     return rebalancesLeft > 0;
   }
 

@@ -92,6 +92,8 @@ final class ShardPlanner {
             shard.getSplit().toBuilder().setAttempt(shard.getSplit().getAttempt() + 1);
         placeChild(layout, seen, shards, shard.toBuilder().setSplit(again).build())
             .ifPresent(placed -> shards.set(shard.getNumber(), placed));
+      } else if (!shard.hasSplit() && !shard.getFounded()) {
+        shards.set(shard.getNumber(), withoutLostFounders(layout, seen, shards, shard));
       }
     }
     // Splits fill the new nodes by themselves, and a shard that is moving cannot be split.
@@ -102,8 +104,9 @@ final class ShardPlanner {
             seen,
             seen.calm() && !splitting ? Bundles.regroup(layout, seen.lost(), shards) : shards);
     if (splitting) {
-      planner.stagingPace.stopRebalancing();
-      planner.searchPace.stopRebalancing();
+      // A split waits for room, so the moves that make room must not wait for the split.
+      planner.stagingPace.onlyMakeRoom();
+      planner.searchPace.onlyMakeRoom();
     }
     return planner.stepAll().stream().map(splits::advance).toList();
   }
@@ -120,6 +123,29 @@ final class ShardPlanner {
                     .build())
             .toList();
     return shards.stream().map(new ShardPlanner(layout, seen, shards)::place).toList();
+  }
+
+  /** A group is founded only by all its founders, so one that has lost some begins anew. */
+  private static Shard withoutLostFounders(
+      Layout layout, Observations seen, List<Shard> shards, Shard shard) {
+    List<String> founders = shard.getStaging().getWantedList();
+    List<String> left = founders.stream().filter(node -> !seen.lost().contains(node)).toList();
+    if (left.equals(founders)) {
+      return shard;
+    }
+    List<String> next =
+        new Spread(
+                layout,
+                Role.STAGING,
+                Pace.unlimited(),
+                shards.stream().map(each -> each.getStaging().getWantedList()))
+            .repair(left, founders.size(), seen.lost()::contains, Needs.none());
+    return next.isEmpty()
+        ? shard
+        : shard.toBuilder()
+            .setAttempt(shard.getAttempt() + 1)
+            .setStaging(Handover.towards(Copies.getDefaultInstance(), next, layout.version()))
+            .build();
   }
 
   /** Places a new shard, if it can have as many copies as its parent, all on steady nodes. */
@@ -252,7 +278,7 @@ final class ShardPlanner {
     for (String node : Layout.holders(shard.getStaging())) {
       Heartbeat beat = heartbeatSince(node, shard.getStaging());
       GroupMembers members = beat == null ? null : beat.getLedMap().get(shard.getNumber());
-      if (members != null && members.getAttempt() == shard.getSplit().getAttempt()) {
+      if (members != null && members.getAttempt() == Layout.attempt(shard)) {
         return members;
       }
     }

@@ -167,7 +167,7 @@ public final class SplitPlanner {
         .map(this::beat)
         .filter(beat ->
             beat.getLedOrDefault(shard.getNumber(), GroupMembers.getDefaultInstance()).getAttempt()
-                == shard.getSplit().getAttempt())
+                == Layout.attempt(shard))
         .map(beat -> beat.getShardReportsMap().get(shard.getNumber()))
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(ShardReport::getOpenedAt))

@@ -124,12 +124,13 @@ final class Spread {
 
   /** Moves at most one copy to a better place, and only among steady nodes. */
   List<String> rebalance(List<String> present, Set<String> steady, Needs needs) {
-    if (!pace.mayRebalance() || !steady.containsAll(present)) {
+    if (!pace.mayMakeRoom() || !steady.containsAll(present)) {
       return present;
     }
     List<Place> worstFirst =
         present.stream()
             .map(node -> held(node, present, needs))
+            .filter(place -> place.full() || pace.mayRebalance())
             .sorted(BY_COST.reversed())
             .toList();
     for (Place place : worstFirst) {

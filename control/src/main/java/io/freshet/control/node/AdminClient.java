@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,8 +154,22 @@ public final class AdminClient implements Admin {
       requireRoom(after, address, Role.STAGING, layout.shards().stream().map(Shard::getStaging));
       requireRoom(after, address, Role.SEARCH, layout.shards().stream().map(Shard::getSearch));
       requireRoom(after, address, Role.CONTROL, Stream.of(layout.controllers()));
+      if (Layout.accepts(layout.member(address), Role.ASSEMBLER)) {
+        requireAnother(after, address, Role.ASSEMBLER);
+      }
+      if (layout.connectors().getNodeBySourceMap().containsValue(address)) {
+        requireAnother(after, address, Role.SOURCE);
+      }
       return delta;
     });
+  }
+
+  private static void requireAnother(Layout after, String node, Role role) {
+    if (after.candidates(role).isEmpty()) {
+      throw new InvalidInputException(
+          "draining %s would leave no live node with the %s role; add one first"
+              .formatted(node, role.label()));
+    }
   }
 
   /** Refuses a drain that could never finish. */
@@ -170,10 +185,10 @@ public final class AdminClient implements Admin {
             .mapToInt(copies -> Math.min(configured, copies.getWantedCount()))
             .max()
             .orElse(0);
-    long left = after.members().values().stream().filter(m -> Layout.accepts(m, role)).count();
+    int left = after.candidates(role).size();
     if (left < needed) {
       throw new InvalidInputException(
-          "draining %s would leave %d %s nodes for %d copies; add a node or lower the copies first"
+          "draining %s would leave %d %s nodes for %d copies, not counting those that are down; add a node or lower the copies first"
               .formatted(node, left, role.label(), needed));
     }
   }
@@ -289,7 +304,11 @@ public final class AdminClient implements Admin {
             .sum(),
         problem(layout, leader),
         Math.max(layout.shards().size(), layout.policy().getLeastShards()),
-        SplitPlanner.isAutomatic(layout));
+        SplitPlanner.isAutomatic(layout),
+        layout.members().values().stream()
+            .filter(Member::getDraining)
+            .map(Member::getAddress)
+            .collect(Collectors.toMap(NodeId::new, layout::dutiesOf)));
   }
 
   private @Nullable String problem(Layout layout, @Nullable NodeId leader) {

@@ -15,6 +15,7 @@ import io.freshet.control.wire.Reply;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -85,6 +86,7 @@ public final class ControlSeat implements ControlServer.Seat {
     env.rpc().listen(Protocol.HELLO, this::greeted);
     local.onSave(this::followLayout);
     env.loop().execute(this::start);
+    env.loop().repeat(HELLO_PERIOD, this::callAbsentFounders);
   }
 
   @Override
@@ -100,6 +102,11 @@ public final class ControlSeat implements ControlServer.Seat {
   @Override
   public List<NodeId> seeds() {
     return seeds;
+  }
+
+  @Override
+  public Duration absenceOf(String node) {
+    return local.absenceOf(node);
   }
 
   /** The leader as far as this node knows. */
@@ -124,8 +131,7 @@ public final class ControlSeat implements ControlServer.Seat {
       }
       return null;
     }
-    return "%s belongs to cluster %s, and %s to cluster %s; to move a node, empty its data folder"
-        .formatted(env.self(), own, peer, cluster);
+    return Transport.clash(env.self(), own, peer, cluster);
   }
 
   /** What this node waits for before it founds the cluster, if it is to. For any thread. */
@@ -161,6 +167,28 @@ public final class ControlSeat implements ControlServer.Seat {
                 roundsToListen--;
                 sayHello();
               });
+    }
+  }
+
+  /**
+   * A founder that returns with an empty folder founds another cluster unless it hears of this one.
+   * So each member of the control group calls it, also once it is forgotten, and without a leader.
+   */
+  private void callAbsentFounders() {
+    Replica<ControlMachine, Reply> replica = replica();
+    Layout layout = local.latest();
+    if (replica == null || !layout.exists()) {
+      return;
+    }
+    for (NodeId founder : founders) {
+      if (!founder.equals(env.self())
+          && (replica.leader() == null || !layout.isAlive(founder.address()))) {
+        env.rpc()
+            .send(
+                founder,
+                Protocol.BULLETIN,
+                Bulletin.newBuilder().setCluster(layout.cluster()).setPassedOn(true).build());
+      }
     }
   }
 

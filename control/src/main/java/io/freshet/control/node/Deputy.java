@@ -19,8 +19,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Stands in for the control leader toward some nodes of a large fleet. It carries their heartbeats
- * up with its own, passes deltas down, and makes one read of many that are alike.
+ * Stands in for the control leader toward some nodes of a large fleet, and toward any that is cut
+ * off from it. It carries their heartbeats up with its own, passes deltas down, and makes one read
+ * of many that are alike.
  *
  * <p>It decides nothing. A read serves only those that had arrived before it began, so each is
  * still linearizable.
@@ -72,7 +73,8 @@ public final class Deputy {
   CompletableFuture<Reply> answer(NodeId from, Request request) {
     CompletableFuture<Reply> reply =
         switch (request.getKindCase()) {
-          case HEARTBEAT -> completedFuture(carry(from, request.getHeartbeat()));
+          case HEARTBEAT ->
+              completedFuture(carry(from, request.getHeartbeat(), request.getCarriedList()));
           case COMMAND -> link.call(request.toBuilder(), FORWARD_LIMIT);
           default -> read(request);
         };
@@ -82,13 +84,14 @@ public final class Deputy {
     });
   }
 
-  private Reply carry(NodeId from, Heartbeat heartbeat) {
-    if (Protocol.isUrgent(heartbeat)) {
+  private Reply carry(NodeId from, Heartbeat heartbeat, List<Heartbeat> carried) {
+    if (Protocol.isUrgent(heartbeat) || carried.stream().anyMatch(Protocol::isUrgent)) {
       beat.run();
     } else if (unsent.isEmpty()) {
       hold = env.loop().schedule(LONGEST_HOLD, beat);
     }
     unsent.put(from, heartbeat);
+    carried.forEach(each -> unsent.put(new NodeId(each.getSelf().getAddress()), each));
     heardAtNanos.put(from, env.loop().nanoTime());
     return Reply.newBuilder().addAllDeltas(local.deltasAfter(heartbeat.getVersion())).build();
   }

@@ -1,6 +1,7 @@
 package io.freshet.control.node;
 
 import com.google.protobuf.ByteString;
+import io.freshet.consensus.Consensus;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
@@ -16,7 +17,6 @@ import io.freshet.control.wire.Usage;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,7 @@ public final class Heartbeats {
   private final Member self;
   private final ByteString firstConfiguration;
   private final long incarnation;
-  private final Supplier<List<String>> problems;
+  private final Consensus consensus;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
   private final Map<Integer, ShardReport> reports = new TreeMap<>();
   private final Set<Integer> searchReady = new TreeSet<>();
@@ -50,6 +49,7 @@ public final class Heartbeats {
   private final Map<Integer, Long> items = new TreeMap<>();
   private volatile @Nullable Usage usage;
   private long beats;
+  private long diskWorkedAtNanos;
   private int speed;
   private Warmth warmth = Warmth.READY;
   private boolean beatQueued;
@@ -62,8 +62,9 @@ public final class Heartbeats {
       NodeSettings settings,
       @Nullable Configuration first,
       long incarnation,
-      Supplier<List<String>> problems) {
-    this.problems = problems;
+      Consensus consensus) {
+    this.consensus = consensus;
+    this.diskWorkedAtNanos = env.loop().nanoTime();
     this.incarnation = incarnation;
     this.env = env;
     this.local = local;
@@ -161,6 +162,15 @@ public final class Heartbeats {
     }
   }
 
+  private boolean hasDiskFailedForLong(Layout layout) {
+    long now = env.loop().nanoTime();
+    if (!consensus.isDiskFailing()) {
+      diskWorkedAtNanos = now;
+    }
+    return now - diskWorkedAtNanos
+        > Duration.ofMillis(layout.policy().getReplaceAfterMillis()).toNanos();
+  }
+
   private Request.Builder request() {
     Layout layout = local.latest();
     speed = Speeds.settle(speed, env.workers().speed());
@@ -173,6 +183,7 @@ public final class Heartbeats {
             beat.setSelf(
                     self.toBuilder()
                         .setSpeed(speed)
+                        .setFailing(hasDiskFailedForLong(layout))
                         .setCold(warmth == Warmth.COLD)
                         .setWarming(warmth == Warmth.WARMING))
                 .setVersion(layout.version())
@@ -181,7 +192,7 @@ public final class Heartbeats {
                 // No warm copy may go for one that could not bear its searches.
                 .addAllSearchReady(warmth == Warmth.READY ? searchReady : Set.of())
                 .addAllStagingReady(stagingReady)
-                .addAllProblems(problems.get())
+                .addAllProblems(consensus.problems())
                 .setLeaving(local.hasLeft())
                 .setIncarnation(incarnation)
                 .setNumber(++beats)

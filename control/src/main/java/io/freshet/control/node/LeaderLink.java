@@ -18,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gets requests to the control leader, wherever it is. In a large fleet they go by a deputy. */
+/**
+ * Gets requests to the control leader, wherever it is. In a large fleet they go by a deputy, and
+ * past a cut link by a {@link Detour}.
+ */
 public final class LeaderLink {
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
@@ -33,6 +36,7 @@ public final class LeaderLink {
   private final LocalLayout local;
   private final List<NodeId> seeds;
   private final DeputyChoice deputies;
+  private final Detour detour;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final List<Runnable> targetListeners = new ArrayList<>();
   private @Nullable NodeId leader;
@@ -48,6 +52,7 @@ public final class LeaderLink {
     this.local = local;
     this.seeds = seeds;
     deputies = new DeputyChoice(env, local);
+    detour = new Detour(env, local, seeds);
     // So that a fleet's new nodes do not all ask the same seed.
     guesses = env.self().address().hashCode();
     pausedUntilNanos = env.loop().nanoTime();
@@ -66,6 +71,11 @@ public final class LeaderLink {
     return last != null && env.loop().nanoTime() - last.atNanos() < CONTACT_LASTS.toNanos()
         ? last.leader()
         : null;
+  }
+
+  /** Whether the leader answers this node, and not by a detour. */
+  boolean reachesLeader() {
+    return recentLeader() != null && !detour.isNeeded();
   }
 
   List<NodeId> knownDeputies() {
@@ -102,7 +112,7 @@ public final class LeaderLink {
   }
 
   private void retarget() {
-    NodeId target = target();
+    NodeId target = callTarget();
     List.copyOf(calls).stream().filter(call -> !target.equals(call.sentTo)).forEach(Call::send);
     targetListeners.forEach(Runnable::run);
   }
@@ -134,14 +144,32 @@ public final class LeaderLink {
     if (isPaused()) {
       return;
     }
-    probe(target(), heartbeat);
+    NodeId target = target();
+    if (deputies.deputy() != null) {
+      detour.end();
+    } else if (target.equals(leader)) {
+      detour.asked(target);
+    }
+    probe(target, heartbeat);
     deputies.spares().forEach(spare -> probe(spare, heartbeat));
+    NodeId via = detour.toTry(leader);
+    if (via != null) {
+      Callbacks.whenDone(
+          env.loop(),
+          attempt(via, heartbeat, FIRST_TIMEOUT, true),
+          _ -> {
+            if (detour.answered(via)) {
+              retarget();
+            }
+          },
+          _ -> detour.failed(via));
+    }
   }
 
   private void probe(NodeId to, Request.Builder heartbeat) {
     Callbacks.whenDone(
         env.loop(),
-        attempt(to, heartbeat, FIRST_TIMEOUT),
+        attempt(to, heartbeat, FIRST_TIMEOUT, false),
         _ -> {},
         _ -> {
           if (!isPaused()) {
@@ -150,7 +178,8 @@ public final class LeaderLink {
         });
   }
 
-  private CompletableFuture<Reply> attempt(NodeId to, Request.Builder request, Duration timeout) {
+  private CompletableFuture<Reply> attempt(
+      NodeId to, Request.Builder request, Duration timeout, boolean byDetour) {
     CompletableFuture<Reply> answer = new CompletableFuture<>();
     Consumer<String> fail =
         problem -> {
@@ -162,11 +191,16 @@ public final class LeaderLink {
       return answer;
     }
     Request sent =
-        request.setCluster(local.latest().cluster()).setDirect(deputies.wantsLeader()).build();
+        request
+            .setCluster(local.latest().cluster())
+            .setDirect(deputies.wantsLeader())
+            .setDetour(byDetour)
+            .build();
     Callbacks.whenDone(
         env.loop(),
         env.rpc().call(to, Protocol.REQUEST, sent, timeout),
         reply -> {
+          detour.heardFrom(to);
           if (!reply.getRefusal().isEmpty()) {
             doubt(to);
             fail.accept(reply.getRefusal());
@@ -182,6 +216,9 @@ public final class LeaderLink {
               redirected(new NodeId(reply.getRedirect()));
             }
           } else {
+            if (!reply.hasLeader()) {
+              detour.end();
+            }
             answeredBy(to, reply);
             if (sent.getCluster().equals(local.latest().cluster())) {
               local.apply(reply.getDeltasList());
@@ -240,6 +277,11 @@ public final class LeaderLink {
     return !reply.getRedirect().isEmpty() && !reply.getRedirect().equals(from.address());
   }
 
+  private NodeId callTarget() {
+    NodeId via = detour.inUse();
+    return via != null ? via : target();
+  }
+
   private NodeId target() {
     NodeId deputy = deputies.deputy();
     if (deputy != null) {
@@ -269,10 +311,10 @@ public final class LeaderLink {
 
     void send() {
       int attempt = ++attempts;
-      sentTo = target();
+      sentTo = callTarget();
       Callbacks.whenDone(
           env.loop(),
-          attempt(sentTo, request, FIRST_TIMEOUT.multipliedBy(attempt)),
+          attempt(sentTo, request, FIRST_TIMEOUT.multipliedBy(attempt), detour.inUse() != null),
           reply::complete,
           _ -> {
             if (attempt == attempts) {

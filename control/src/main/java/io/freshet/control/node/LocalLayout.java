@@ -5,6 +5,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.group.RecentDeltas;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -12,7 +13,9 @@ import io.freshet.runtime.Futures;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,6 +34,7 @@ public final class LocalLayout implements ClusterView {
   private final List<Runnable> changeListeners = new ArrayList<>();
   private final List<Runnable> saveListeners = new ArrayList<>();
   private final RecentDeltas recent = new RecentDeltas();
+  private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private volatile Layout latest;
   private volatile ClusterMap map;
   private Layout saved;
@@ -43,7 +47,9 @@ public final class LocalLayout implements ClusterView {
     worker = env.workers().serial("control");
     saved = MapFile.read(env.disk());
     latest = saved;
+    env.rpc().joinCluster(saved.cluster());
     map = ClusterMaps.with(ClusterMaps.EMPTY, saved.whole());
+    saved.members().values().forEach(this::noteAbsence);
     env.loop().repeat(LAZY_SAVE, this::save);
   }
 
@@ -112,17 +118,36 @@ public final class LocalLayout implements ClusterView {
         concernsThisNode |= concernsThisNode(delta);
         latest = latest.with(delta);
         recent.add(delta);
+        delta.getMembersList().forEach(this::noteAbsence);
+        delta.getForgottenList().forEach(absentSinceNanos::remove);
         map = ClusterMaps.with(map, delta);
       }
     }
     if (latest.version() == before) {
       return;
     }
+    if (before == 0) {
+      env.rpc().joinCluster(latest.cluster());
+    }
     if (concernsThisNode) {
       save();
     }
     changeListeners.forEach(Runnable::run);
     Optional.ofNullable(map()).ifPresent(next -> watchers.forEach(watcher -> watcher.accept(next)));
+  }
+
+  private void noteAbsence(Member member) {
+    if (member.getAlive()) {
+      absentSinceNanos.remove(member.getAddress());
+    } else {
+      absentSinceNanos.putIfAbsent(member.getAddress(), env.loop().nanoTime());
+    }
+  }
+
+  /** For how long this node has seen another as not alive. */
+  Duration absenceOf(String node) {
+    long now = env.loop().nanoTime();
+    return Duration.ofNanos(now - absentSinceNanos.getOrDefault(node, now));
   }
 
   private boolean concernsThisNode(Delta delta) {

@@ -17,9 +17,17 @@ final class MapFile {
 
   private MapFile() {}
 
-  /** No layout if the file is missing or damaged: the node then asks its seeds for it. */
+  /**
+   * No layout if the file is missing, damaged or unreadable: the node then asks its seeds for it.
+   */
   static Layout read(Disk disk) {
-    byte[] file = disk.read(NAME);
+    byte[] file;
+    try {
+      file = disk.read(NAME);
+    } catch (UncheckedIOException unreadable) {
+      LOG.warn("the file {} will be fetched again: {}", NAME, unreadable.getMessage());
+      return Layout.NONE;
+    }
     if (file == null) {
       return Layout.NONE;
     }

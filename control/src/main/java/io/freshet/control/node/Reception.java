@@ -75,7 +75,10 @@ public final class Reception implements ControlServer.Desk {
       }
       nextAdmissionNanos = now + ADMISSION_GAP_NANOS;
     }
-    return redirect(leader);
+    // One hop only, so that no request goes round in a circle.
+    return request.getDetour() && link.reachesLeader()
+        ? deputy.answer(from, request)
+        : redirect(leader);
   }
 
   private int crowdWith(NodeId newcomer, long now) {

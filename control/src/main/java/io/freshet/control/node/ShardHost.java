@@ -78,7 +78,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     Set<String> onDisk = Set.copyOf(consensus.groupsOnDisk());
     for (Shard shard : layout.shards()) {
       int number = shard.getNumber();
-      int attempt = shard.getSplit().getAttempt();
+      int attempt = Layout.attempt(shard);
       String name = groupName(layout.cluster(), number, attempt);
       if (attempt < attempts.getOrDefault(number, 0)) {
         continue;
@@ -103,9 +103,18 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private void followAttempts() {
     Layout layout = local.latest();
     layout.shards().stream()
-        .filter(
-            shard -> shard.getSplit().getAttempt() > attempts.getOrDefault(shard.getNumber(), 0))
+        .filter(shard -> Layout.attempt(shard) > attempts.getOrDefault(shard.getNumber(), 0))
         .forEach(shard -> giveUpEarlierAttempts(layout, shard));
+    groups.keySet().stream()
+        .filter(shard -> !replicas.containsKey(shard) && mayBeUsed(shard))
+        .toList()
+        .forEach(this::changed);
+  }
+
+  /** A group that may yet be replaced must take no write. A child sees to that itself. */
+  private boolean mayBeUsed(int number) {
+    Shard shard = local.latest().shards().get(number);
+    return shard.hasSplit() || shard.getFounded();
   }
 
   /** With the cluster in its name, a group can never take in a replica of another cluster. */
@@ -113,16 +122,14 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     return "shard-" + shard + "-" + cluster + (attempt == 0 ? "" : "-" + attempt);
   }
 
-  /**
-   * They hold nothing, since a child begins to copy only once the layout says that it is founded.
-   */
+  /** They hold nothing, since a shard takes rows only once the layout says that it is founded. */
   private void giveUpEarlierAttempts(Layout layout, Shard shard) {
-    attempts.put(shard.getNumber(), shard.getSplit().getAttempt());
+    attempts.put(shard.getNumber(), Layout.attempt(shard));
     HostedGroup<M, R> open = groups.remove(shard.getNumber());
     if (open != null) {
       open.follow(Copies.getDefaultInstance(), List.of());
     }
-    IntStream.range(0, shard.getSplit().getAttempt())
+    IntStream.range(0, Layout.attempt(shard))
         .mapToObj(attempt -> groupName(layout.cluster(), shard.getNumber(), attempt))
         .filter(consensus.groupsOnDisk()::contains)
         .forEach(consensus::remove);
@@ -138,12 +145,12 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     Replica<M, R> replica = group == null ? null : group.replica();
     // A new map each time, so that a caller may iterate while replicas come and go.
     SortedMap<Integer, Replica<M, R>> next = new TreeMap<>(replicas);
-    next.compute(shard, (_, _) -> replica);
+    next.compute(shard, (_, _) -> mayBeUsed(shard) ? replica : null);
     replicas = Collections.unmodifiableSortedMap(next);
     heartbeats.leads(
         shard,
         replica != null && replica.isLeader()
-            ? Layout.report(replica.members()).toBuilder()
+            ? Layout.reportWithLag(replica).toBuilder()
                 .setAttempt(attempts.getOrDefault(shard, 0))
                 .build()
             : null);

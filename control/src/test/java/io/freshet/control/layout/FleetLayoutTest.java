@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.Split;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -251,5 +252,26 @@ class FleetLayoutTest extends ModelFleet {
   private Map<Set<String>, Long> shardsByColumn() {
     return layout.shards().stream()
         .collect(groupingBy(shard -> Set.copyOf(FurtherCopies.required(shard)), counting()));
+  }
+
+  @Test
+  void fullNodesGiveCopiesToAddedOnesAlsoWhileASplitWaitsForRoom() {
+    start(3, 3);
+    converge();
+    Shard parent = layout.shards().getFirst();
+    Shard.Builder child =
+        parent.toBuilder()
+            .setNumber(3)
+            .setFirstHash((int) ((1L << 32) / 6))
+            .setSplit(Split.newBuilder().setStage(Split.Stage.STAGE_COPYING));
+    layout = layout.with(layout.change().addShards(child).build());
+    IntStream.range(0, 3).forEach(_ -> join());
+    converge();
+    assertThat(stagingLoads()).as("with room, nothing moves beside a split").hasSize(3);
+
+    items = 3_000_000;
+    converge();
+
+    assertThat(stagingLoads().size()).isGreaterThan(3);
   }
 }

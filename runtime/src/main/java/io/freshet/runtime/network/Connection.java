@@ -47,6 +47,7 @@ final class Connection extends ByteToMessageDecoder {
   private final Channel channel;
   private final Loop loop;
   private Owner owner;
+  private String toldCluster = "";
   private boolean preambleRead;
   private boolean greeted;
   private boolean established;
@@ -82,7 +83,13 @@ final class Connection extends ByteToMessageDecoder {
     return channel.isWritable();
   }
 
+  /** The cluster that the last hello named. */
+  String toldCluster() {
+    return toldCluster;
+  }
+
   void greet(Hello hello) {
+    toldCluster = hello.getCluster();
     channel.writeAndFlush(Frames.encode(channel.alloc(), HELLO, hello));
   }
 
@@ -165,7 +172,9 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     Header header = Frames.readHeader(content);
-    if (established) {
+    if (established && header.equals(HELLO)) {
+      owner.greeted(this, Hello.parseFrom(content.nioBuffer()));
+    } else if (established) {
       owesSignOfLife = true;
       idleTicks = 0;
       deliver(header, content.nioBuffer());

@@ -76,6 +76,22 @@ final class Link implements Connection.Owner {
     return current == null && dial == null && loop.nanoTime() - redialAt >= 0;
   }
 
+  /**
+   * Ends a connection to another cluster, or tells the peer of this node's before anything else.
+   */
+  void checkCluster() {
+    if (current == null) {
+      return;
+    }
+    Hello own = transport.hello(peer, lane);
+    String clash = transport.clashWith(peerHello);
+    if (clash != null) {
+      current.close(clash, true);
+    } else if (!own.getCluster().equals(current.toldCluster())) {
+      current.greet(own);
+    }
+  }
+
   /** The peer has dialled this node. */
   void offered(Connection offer, Hello hello) {
     if (current != null
@@ -94,8 +110,14 @@ final class Link implements Connection.Owner {
 
   @Override
   public void greeted(Connection connection, Hello hello) {
-    if (!hello.getFrom().equals(peer.address())) {
-      connection.close("the node there goes by the address " + hello.getFrom(), true);
+    String refusal =
+        hello.getFrom().equals(peer.address())
+            ? transport.clashWith(hello)
+            : "the node there goes by the address " + hello.getFrom();
+    if (refusal != null) {
+      connection.close(refusal, true);
+    } else if (connection.equals(current)) {
+      peerHello = peerHello.toBuilder().setCluster(hello.getCluster()).build();
     } else if (connection.equals(dialled())) {
       dial = null;
       adopt(connection, hello, null);
@@ -124,6 +146,7 @@ final class Link implements Connection.Owner {
     connection.establish(this);
     current = connection;
     peerHello = hello;
+    checkCluster();
     waiting.forEach(connection::send);
     clearWaiting();
     if (replaced != null) {

@@ -44,6 +44,7 @@ public final class SocketTransport implements Transport {
   private final Map<Key, Link> links = new HashMap<>();
   private final long run = new SecureRandom().nextLong();
   private long dials;
+  private String cluster = "";
   private long nextWarningAt;
   private @Nullable Receiver receiver;
 
@@ -68,6 +69,17 @@ public final class SocketTransport implements Transport {
   @Override
   public NodeId self() {
     return self;
+  }
+
+  @Override
+  public void joinCluster(String id) {
+    cluster = id;
+    links.values().forEach(Link::checkCluster);
+  }
+
+  /** Why this node must not speak with the sender of a hello, or null if it may. */
+  @Nullable String clashWith(Hello hello) {
+    return Transport.clash(self, cluster, new NodeId(hello.getFrom()), hello.getCluster());
   }
 
   @Override
@@ -96,6 +108,7 @@ public final class SocketTransport implements Transport {
         .setLarge(lane == Lane.LARGE)
         .setRun(run)
         .setDials(dials)
+        .setCluster(cluster)
         .build();
   }
 
@@ -131,11 +144,15 @@ public final class SocketTransport implements Transport {
     public void greeted(Connection connection, Hello hello) {
       NodeId peer = new NodeId(hello.getFrom());
       Lane lane = hello.getLarge() ? Lane.LARGE : Lane.LIVE;
-      if (hello.getTo().equals(self.address())) {
+      String refusal =
+          hello.getTo().equals(self.address())
+              ? clashWith(hello)
+              : "it knows this node by another address than " + self;
+      if (refusal == null) {
         link(peer, lane).offered(connection, hello);
       } else {
         connection.greet(hello(peer, lane));
-        connection.close("it knows this node by another address than " + self, true);
+        connection.close(refusal, true);
       }
     }
 

@@ -3,6 +3,7 @@ package io.freshet.runtime.rpc;
 import com.google.protobuf.MessageLite;
 import io.freshet.runtime.NodeId;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Moves messages between nodes, without any promise that they arrive. Use it on the loop. */
 public interface Transport {
@@ -19,6 +20,19 @@ public interface Transport {
   }
 
   NodeId self();
+
+  /**
+   * See {@link io.freshet.runtime.Rpc#joinCluster}. A node without a cluster may speak with any.
+   */
+  void joinCluster(String id);
+
+  /** Why two nodes with these clusters must not speak, or null if they may. */
+  static @Nullable String clash(NodeId one, String cluster, NodeId other, String otherCluster) {
+    return cluster.isEmpty() || otherCluster.isEmpty() || cluster.equals(otherCluster)
+        ? null
+        : "%s belongs to cluster %s, and %s to cluster %s; to move a node, empty its data folder"
+            .formatted(one, cluster, other, otherCluster);
+  }
 
   /** Starts delivering. It is called once, before anything is sent. */
   void deliverTo(Receiver receiver);

@@ -81,6 +81,11 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   }
 
   @Override
+  public void joinCluster(String id) {
+    transport.joinCluster(id);
+  }
+
+  @Override
   public <Q extends MessageLite, R extends MessageLite> void serve(
       Method<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {
     Service<?, ?> earlier = services.putIfAbsent(method.name(), new Service<>(method, handler));

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -220,6 +221,43 @@ class SystemRuntimeTest {
     NodeId alias = new NodeId("localhost:" + port(b));
     assertThatThrownBy(start().rpc().call(alias, ECHO, HELLO, FOREVER)::join)
         .hasMessageContaining("goes by the address " + b.self());
+  }
+
+  private static void join(Environment node, String cluster) {
+    CompletableFuture.runAsync(() -> node.rpc().joinCluster(cluster), node.loop()).join();
+  }
+
+  @Test
+  void nodesOfDifferentClustersAreRefusedAlsoOnAConnectionFromBeforeTheyJoined()
+      throws IOException {
+    Environment a = start();
+    Environment b = start();
+    Environment c = start();
+    assertThat(echo(b, a).join()).isEqualTo(HELLO);
+    assertThat(echo(c, a).join()).isEqualTo(HELLO);
+
+    join(a, "ours");
+    assertThat(echo(b, a).join()).isEqualTo(HELLO);
+    join(b, "ours");
+    join(c, "theirs");
+
+    assertThat(echo(b, a).join()).isEqualTo(HELLO);
+    assertThatThrownBy(echo(c, a)::join).hasCauseInstanceOf(UnavailableException.class);
+    assertThatThrownBy(echo(a, c)::join).hasCauseInstanceOf(UnavailableException.class);
+    assertThatThrownBy(echo(c, b)::join)
+        .hasMessageContainingAll("belongs to cluster", "ours", "theirs");
+  }
+
+  @Test
+  void aNodeOfAnEarlierReleaseGetsNoHello() throws IOException {
+    Environment a = start();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port(a))) {
+      socket.setSoTimeout(5000);
+      socket
+          .getOutputStream()
+          .write(ByteBuffer.allocate(8).put("FRSH".getBytes(UTF_8)).putInt(1).array());
+      assertThat(socket.getInputStream().readAllBytes()).hasSize(8);
+    }
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.node.ShardHost;
-import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.runtime.NodeId;
 import io.freshet.search.IndexView;
@@ -144,8 +143,13 @@ final class Health {
     return ids.stream().map(world::node).toList();
   }
 
-  private static String groupOf(ClusterMap map, int shard) {
-    Split split = map.placement(shard).split();
-    return ShardHost.groupName(map.clusterId(), shard, split == null ? 0 : split.getAttempt());
+  /** The name of the shard's latest group that any of its nodes knows. */
+  private String groupOf(ClusterMap map, int shard) {
+    int attempt = 0;
+    for (SimulatedNode machine : machines(map.placement(shard).staging())) {
+      Node node = cluster.nodeOn(machine);
+      attempt = node == null ? attempt : Math.max(attempt, node.control().attemptOf(shard));
+    }
+    return ShardHost.groupName(map.clusterId(), shard, attempt);
   }
 }

@@ -52,6 +52,7 @@ record ClusterStatus(
 
   record Control(@Nullable String leader, int stagingCopies, int searchCopies, int moving) {}
 
+  /** Only a draining node has {@code dutiesLeft}, and it may be stopped once there are none. */
   record Node(
       String id,
       String url,
@@ -59,6 +60,7 @@ record ClusterStatus(
       String zone,
       boolean alive,
       boolean draining,
+      @Nullable List<String> dutiesLeft,
       int speed,
       boolean slow) {}
 
@@ -154,7 +156,7 @@ record ClusterStatus(
             control.searchCopies(),
             control.moving()),
         splitting,
-        map.nodes().values().stream().map(ClusterStatus::node).toList(),
+        map.nodes().values().stream().map(info -> node(info, control)).toList(),
         shards,
         groups,
         sources == null ? List.of() : sources,
@@ -166,7 +168,7 @@ record ClusterStatus(
     return WORKING_SOURCE_STATES.contains(source.state());
   }
 
-  private static Node node(NodeInfo info) {
+  private static Node node(NodeInfo info, ControlStatus control) {
     List<String> roles =
         info.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
     return new Node(
@@ -176,6 +178,7 @@ record ClusterStatus(
         info.zone(),
         info.alive(),
         info.draining(),
+        control.dutiesLeft().get(info.id()),
         info.speed(),
         info.slow());
   }
