@@ -22,23 +22,68 @@ public sealed interface Change {
   /** Names one write of one writer, so that a resend is applied once. */
   record WriterSeq(String writer, long seq) {}
 
-  /** An event's offset in an ordered stream, such as one partition of a topic. */
-  record Place(long stream, long offset) {
-    /** Places in different streams have no order. */
+  /**
+   * An event's offset in an ordered stream, such as one partition of a topic. The event of a
+   * database may also say when the row changed, which a copy at another offset says too.
+   *
+   * @param sourceMillis the database's time of the change; 0 if it is not known
+   * @param sourcePosition the change's position in the database's log; 0 if it is not known
+   */
+  record Place(long stream, long offset, long sourceMillis, long sourcePosition) {
+    /** Set in a written stream, which is never negative, if the last two parts follow. */
+    private static final long HAS_SOURCE = Long.MIN_VALUE;
+
+    public Place(long stream, long offset) {
+      this(stream, offset, 0, 0);
+    }
+
+    /** Places in different streams have no order, unless the database's log gives them one. */
     public boolean isBefore(@Nullable Place other) {
-      return other != null && stream == other.stream && offset < other.offset;
+      return other != null
+          && (liesBefore(other) || (sourcePosition != 0 && other.wasMadeAfter(this)));
     }
 
     public boolean isAtOrBefore(@Nullable Place other) {
-      return equals(other) || isBefore(other);
+      return isBefore(other) || (other != null && stream == other.stream && offset == other.offset);
+    }
+
+    public boolean liesBefore(@Nullable Place other) {
+      return other != null && stream == other.stream && offset < other.offset;
+    }
+
+    /** A clock may step back, and a new database starts its log again. So neither may disagree. */
+    public boolean wasMadeAfter(@Nullable Place other) {
+      return other != null
+          && other.hasSource()
+          && sourceMillis >= other.sourceMillis
+          && sourcePosition >= other.sourcePosition
+          && (sourceMillis > other.sourceMillis || sourcePosition > other.sourcePosition);
+    }
+
+    public boolean isCopyOf(@Nullable Place other) {
+      return other != null
+          && sourcePosition != 0
+          && sourcePosition == other.sourcePosition
+          && sourceMillis == other.sourceMillis;
+    }
+
+    public boolean hasSource() {
+      return sourceMillis != 0 || sourcePosition != 0;
     }
 
     public void writeTo(ByteWriter out) {
-      out.varint(stream).varint(offset);
+      if (hasSource()) {
+        out.varint(stream | HAS_SOURCE).varint(offset).varint(sourceMillis).varint(sourcePosition);
+      } else {
+        out.varint(stream).varint(offset);
+      }
     }
 
     public static Place readFrom(ByteReader in) {
-      return new Place(in.varint(), in.varint());
+      long stream = in.varint();
+      return (stream & HAS_SOURCE) == 0
+          ? new Place(stream, in.varint())
+          : new Place(stream & ~HAS_SOURCE, in.varint(), in.varint(), in.varint());
     }
   }
 

@@ -87,6 +87,11 @@ public final class Version implements Comparable<Version> {
     return other == null || compareTo(other) > 0;
   }
 
+  /** Whether both are plain counts, and none lies between them. */
+  public boolean isNextAfter(Version other) {
+    return parts.length == 1 && other.parts.length == 1 && parts[0] - 1 == other.parts[0];
+  }
+
   @Override
   public int compareTo(Version other) {
     for (int i = 0; i < Math.max(parts.length, other.parts.length); i++) {

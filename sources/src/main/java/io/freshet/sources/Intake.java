@@ -76,7 +76,7 @@ final class Intake implements Context.Writer {
     Map<Integer, Lookup> byGroup = origin.bulk() ? Map.of() : lookups.apply(configuration);
     Set<ItemId> announced = new HashSet<>();
     for (Change change : changes) {
-      if (change instanceof Change.Announce && byGroup.containsKey(change.group())) {
+      if (change.unplaced() instanceof Change.Announce && byGroup.containsKey(change.group())) {
         announced.add(change.id());
       }
     }
@@ -108,8 +108,11 @@ final class Intake implements Context.Writer {
     for (Change change : changes) {
       Lookup lookup = byGroup.get(change.group());
       answers.add(
-          change instanceof Change.Announce announcement && lookup != null
-              ? lookup.quick(announcement).exceptionally(_ -> change)
+          change.unplaced() instanceof Change.Announce announcement && lookup != null
+              ? lookup
+                  .quick(announcement)
+                  .thenApply(found -> inPlaceOf(change, found))
+                  .exceptionally(_ -> change)
               : completedFuture(change));
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
@@ -118,6 +121,12 @@ final class Intake implements Context.Writer {
             IntStream.range(0, changes.size())
                 .mapToObj(i -> answers.get(i).getNow(changes.get(i)))
                 .toList());
+  }
+
+  private static Change inPlaceOf(Change announcement, Change answer) {
+    return announcement instanceof Change.Placed placed
+        ? new Change.Placed(answer, placed.place())
+        : answer;
   }
 
   /** Stages the looked-up values, and answers for the announcements that they stand for. */
@@ -135,15 +144,15 @@ final class Intake implements Context.Writer {
           for (int i = 0; i < sent.size(); i++) {
             WriteResult result = staged.get(i);
             Lookup lookup = byGroup.get(sent.get(i).group());
-            if (sent.get(i) instanceof Change.Announce announcement && lookup != null) {
+            if (sent.get(i).unplaced() instanceof Change.Announce announcement && lookup != null) {
               switch (result.outcome()) {
                 case DUPLICATE -> results.set(i, superseded(result));
                 case CONFLICT -> {
                   results.set(i, superseded(result));
-                  contradictions.add(lookup.contradicted(found.get(i)));
+                  contradictions.add(lookup.contradicted(found.get(i).unplaced()));
                 }
                 case SUPERSEDED -> {
-                  if (found.get(i) instanceof Change.Announce
+                  if (found.get(i).unplaced() instanceof Change.Announce
                       && announcement.version().equals(result.version())) {
                     lookup.askAgain(announcement);
                   }
@@ -190,11 +199,11 @@ final class Intake implements Context.Writer {
     List<GroupSpec> derived =
         configuration.groups().stream().filter(group -> group.derive() != null).toList();
     for (int i = 0; i < changes.size(); i++) {
-      Change change = changes.get(i);
+      Change change = changes.get(i).unplaced();
       if (results.get(i).outcome() != Outcome.APPLIED) {
         continue;
       }
-      if (change instanceof Change.Announce) {
+      if (change instanceof Change.Announce || change instanceof Change.AnnounceCreation) {
         wake(change.group(), Staging.shardOf(results.get(i)));
       }
       for (GroupSpec group : derived) {

@@ -8,7 +8,6 @@ import io.freshet.sources.kafka.Checkpoint;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Stored;
-import io.freshet.sources.support.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,12 +35,12 @@ public final class SourceBackups {
 
   /** Everything before it is in staging, or a dead letter. So read it before those. */
   public Optional<JsonNode> checkpoint(String source) throws InterruptedException {
-    return Optional.ofNullable(stored(source).get()).map(Json.MAPPER::valueToTree);
-  }
-
-  /** Tells the connectors that their servers may remember positions past what staging holds. */
-  public void markRestored() throws InterruptedException {
-    Task.await(metadata.put(Checkpoint.RESTORED, Stored.encode(true)));
+    JsonNode block = configuration.sources().get(source);
+    GroupSpec group = block == null ? null : configuration.group(block.path("group").asString(""));
+    Checkpoint.Saved saved = stored(source).get();
+    return saved == null || group == null
+        ? Optional.empty()
+        : Optional.of(Json.MAPPER.valueToTree(saved.forBackup(group)));
   }
 
   public void restoreCheckpoint(String source, JsonNode value) throws InterruptedException {

@@ -20,6 +20,8 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Jackson, set up with Freshet's limits, and the wording that its readers share. */
@@ -47,15 +49,29 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  private static final ObjectReader EXACT =
+      MAPPER.reader().with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
   private Json() {}
 
   /** Reads one JSON value. Empty input gives a missing node. */
   public static JsonNode readTree(byte[] utf8) {
+    return readTree(MAPPER.reader(), utf8);
+  }
+
+  /** The same for a source's values, whose numbers keep every digit. */
+  public static JsonNode readExactTree(byte[] utf8) {
+    return readTree(EXACT, utf8);
+  }
+
+  private static JsonNode readTree(ObjectReader reader, byte[] utf8) {
     requireUtf8(utf8, 0, utf8.length);
     try {
-      return MAPPER.readTree(utf8);
+      return reader.readTree(utf8);
     } catch (JacksonException e) {
       throw malformed(e);
+    } catch (NumberFormatException e) {
+      throw new InvalidInputException("malformed JSON: a number's exponent is out of range");
     }
   }
 

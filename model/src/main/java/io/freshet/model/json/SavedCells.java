@@ -80,6 +80,10 @@ public final class SavedCells {
     if (place != null) {
       out.writeNumberProperty(name + "_stream", place.stream());
       out.writeNumberProperty(name + "_offset", place.offset());
+      if (place.hasSource()) {
+        out.writeNumberProperty(name + "_millis", place.sourceMillis());
+        out.writeNumberProperty(name + "_position", place.sourcePosition());
+      }
     }
   }
 
@@ -108,10 +112,16 @@ public final class SavedCells {
             versions.put(name, VersionJson.read(in));
         case "unknown" -> known = readUnknownFields(in, group);
         case "width",
+            "delete_millis",
+            "delete_position",
             "delete_stream",
             "delete_offset",
+            "creation_millis",
+            "creation_position",
             "creation_stream",
             "creation_offset",
+            "value_millis",
+            "value_position",
             "value_stream",
             "value_offset" ->
             numbers.put(name, ValueReader.integer(in));
@@ -178,6 +188,12 @@ public final class SavedCells {
   private static Change.@Nullable Place place(Map<String, Long> numbers, String name) {
     Long stream = numbers.get(name + "_stream");
     Long offset = numbers.get(name + "_offset");
-    return stream == null || offset == null ? null : new Change.Place(stream, offset);
+    return stream == null || offset == null
+        ? null
+        : new Change.Place(
+            stream,
+            offset,
+            numbers.getOrDefault(name + "_millis", 0L),
+            numbers.getOrDefault(name + "_position", 0L));
   }
 }

@@ -22,6 +22,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.exc.JsonNodeException;
 
 /**
  * Reads one field's value as the Java type that {@link Fields} lists, within the index's limits.
@@ -44,8 +45,14 @@ public final class ValueReader {
 
   /** Reads a value that is not null. */
   public static Object read(JsonNode value, FieldSpec field) {
+    if (value.isMissingNode()) {
+      throw new InvalidInputException("expected a value, but found nothing");
+    }
     try (JsonParser in = Json.parser(value)) {
       return read(in, field);
+    } catch (JsonNodeException e) {
+      // A tree's parser throws where that of a text gives an infinity.
+      throw new InvalidInputException("expected a finite number, but found a larger one");
     }
   }
 

@@ -1,54 +1,98 @@
 package io.freshet.sources.kafka;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * What a reader knew at an offset. It is committed as the offset's metadata, and so is in backups
- * too. Releases up to 0.2.0 wrote only the first part.
+ * too. Releases up to 0.2.0 wrote only the first part, and 0.3.0 named no reader.
  *
- * @param life names the life of the topic
- * @param group the id of the group that the events went to
- * @param beganAt when reading began at the oldest event, or the last sweep was called for
- * @param eventAt the time of the last event that was read. Both are milliseconds since 1970
- * @param deletedKey the hash of that event's key if it was Debezium's delete, and else 0
+ * @param life names the life of the topic; empty if the offset is not from Freshet
+ * @param reader names the cluster and the source that staged the events before the offset
  * @param sweepOwed whether a sweep was called for, and has not ended
  */
-record Bookmark(
-    String life, int group, long beganAt, long eventAt, long deletedKey, boolean sweepOwed) {
-  static final int UNKNOWN_GROUP = -1;
+record Bookmark(String life, long reader, Filling filling, Trail trail, boolean sweepOwed) {
+  static final String LIFE = "freshet-topic:";
+  static final long UNKNOWN_READER = 0;
 
   private static final String FORMAT = " v1 ";
+  private static final int HEX = 16;
+
+  /**
+   * What the events just before the offset mean for those after it. It holds nowhere else.
+   *
+   * @param beganAt when reading began at the oldest event, or the last sweep was called for
+   * @param eventAt a time up to which every event was read. Both are milliseconds since 1970
+   * @param deletedKey the hash of the last event's key if it was Debezium's delete, and else 0
+   * @param snapshot the database's log position in the last row of a snapshot; 0 if there was none
+   * @param holeAt the first offset that compaction took unread, when it last did
+   * @param holeUntil where the partition ended then
+   */
+  record Trail(
+      long beganAt, long eventAt, long deletedKey, long snapshot, long holeAt, long holeUntil) {
+    static final Trail NONE = beginningAt(0);
+
+    static Trail beginningAt(long millis) {
+      return new Trail(millis, 0, 0, 0, 0, 0);
+    }
+  }
+
+  static long readerOf(String cluster, String source) {
+    return hash(cluster + "/" + source);
+  }
+
+  /** Names a partition in one life of its topic. It is never 0. */
+  static long streamOf(String life, int partition) {
+    return hash(life + "/" + partition);
+  }
+
+  private static long hash(String name) {
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(name).asLong() >>> 1 | 1;
+  }
 
   static Bookmark parse(String metadata) {
+    boolean isOurs = metadata.startsWith(LIFE);
     List<String> parts = Splitter.on(FORMAT).splitToList(metadata);
-    if (parts.size() == 1) {
-      return new Bookmark(metadata, UNKNOWN_GROUP, 0, 0, 0, false);
+    if (!isOurs || parts.size() == 1) {
+      return new Bookmark(
+          isOurs ? metadata : "", UNKNOWN_READER, Filling.UNKNOWN, Trail.NONE, false);
     }
     Map<String, String> values = Splitter.on(',').withKeyValueSeparator('=').split(parts.get(1));
+    ToLongFunction<String> number = key -> Long.parseLong(values.getOrDefault(key, "0"));
     return new Bookmark(
         parts.getFirst(),
-        Integer.parseInt(values.get("group")),
-        Long.parseLong(values.get("began")),
-        Long.parseLong(values.get("event")),
-        Long.parseLong(values.get("deleted")),
+        number.applyAsLong("reader"),
+        new Filling(
+            (int) number.applyAsLong("group"),
+            new BigInteger(values.getOrDefault("fields", "0"), HEX),
+            new BigInteger(values.getOrDefault("lost", "0"), HEX),
+            number.applyAsLong("lost_at")),
+        new Trail(
+            number.applyAsLong("began"),
+            number.applyAsLong("event"),
+            number.applyAsLong("deleted"),
+            number.applyAsLong("snapshot"),
+            number.applyAsLong("hole"),
+            number.applyAsLong("hole_until")),
         Boolean.parseBoolean(values.get("sweep")));
   }
 
-  /** For another cluster, whose groups have other ids. */
-  Bookmark withoutGroup() {
-    return new Bookmark(life, UNKNOWN_GROUP, beganAt, eventAt, deletedKey, sweepOwed);
-  }
-
-  boolean isOfAnotherGroup(int id) {
-    return group != UNKNOWN_GROUP && group != id;
+  Bookmark with(Filling otherFilling, Trail otherTrail) {
+    return new Bookmark(life, reader, otherFilling, otherTrail, sweepOwed);
   }
 
   String metadata() {
     return life
         + FORMAT
-        + ("group=" + group + ",began=" + beganAt + ",event=" + eventAt)
-        + (",deleted=" + deletedKey + ",sweep=" + sweepOwed);
+        + ("reader=" + reader + ",group=" + filling.group())
+        + (",fields=" + filling.fields().toString(HEX) + ",lost=" + filling.lost().toString(HEX))
+        + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
+        + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
+        + (",snapshot=" + trail.snapshot + ",hole=" + trail.holeAt)
+        + (",hole_until=" + trail.holeUntil + ",sweep=" + sweepOwed);
   }
 }

@@ -1,7 +1,9 @@
 package io.freshet.sources.kafka;
 
+import static io.freshet.sources.kafka.Columns.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
@@ -11,24 +13,18 @@ import io.freshet.model.json.Json;
 import io.freshet.model.json.ValueReader;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.StringNode;
 
 /**
@@ -37,19 +33,6 @@ import tools.jackson.databind.node.StringNode;
  * methods throw {@link InvalidInputException}.
  */
 final class Envelope {
-  private static final String UNAVAILABLE = "__debezium_unavailable_value";
-
-  /** What stands for a large value that an update left as it was, in each type of column. */
-  private static final Set<JsonNode> UNCHANGED =
-      Stream.of(
-              UNAVAILABLE,
-              List.of(UNAVAILABLE),
-              UNAVAILABLE.chars().boxed().toList(),
-              Base64.getEncoder().encodeToString(UNAVAILABLE.getBytes(UTF_8)),
-              List.of(UUID.nameUUIDFromBytes(UNAVAILABLE.getBytes(UTF_8)).toString()))
-          .<JsonNode>map(Json.MAPPER::valueToTree)
-          .collect(Collectors.toUnmodifiableSet());
-
   private static final Set<String> ITEMS_WITH_A_PLACEHOLDER =
       Set.of(
           "string",
@@ -75,7 +58,10 @@ final class Envelope {
   /** The year 2286 in milliseconds, and four months after 1970 in microseconds. */
   private static final long MOST_PLAIN_MILLIS = 10_000_000_000_000L;
 
-  private static final int MAX_DECIMAL_SCALE = 16_383;
+  /**
+   * What Debezium puts in a partial old row for a column that cannot be null, and has no default.
+   */
+  private static final Set<String> MADE_UP = Set.of("0", "", new UUID(0, 0).toString());
 
   /** The event without its schema. Decimals are numbers, and a delete's old row is its "after". */
   final JsonNode payload;
@@ -83,15 +69,13 @@ final class Envelope {
   private final Map<String, JsonNode> columnSchemas = new HashMap<>();
 
   Envelope(JsonNode event) {
-    payload = event.has("schema") ? event.path("payload") : event;
+    payload = Columns.payload(event);
     String op = text(payload.path("op"));
-    if (!Set.of("c", "r", "u", "d").contains(op)) {
+    if (!Set.of("c", "r", "u", "d", "t").contains(op)) {
       throw new InvalidInputException(
-          op.equals("t")
-              ? "the table was truncated. The event names no rows, so no item was removed"
-              : "expected Debezium's op to be c, r, u or d, but found " + Names.quote(op));
+          "expected Debezium's op to be c, r, u, d or t, but found " + Names.quote(op));
     }
-    if (isDelete(payload)) {
+    if (is("d")) {
       payload.asObject().set("after", payload.path("before"));
     }
     for (JsonNode part : event.path("schema").path("fields")) {
@@ -100,17 +84,49 @@ final class Envelope {
             .forEach(column -> columnSchemas.put(text(column.path("field")), column));
       }
     }
-    if (payload.path("after") instanceof ObjectNode row) {
-      columnSchemas.forEach((column, schema) -> decodeDecimal(row, column, schema));
-    }
   }
 
-  boolean isCreation() {
-    return text(payload.path("op")).equals("c");
+  boolean is(String op) {
+    return text(payload.path("op")).equals(op);
   }
 
-  static boolean isDelete(JsonNode payload) {
-    return text(payload.path("op")).equals("d");
+  /**
+   * The record's place, with the database's time and log position if the event has them. That of a
+   * snapshot orders nothing, as a transaction that was open meanwhile has lower ones.
+   */
+  Change.Place placeOf(KafkaEvent event) {
+    return new Change.Place(
+        event.past().stream(), event.offset(), ofSource("ts_ms"), is("r") ? 0 : ofSource("lsn"));
+  }
+
+  /** The log position of the snapshot that the row is from; 0 if there is none. */
+  long snapshot() {
+    return is("r") && !isOfIncrementalSnapshot() ? ofSource("lsn") : 0;
+  }
+
+  private long ofSource(String key) {
+    JsonNode value = payload.path("source").path(key);
+    return value.isIntegralNumber() && value.canConvertToLong()
+        ? Math.max(0, value.longValue())
+        : 0;
+  }
+
+  /** Whether it was read beside the stream, in its order, and so at no position of the log. */
+  boolean isOfIncrementalSnapshot() {
+    return text(payload.path("source").path("snapshot")).equals("incremental");
+  }
+
+  boolean leavesOutValues() {
+    return payload.path("after").valueStream().anyMatch(Columns::isPlaceholder);
+  }
+
+  /** Whether a column of a delete's old row has what Debezium puts there if it does not know it. */
+  boolean mayBeMadeUp(JsonPath path) {
+    JsonNode value = path.find(payload);
+    JsonNode schema = columnSchemas.get(column(JsonPath.of("."), path));
+    return value != null
+        && (MADE_UP.contains(value.asString())
+            || (schema != null && value.equals(schema.path("default"))));
   }
 
   /** The group's fields, with {@code KEEP} for each value that was left out as unchanged. */
@@ -118,14 +134,14 @@ final class Envelope {
     return mapping.fieldsOf(
         payload,
         (value, field, place) ->
-            UNCHANGED.contains(value)
+            Columns.isPlaceholder(value)
                 ? Fields.Marker.KEEP
-                : read(value, field, typeAt(mapping.container(), place)));
+                : read(value, field, schemaAt(mapping.container(), place)));
   }
 
   /** The group's nulls that may stand for an array that the event's update left as it was. */
   UnsureNulls unsureNulls(JsonMapping mapping, boolean keyChanged) {
-    if (!keyChanged && !text(payload.path("op")).equals("u")) {
+    if (!keyChanged && !is("u")) {
       return UnsureNulls.NONE;
     }
     List<FieldSpec> fields = new ArrayList<>();
@@ -157,23 +173,34 @@ final class Envelope {
     return container.pointer().append(place.pointer()).toString().replaceFirst("^/after/", "");
   }
 
-  /** The name that the schema gives a column's type; empty if it gives none. */
-  private String typeAt(JsonPath container, JsonPath place) {
-    JsonNode schema = columnSchemas.get(column(container, place));
-    return schema == null ? "" : text(schema.path("name"));
+  private JsonNode schemaAt(JsonPath container, JsonPath place) {
+    return columnSchemas.getOrDefault(column(container, place), Json.MAPPER.missingNode());
   }
 
-  private static Object read(JsonNode value, FieldSpec field, String type) {
-    if (field.type() == FieldType.TIMESTAMP) {
-      return ValueReader.read(time(value, type), field);
+  private static Object read(JsonNode value, FieldSpec field, JsonNode schema) {
+    return ValueReader.read(asFor(field.type(), value, schema), field);
+  }
+
+  private static JsonNode asFor(FieldType field, JsonNode value, JsonNode schema) {
+    String type = text(schema.path("name"));
+    if (field == FieldType.TIMESTAMP) {
+      return time(value, type);
     }
-    boolean textual = field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD;
-    if (textual && value.isNumber() && type.endsWith("Decimal")) {
-      return ValueReader.read(StringNode.valueOf(value.decimalValue().toPlainString()), field);
+    if (value.isArray() && schema.has("items")) {
+      ArrayNode items = Json.MAPPER.createArrayNode();
+      value.forEach(item -> items.add(asFor(field, item, schema.path("items"))));
+      return items;
     }
-    boolean holdsJson = !textual && type.equals("io.debezium.data.Json") && value.isString();
-    return ValueReader.read(
-        holdsJson ? Json.readTree(value.stringValue().getBytes(UTF_8)) : value, field);
+    if (field == FieldType.TEXT || field == FieldType.KEYWORD) {
+      boolean isDecimal =
+          value.isNumber()
+              && type.endsWith("Decimal")
+              && Math.abs((long) value.decimalValue().scale()) <= Columns.MAX_DECIMAL_SCALE;
+      return isDecimal ? StringNode.valueOf(value.decimalValue().toPlainString()) : value;
+    }
+    return type.equals("io.debezium.data.Json") && value.isString()
+        ? Json.readExactTree(value.stringValue().getBytes(UTF_8))
+        : value;
   }
 
   private static JsonNode time(JsonNode value, String type) {
@@ -201,37 +228,5 @@ final class Envelope {
               + " time.precision.mode to isostring");
     }
     return value;
-  }
-
-  /** A decimal travels as the bytes of its unscaled value. One that is malformed stays as it is. */
-  private static void decodeDecimal(ObjectNode row, String column, JsonNode schema) {
-    JsonNode value = row.path(column);
-    switch (text(schema.path("name"))) {
-      case "org.apache.kafka.connect.data.Decimal" ->
-          putDecimal(row, column, value, schema.path("parameters").path("scale"));
-      case "io.debezium.data.VariableScaleDecimal" ->
-          putDecimal(row, column, value.path("value"), value.path("scale"));
-      default -> {}
-    }
-  }
-
-  private static void putDecimal(ObjectNode row, String column, JsonNode unscaled, JsonNode scale) {
-    if (!unscaled.isString()) {
-      return;
-    }
-    try {
-      BigDecimal number = new BigDecimal(new BigInteger(unscaled.binaryValue()), scale.asInt());
-      if (number.scale() == 0) {
-        row.put(column, number.toBigInteger());
-      } else if (Math.abs((long) number.scale()) <= MAX_DECIMAL_SCALE) {
-        row.put(column, number);
-      }
-    } catch (JacksonException | NumberFormatException e) {
-      // A field that needs the column refuses it, and the others are not held up.
-    }
-  }
-
-  private static String text(JsonNode node) {
-    return node.isString() ? node.stringValue() : "";
   }
 }

@@ -1,8 +1,5 @@
 package io.freshet.sources.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Utf8;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -12,17 +9,20 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
+import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
+import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.JsonMapping;
-import io.freshet.sources.support.JsonPath;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Turns a topic's events into changes to one group. */
+/** Turns a topic's events into changes to one group. No event makes it throw. */
 final class EventReader {
   enum Format {
     VALUES,
@@ -33,60 +33,30 @@ final class EventReader {
   private final Configuration configuration;
   private final Format format;
   private final JsonMapping mapping;
-  private final @Nullable JsonPath idInKey;
+  private final RecordKeys keys;
   private final int group;
+  private final boolean owns;
 
-  /**
-   * @param idInKey where a key that is JSON has the id; null if the key is the id itself
-   */
-  EventReader(
-      Configuration configuration, Format format, JsonMapping mapping, @Nullable JsonPath idInKey) {
+  EventReader(Configuration configuration, Format format, JsonMapping mapping, RecordKeys keys) {
     this.configuration = configuration;
     this.format = format;
     this.mapping = mapping;
-    this.idInKey = idInKey;
+    this.keys = keys;
     group = mapping.group().id();
+    owns = group == configuration.owner();
   }
 
-  /**
-   * The event's change.
-   *
-   * @throws InvalidInputException if it cannot be used
-   */
+  /** The event's change, or why it has none with as much as can be read of it. */
   Reading read(KafkaEvent event) {
-    if (event.value() == null) {
-      return Reading.of(event, removal(event, tombstoneId(event), headerVersion(event)));
+    Decoding decoding = new Decoding(event);
+    try {
+      Change change = decoding.change();
+      return Reading.of(decoding.event(), change);
+    } catch (RuntimeException e) {
+      // Decoding depends on this event alone, so whatever fails here would fail for ever.
+      Rejection rejection = decoding.rejection(Activity.describe(e));
+      return Reading.refused(decoding.event(), rejection);
     }
-    JsonNode document = object(event.value());
-    if (format != Format.DEBEZIUM) {
-      Change change = plain(event, document);
-      return Reading.of(
-          change instanceof Change.Create ? new OrderedEvent(event, null) : event, change);
-    }
-    Envelope envelope = new Envelope(document);
-    Change change = debezium(event, envelope);
-    return new Reading(
-        new OrderedEvent(event, isDoubtful(change) ? OrderedEvent.DOUBTFUL_DELETE : null),
-        change,
-        null,
-        envelope.unsureNulls(mapping, event.keyChanged()));
-  }
-
-  private Change plain(KafkaEvent event, JsonNode document) {
-    ItemId id = id(event, document);
-    Version version = version(event, document);
-    if (mapping.isDeleted(document)) {
-      return removal(event, id, version);
-    }
-    return format == Format.ANNOUNCEMENTS
-        ? new Change.Announce(id, group, required(version))
-        : value(id, version, mapping.fieldsOf(document), mapping.isCreation(document));
-  }
-
-  private Change value(ItemId id, @Nullable Version version, Fields fields, boolean created) {
-    return created && group == configuration.owner()
-        ? new Change.Create(id, group, required(version), fields)
-        : new Change.Put(id, group, required(version), fields);
   }
 
   /** Whether the event is one of Debezium's tombstones, each of which follows a delete. */
@@ -94,138 +64,215 @@ final class EventReader {
     return format == Format.DEBEZIUM && event.value() == null;
   }
 
-  /** The item that an event is about, however little else of it can be read. */
-  @Nullable ItemId idOf(KafkaEvent event) {
-    return reject(event, "").id();
-  }
-
-  /** As much as can be read of an event that {@link #read} refused. */
-  Rejection reject(KafkaEvent event, String reason) {
-    byte[] value = event.value();
-    JsonNode document =
-        Objects.requireNonNullElse(
-            value == null ? null : orNull(() -> document(value)), Json.MAPPER.missingNode());
-    ItemId id = orNull(() -> id(event, document));
-    Version version = id == null ? null : orNull(() -> version(event, document));
-    boolean doubtful =
-        format == Format.DEBEZIUM && Envelope.isDelete(document) && mayBeADefault(version);
-    return new Rejection(id, group, doubtful ? null : version, reason);
-  }
-
-  /** Whether the change is a delete that may carry its column's default in place of a version. */
-  private static boolean isDoubtful(Change change) {
-    return change instanceof Change.Remove removal
-        && removal.version().size() > VersionJson.MAX_SOURCE_PARTS
-        && mayBeADefault(removal.version());
-  }
-
-  private static boolean mayBeADefault(@Nullable Version version) {
-    return version != null && version.part(0) <= 1;
-  }
-
-  private JsonNode document(byte[] value) {
-    return format == Format.DEBEZIUM ? new Envelope(object(value)).payload : object(value);
-  }
-
-  private static JsonNode object(byte[] value) {
-    JsonNode document = Json.readTree(value);
-    if (!document.isObject()) {
-      throw new InvalidInputException("the event is not a JSON object");
-    }
-    return document;
-  }
-
-  private Change debezium(KafkaEvent event, Envelope envelope) {
-    ItemId id = id(event, envelope.payload);
-    Version version = version(event, envelope.payload);
-    if (Envelope.isDelete(envelope.payload)) {
-      // A delete carries at best the row's last version, so it goes just above that.
-      boolean needsVersion = version != null && group != configuration.owner();
-      return removal(
-          event,
-          id,
-          needsVersion ? required(version).withPart(VersionJson.MAX_SOURCE_PARTS, 1) : null);
-    }
-    Fields fields = envelope.fields(mapping);
-    return Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)
-        ? new Change.Amend(id, group, required(version), fields)
-        : value(id, version, fields, envelope.isCreation());
-  }
-
-  private Change removal(KafkaEvent event, ItemId id, @Nullable Version version) {
-    if (version != null) {
-      return Context.removal(configuration, id, group, version);
-    }
-    if (group != configuration.owner()) {
-      throw new InvalidInputException(
-          "it empties the group but names no version; give a tombstone a 'version' header");
-    }
-    return new Change.DeleteLatest(id, group, new Change.Place(event.stream(), event.offset()));
-  }
-
-  private ItemId id(KafkaEvent event, JsonNode document) {
-    boolean inKey = format != Format.DEBEZIUM || idInKey != null;
-    return inKey && event.key() != null && mapping.id().find(document) == null
-        ? keyId(event)
-        : mapping.idOf(document);
-  }
-
-  /** Debezium's key is an object of the table's key columns, with its schema or without. */
-  private ItemId tombstoneId(KafkaEvent event) {
-    if (format != Format.DEBEZIUM || idInKey != null || event.key() == null) {
-      return keyId(event);
-    }
-    JsonNode key = object(event.key());
-    JsonNode columns = key.has("schema") ? key.path("payload") : key;
-    if (columns.size() != 1) {
-      throw new InvalidInputException("its key is not just the id; name the id with paths.key");
-    }
-    return mapping.idOf(Json.MAPPER.createObjectNode().set("after", columns));
-  }
-
-  private ItemId keyId(KafkaEvent event) {
-    byte[] key = event.key();
-    if (key == null || !Utf8.isWellFormed(key)) {
-      throw new InvalidInputException("its key is missing or is not text, so it names no item");
-    }
-    if (idInKey != null) {
-      return JsonMapping.toId(idInKey.require(Json.readTree(key), "id in the key"));
-    }
-    // Taken as they are, such keys would name no real item, and their deletes would be lost.
-    String text = new String(key, UTF_8);
-    if (text.chars().anyMatch(Character::isISOControl)) {
-      throw new InvalidInputException("its key is binary, so it names no item");
-    }
-    if ((text.startsWith("{") || text.startsWith("\""))
-        && orNull(() -> Json.readTree(key)) != null) {
-      throw new InvalidInputException("its key is JSON; say where the id is in it with paths.key");
-    }
-    return ItemId.of(text);
-  }
-
-  private @Nullable Version version(KafkaEvent event, JsonNode document) {
-    Version version = mapping.versionOf(document);
-    return version != null ? version : headerVersion(event);
-  }
-
-  private static @Nullable Version headerVersion(KafkaEvent event) {
-    byte[] header = event.versionHeader();
-    return header == null ? null : VersionJson.read(Json.readTree(header));
-  }
-
-  private Version required(@Nullable Version version) {
-    if (version == null) {
-      throw new InvalidInputException(
-          "there is no version at " + Names.quote(mapping.version().text()));
-    }
-    return version;
-  }
-
   private static <T> @Nullable T orNull(Supplier<@Nullable T> reading) {
     try {
       return reading.get();
-    } catch (InvalidInputException e) {
+    } catch (RuntimeException e) {
       return null;
+    }
+  }
+
+  /** The reading of one event. What it has found when it fails goes into the rejection. */
+  private final class Decoding {
+    private final KafkaEvent event;
+    private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    private JsonNode document = Json.MAPPER.missingNode();
+    private Change.Place place;
+    private UnsureNulls unsure = UnsureNulls.NONE;
+    private long snapshot;
+    private boolean namesNoItem;
+
+    Decoding(KafkaEvent event) {
+      this.event = event;
+      place = event.inStream();
+    }
+
+    ReadEvent event() {
+      return new ReadEvent(event, place, traits, unsure, snapshot);
+    }
+
+    Rejection rejection(String reason) {
+      ItemId id = namesNoItem ? null : orNull(this::id);
+      Version version =
+          id == null || traits.contains(Trait.PRECEDES_TOMBSTONE) ? null : orNull(this::version);
+      return new Rejection(id, group, version, reason);
+    }
+
+    Change change() {
+      byte[] value = event.value();
+      if (value == null) {
+        return format == Format.DEBEZIUM ? loneTombstone() : removal(id(), version());
+      }
+      JsonNode object = Json.readExactTree(value);
+      if (!object.isObject()) {
+        throw new InvalidInputException("the event is not a JSON object");
+      }
+      if (format == Format.DEBEZIUM) {
+        return debezium(new Envelope(object));
+      }
+      document = object;
+      return plain();
+    }
+
+    private Change plain() {
+      if (owns && mapping.isCreation(document)) {
+        traits.addAll(Set.of(Trait.CREATION, Trait.ORDERED));
+      }
+      ItemId id = id();
+      Version version = version();
+      if (mapping.isDeleted(document)) {
+        return removal(id, version);
+      }
+      if (format == Format.VALUES) {
+        return value(id, version, mapping.fieldsOf(document));
+      }
+      return traits.contains(Trait.CREATION)
+          ? new Change.AnnounceCreation(id, group, required(version), null)
+          : new Change.Announce(id, group, required(version));
+    }
+
+    private Change debezium(Envelope envelope) {
+      document = envelope.payload;
+      place = envelope.placeOf(event);
+      snapshot = envelope.snapshot();
+      note(envelope);
+      if (envelope.is("t")) {
+        namesNoItem = true;
+        throw new InvalidInputException(
+            "the table was truncated, and its rows are being withdrawn");
+      }
+      ItemId id = id();
+      Version version = version();
+      if (envelope.is("d")) {
+        return delete(envelope, id, version);
+      }
+      if (mapping.isDeleted(document)) {
+        return removal(id, version);
+      }
+      Fields fields = envelope.fields(mapping);
+      unsure = envelope.unsureNulls(mapping, event.keyChanged());
+      if (Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)) {
+        return new Change.Amend(id, group, required(version), fields);
+      }
+      if (version == null && envelope.isOfIncrementalSnapshot() && isVersionedByLog()) {
+        traits.add(Trait.VERSIONLESS);
+        return new Change.Put(id, group, Version.of(0), fields);
+      }
+      return value(id, version, fields);
+    }
+
+    private void note(Envelope envelope) {
+      traits.add(Trait.ORDERED);
+      long lsn = place.sourcePosition();
+      noteIf(Trait.TRUNCATION, envelope.is("t"));
+      noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
+      noteIf(Trait.CREATION, envelope.is("c") || (owns && mapping.isCreation(document)));
+      noteIf(Trait.LEAVES_OUT_VALUES, !envelope.is("d") && envelope.leavesOutValues());
+      noteIf(Trait.STRADDLES_SNAPSHOT, lsn != 0 && lsn <= event.past().snapshot());
+    }
+
+    private void noteIf(Trait trait, boolean holds) {
+      if (holds) {
+        traits.add(trait);
+      }
+    }
+
+    private Change delete(Envelope envelope, ItemId id, @Nullable Version version) {
+      JsonNode key = RecordKeys.columns(event.key());
+      if (key.isObject()
+          && envelope.mayBeMadeUp(mapping.id())
+          && !key.has(mapping.id().pointer().last().getMatchingProperty())) {
+        namesNoItem = true;
+        throw new InvalidInputException(
+            "the id is not in the table's key, so the delete's old row holds only a default for it;"
+                + " give the table REPLICA IDENTITY FULL, and delete the item by hand");
+      }
+      boolean ofOldRow =
+          mapping.version().find(document) != null
+              && mapping.version().text().matches("(after|before)\\..*");
+      boolean mayBeADefault = ofOldRow && version != null && version.part(0) <= 1;
+      if (owns) {
+        // The log's position tells a copy better than a version that may be any column's default.
+        boolean isInDoubt = mayBeADefault || (ofOldRow && place.sourcePosition() != 0);
+        return removal(id, isInDoubt ? null : version);
+      }
+      noteIf(Trait.DOUBTFUL_VERSION, mayBeADefault);
+      // A delete carries at best the row's last version, so it goes just above that.
+      return removal(
+          id, version == null ? null : version.withPart(VersionJson.MAX_SOURCE_PARTS, 1));
+    }
+
+    private Change loneTombstone() {
+      traits.add(Trait.LONE_TOMBSTONE);
+      // It stands for its delete, which an earlier reading may have staged, and which came first.
+      place = new Change.Place(place.stream(), Math.max(0, place.offset() - 1));
+      if (keys.idInKey() == null) {
+        JsonNode columns = RecordKeys.columns(event.key());
+        if (!columns.isObject() || columns.size() != 1) {
+          throw new InvalidInputException("its key is not just the id; name the id with paths.key");
+        }
+        document = Json.MAPPER.createObjectNode().set("after", columns);
+      }
+      ItemId id = id();
+      Version version = headerVersion();
+      if (version != null || owns) {
+        return removal(id, version);
+      }
+      traits.add(Trait.VERSIONLESS);
+      return removal(id, Version.of(0));
+    }
+
+    private Change value(ItemId id, @Nullable Version version, Fields fields) {
+      return traits.contains(Trait.CREATION)
+          ? new Change.Create(id, group, required(version), fields)
+          : new Change.Put(id, group, required(version), fields);
+    }
+
+    private Change removal(ItemId id, @Nullable Version version) {
+      traits.removeAll(Set.of(Trait.CREATION, Trait.LEAVES_OUT_VALUES));
+      if (version != null) {
+        return Context.removal(configuration, id, group, version);
+      }
+      if (!owns) {
+        throw new InvalidInputException(
+            "it empties the group but names no version; give a tombstone a 'version' header");
+      }
+      return new Change.DeleteLatest(id, group, place);
+    }
+
+    private ItemId id() {
+      boolean inKey = format != Format.DEBEZIUM || keys.idInKey() != null;
+      return inKey
+              && (event.key() != null || event.value() == null)
+              && mapping.id().find(document) == null
+          ? keys.idOf(event.key())
+          : mapping.idOf(document);
+    }
+
+    /** A transaction that was open during a snapshot has lower positions than the snapshot's. */
+    private @Nullable Version version() {
+      if (traits.contains(Trait.STRADDLES_SNAPSHOT) && isVersionedByLog()) {
+        return Version.of(event.past().snapshot(), place.sourcePosition());
+      }
+      Version version = mapping.versionOf(document);
+      return version != null ? version : headerVersion();
+    }
+
+    private boolean isVersionedByLog() {
+      return mapping.version().text().equals("source.lsn");
+    }
+
+    private @Nullable Version headerVersion() {
+      byte[] header = event.versionHeader();
+      return header == null ? null : VersionJson.read(Json.readExactTree(header));
+    }
+
+    private Version required(@Nullable Version version) {
+      if (version == null) {
+        throw new InvalidInputException(
+            "there is no version at " + Names.quote(mapping.version().text()));
+      }
+      return version;
     }
   }
 }

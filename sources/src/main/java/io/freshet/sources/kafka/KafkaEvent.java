@@ -3,11 +3,17 @@ package io.freshet.sources.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import io.freshet.model.InvalidInputException;
+import io.freshet.model.Change;
 import io.freshet.model.json.Json;
 import io.freshet.sources.stream.Event;
+import io.freshet.sources.stream.Letter;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -16,7 +22,6 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A record of a topic.
  *
- * @param stream names its partition in this life of the topic; 0 if that is not known
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
  * @param value null in a tombstone
  * @param keyChanged whether Debezium made this insert from an update of a row's key
@@ -25,21 +30,38 @@ record KafkaEvent(
     String topic,
     int partition,
     long offset,
-    long stream,
+    Past past,
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
     byte @Nullable [] value,
     boolean keyChanged,
     boolean canBeReadAgain)
     implements Event {
+  private static final Pattern POSITION =
+      Pattern.compile("(.+)-(\\d{1,9})-(\\d{12,15})(-\\p{XDigit}{16})?");
 
-  static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, long stream, boolean canBeReadAgain) {
+  /** What Java takes for a record, beside its key and value. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  /**
+   * What its partition says of it.
+   *
+   * @param stream names the partition in this life of the topic; 0 if that is not known
+   * @param snapshot the database's log position in the last snapshot row before it; 0 if none
+   * @param holeAt where compaction took unread events that may have been of its item
+   */
+  record Past(long stream, long snapshot, long holeAt) {
+    static final long NO_HOLE = -1;
+    static final Past UNKNOWN = new Past(0, 0, NO_HOLE);
+  }
+
+  static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, Past past, boolean canBeReadAgain) {
     Header version = record.headers().lastHeader("version");
     return new KafkaEvent(
         record.topic(),
         record.partition(),
         record.offset(),
-        stream,
+        past,
         record.key(),
         version == null ? null : version.value(),
         record.value(),
@@ -47,21 +69,36 @@ record KafkaEvent(
         canBeReadAgain);
   }
 
-  /** The inverse of {@link #content}, without the position. */
-  static KafkaEvent of(JsonNode content) {
-    if (!content.has("value")) {
-      throw new InvalidInputException("the letter holds no event");
+  /**
+   * The event that a letter holds; null if it holds none, or only a part.
+   *
+   * @param streams for letters from before 0.4.0, which do not name theirs
+   */
+  static @Nullable KafkaEvent of(
+      Letter letter, Map<TopicPartition, Long> streams, boolean canBeReadAgain) {
+    Matcher position = POSITION.matcher(letter.eventPosition().replace(Truncations.PREFIX, ""));
+    JsonNode content = letter.whole() ? Json.MAPPER.readTree(letter.event()) : null;
+    if (content == null || !content.has("value") || !position.matches()) {
+      return null;
     }
+    String topic = position.group(1).replace(Gaps.PREFIX, "");
+    int partition = Integer.parseInt(position.group(2));
+    long stream =
+        Objects.requireNonNullElse(
+            letter.stream(), streams.getOrDefault(new TopicPartition(topic, partition), 0L));
     return new KafkaEvent(
-        "",
-        0,
-        0,
-        0,
+        topic,
+        partition,
+        Long.parseLong(position.group(3)),
+        new Past(
+            stream,
+            content.path("snapshot_lsn").asLong(0),
+            content.path("compacted_from").asLong(Past.NO_HOLE)),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
         content.has("key_changed"),
-        false);
+        canBeReadAgain);
   }
 
   static String position(String topic, int partition, long offset) {
@@ -74,7 +111,30 @@ record KafkaEvent(
   }
 
   @Override
-  public JsonNode content() {
+  public Change.Place inStream() {
+    return new Change.Place(past.stream(), offset);
+  }
+
+  @Override
+  public boolean follows(String position) {
+    Matcher other = POSITION.matcher(position);
+    return other.matches()
+        && other.group(1).equals(topic)
+        && Integer.parseInt(other.group(2)) == partition
+        && Long.parseLong(other.group(3)) < offset;
+  }
+
+  @Override
+  public int bytes() {
+    return OVERHEAD_BYTES + length(key) + length(versionHeader) + length(value);
+  }
+
+  private static int length(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
+  }
+
+  @Override
+  public ObjectNode content() {
     ObjectNode content = Json.MAPPER.createObjectNode();
     put(content, "key", key);
     put(content, "version", versionHeader);

@@ -1,18 +1,12 @@
 package io.freshet.sources.kafka;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
-import io.freshet.model.Cell;
-import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.ItemId;
-import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
-import io.freshet.model.json.VersionJson;
+import io.freshet.sources.stream.Letter;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -37,7 +31,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: kafka}. */
 public final class KafkaSource implements Source {
@@ -48,12 +41,19 @@ public final class KafkaSource implements Source {
   private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
   private static final Map<String, String> DEFAULTS =
       Map.of(
-          "isolation.level", "read_committed",
-          "allow.auto.create.topics", "false",
-          "max.poll.records", "4000",
-          "fetch.max.bytes", "8388608",
-          "metadata.max.age.ms", "5000",
-          "enable.metrics.push", "false");
+          "isolation.level",
+          "read_committed",
+          "allow.auto.create.topics",
+          "false",
+          // Each may unpack to a megabyte, however small it was on the wire.
+          "max.poll.records",
+          "16",
+          "fetch.max.bytes",
+          "8388608",
+          "metadata.max.age.ms",
+          "5000",
+          "enable.metrics.push",
+          "false");
   private static final Map<String, String> FIXED =
       Map.of(
           "enable.auto.commit",
@@ -69,7 +69,7 @@ public final class KafkaSource implements Source {
   final GroupSpec group;
   final EventReader reader;
   final boolean isOnlyWriter;
-  private final String name;
+  final String name;
   private final Map<String, String> properties;
 
   /**
@@ -128,7 +128,7 @@ public final class KafkaSource implements Source {
             ? JsonMapping.read(paths, group, "after", "after.id")
             : JsonMapping.read(paths, group);
     JsonPath idInKey = paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null;
-    return new EventReader(configuration, format, mapping, idInKey);
+    return new EventReader(configuration, format, mapping, new RecordKeys(idInKey));
   }
 
   @Override
@@ -143,8 +143,10 @@ public final class KafkaSource implements Source {
 
   @Override
   public Running start(Context context, Activity activity) {
-    Sweep sweep = new Sweep(this, context, activity);
+    Gaps gaps = new Gaps(context, activity, group.id());
+    Sweep sweep = new Sweep(this, context, activity, gaps);
     Checkpoint checkpoint = new Checkpoint(context, name);
+    Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
     Task sweeper = Task.heavy("kafka-sweep-" + name, activity, sweep::run);
     Task topicReader =
         Task.heavy(
@@ -152,13 +154,14 @@ public final class KafkaSource implements Source {
             activity,
             () -> {
               while (true) {
-                new TopicReader(this, context, activity, checkpoint, sweep).run();
+                new TopicReader(this, context, activity, checkpoint, sweep, gaps).run();
               }
             });
     return () -> {
       sweeper.interrupt();
       topicReader.close();
       sweeper.close();
+      gapWatch.close();
     };
   }
 
@@ -212,24 +215,30 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public List<Change> reread(Context context, JsonNode event) throws InterruptedException {
-    Reading reading = reader.read(KafkaEvent.of(event));
-    String doubt = reading.event().doubtAboutVersion();
-    if (doubt != null) {
-      throw new InvalidInputException(doubt);
+  public List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
+    Map<TopicPartition, Long> streams = new HashMap<>();
+    if (letters.stream().anyMatch(letter -> letter.stream() == null)) {
+      new Checkpoint(context, name)
+          .load()
+          .readBy(context.clusterId())
+          .forEach((partition, at) ->
+              streams.put(
+                  partition,
+                  Bookmark.streamOf(Bookmark.parse(at.metadata()).life(), partition.partition())));
     }
-    if (!NullCheck.passed(context, group, List.of(reading)).equals(List.of(reading))) {
-      throw new InvalidInputException("a null in it may stand for an unchanged value");
-    }
-    if (reading.change() instanceof Change.DeleteLatest(ItemId id, int owner, _)) {
-      // A letter has no place in the stream, so its delete takes a version.
-      Cell cell = Task.await(context.read(id, owner)).cell(owner);
-      Version latest = requireNonNullElse(cell.latest(), Version.of(0));
-      int further = VersionJson.MAX_SOURCE_PARTS;
-      return List.of(
-          new Change.Delete(id, owner, latest.withPart(further, latest.part(further) + 1)));
-    }
-    return List.of(requireNonNull(reading.change()));
+    return letters.stream()
+        .map(letter -> {
+          KafkaEvent event = KafkaEvent.of(letter, streams, group.lookup() != null);
+          return event == null ? letter.unread() : reader.read(event);
+        })
+        .toList();
+  }
+
+  @Override
+  public List<Reading> completed(Context context, List<Reading> readings)
+      throws InterruptedException {
+    // A tombstone that would need a sweep was never kept as a letter.
+    return new StoredCheck(context, group, () -> {}).passed(readings);
   }
 
   /** Approves the sweep that a dead letter has asked about. */

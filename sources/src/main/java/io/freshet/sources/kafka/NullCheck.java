@@ -9,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
@@ -35,7 +36,7 @@ final class NullCheck {
       }
       return switch (change) {
         case Change.Put put -> new Known(put.fields(), version, newest);
-        case Change.Remove removal -> new Known(removal.fields(), version, newest);
+        case Change.Remove remove -> new Known(remove.fields(), version, newest);
         case Change.Create create -> new Known(create.fields(), version, newest);
         case Change.Amend amend when isCurrent() -> new Known(amend.fields(), version, newest);
         default -> new Known(value, held, newest);
@@ -50,7 +51,11 @@ final class NullCheck {
   private NullCheck() {}
 
   static boolean isNeeded(Reading reading) {
-    return !reading.unsure().fields().isEmpty();
+    return reading.change() != null && !unsure(reading).fields().isEmpty();
+  }
+
+  private static UnsureNulls unsure(Reading reading) {
+    return reading.event() instanceof ReadEvent read ? read.unsure() : UnsureNulls.NONE;
   }
 
   /** The readings, with each that might clear a value by mistake withholding it instead. */
@@ -87,8 +92,9 @@ final class NullCheck {
           rejection.id(), (_, known) -> new Known(known.value(), known.held(), null));
     }
     Known known = change == null ? null : items.get(change.id());
-    if (change instanceof Change.DeleteLatest) {
+    if (change != null && change.deletes()) {
       items.remove(change.id());
+      return reading;
     }
     if (!(change instanceof Change.Versioned versioned) || known == null) {
       return reading;
@@ -96,10 +102,10 @@ final class NullCheck {
     Version version = versioned.version();
     // A letter that is replayed finds its own version owed.
     boolean current =
-        known.isCurrent() || (reading.unsure().hasOldRow() && version.equals(known.latest()));
+        known.isCurrent() || (unsure(reading).hasOldRow() && version.equals(known.latest()));
     FieldSpec doubt =
         version.isAfter(known.held())
-            ? reading.unsure().doubt(known.value(), current).orElse(null)
+            ? unsure(reading).doubt(known.value(), current).orElse(null)
             : null;
     Change.Versioned effect =
         doubt == null ? versioned : new Change.Announce(change.id(), group.id(), version);

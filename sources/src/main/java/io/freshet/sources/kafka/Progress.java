@@ -1,9 +1,8 @@
 package io.freshet.sources.kafka;
 
 import com.google.common.hash.Hashing;
-import java.util.HashMap;
+import io.freshet.sources.stream.Event;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -11,61 +10,123 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far one partition has been read, and whether deletes may have left it unread. The consumer's
- * thread uses it.
+ * How far one partition has been read, and what may have left it unread. The consumer's thread uses
+ * it.
  *
  * <p>Compaction leaves a hole in the offsets, and spares a tombstone for the topic's {@code
- * delete.retention.ms}. A tombstone in a hole came after the event before the hole. So none is lost
- * unless that event is older than the retention.
+ * delete.retention.ms}. A tombstone in a hole came after the event before the hole, and after the
+ * reader last stood at the end. So none is lost unless both are older than the retention.
  */
 final class Progress {
-  /** Names this partition in this life of its topic. It is never 0. */
-  final long stream;
-
+  private final long stream;
   private final TopicPartition partition;
   private final Topics topics;
   private final Sweep sweep;
+  private final Bookmark start;
   private long next;
   private Optional<Integer> leaderEpoch;
   private long beganAt;
   private long eventAt;
   private long deletedKey;
+  private long snapshot;
+  private long holeAt;
+  private long holeUntil;
+  private boolean hasMetAHole;
 
-  Progress(TopicPartition partition, OffsetAndMetadata start, Topics topics, Sweep sweep) {
+  Progress(TopicPartition partition, OffsetAndMetadata offset, Topics topics, Sweep sweep) {
     this.partition = partition;
     this.topics = topics;
     this.sweep = sweep;
-    String name = topics.stamp(partition.topic()) + "/" + partition.partition();
-    stream = Hashing.farmHashFingerprint64().hashUnencodedChars(name).asLong() >>> 1 | 1;
-    next = start.offset();
-    leaderEpoch = start.leaderEpoch();
-    Bookmark bookmark = Bookmark.parse(start.metadata());
-    beganAt = bookmark.beganAt();
-    eventAt = bookmark.eventAt();
-    deletedKey = bookmark.deletedKey();
-    if (bookmark.sweepOwed()) {
+    start = Bookmark.parse(offset.metadata());
+    stream = Bookmark.streamOf(start.life(), partition.partition());
+    next = offset.offset();
+    leaderEpoch = offset.leaderEpoch();
+    beganAt = start.trail().beganAt();
+    eventAt = start.trail().eventAt();
+    deletedKey = start.trail().deletedKey();
+    snapshot = start.trail().snapshot();
+    holeAt = start.trail().holeAt();
+    holeUntil = start.trail().holeUntil();
+    if (start.sweepOwed()) {
       sweep.callFor();
     }
   }
 
-  /** Call it before the records are read. */
-  void pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached) {
+  /**
+   * Call it before the records are read.
+   *
+   * @param end where the partition ends now
+   */
+  void pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached, long end) {
     long now = System.currentTimeMillis();
-    // Half of it, since the producers' clocks are not this node's.
-    if (reached.offset() - next > records.size()
-        && now - Math.max(beganAt, eventAt) > topics.tombstoneMillis(partition.topic()) / 2) {
-      callForSweep();
+    if (reached.offset() - next > records.size()) {
+      // Half of it, since the producers' clocks are not this node's.
+      if (now - Math.max(beganAt, eventAt) > topics.tombstoneMillis(partition.topic()) / 2) {
+        callForSweep();
+      }
+      long expected = next;
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        noteHole(expected, record.offset(), end);
+        expected = record.offset() + 1;
+      }
+      noteHole(expected, reached.offset(), end);
     }
     next = reached.offset();
     leaderEpoch = reached.leaderEpoch();
     if (!records.isEmpty()) {
-      eventAt = Math.min(now, records.getLast().timestamp());
+      hasReadAllUpTo(Math.min(now, records.getLast().timestamp()));
     }
   }
 
+  /**
+   * Compaction takes a key's earlier events with any that it takes. So what is read from its first
+   * hole on has no hole in its key's events behind it, unless compaction has run again.
+   */
+  private void noteHole(long from, long to, long end) {
+    if (from == to
+        || topics.tombstoneMillis(partition.topic()) == Long.MAX_VALUE
+        || (to - from == 1 && topics.hasTransactions(partition))) {
+      return;
+    }
+    if (!hasMetAHole || from >= holeUntil) {
+      holeAt = from;
+    }
+    hasMetAHole = true;
+    holeUntil = end;
+  }
+
+  void hasReadAllUpTo(long millis) {
+    eventAt = Math.max(eventAt, millis);
+  }
+
+  /** Goes on at another offset, after a gap that has been reported. */
+  void skipTo(long offset) {
+    if (offset < next) {
+      snapshot = 0;
+      holeUntil = 0;
+    }
+    next = offset;
+    leaderEpoch = Optional.empty();
+    deletedKey = 0;
+  }
+
+  KafkaEvent eventOf(ConsumerRecord<byte[], byte[]> record, boolean canBeReadAgain) {
+    boolean followsAHole = record.offset() > holeAt && record.offset() < holeUntil;
+    return KafkaEvent.of(
+        record,
+        new KafkaEvent.Past(stream, snapshot, followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE),
+        canBeReadAgain);
+  }
+
   /** Notes the event that was just read. */
-  void after(Reading reading, byte @Nullable [] key) {
-    deletedKey = reading.isRemoval() ? hash(key) : 0;
+  void after(Event event, byte @Nullable [] key) {
+    deletedKey = 0;
+    if (event instanceof ReadEvent read) {
+      deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
+      if (read.snapshot() != 0) {
+        snapshot = read.snapshot();
+      }
+    }
   }
 
   /** Whether a tombstone with this key only repeats the delete before it. */
@@ -73,29 +134,17 @@ final class Progress {
     return deletedKey == hash(key);
   }
 
-  /** Notes a delete that cannot be staged. One from before the reading began has undone nothing. */
-  void missedDeleteAt(long millis) {
-    if (millis >= beganAt) {
-      callForSweep();
-    }
-  }
-
   private void callForSweep() {
     beganAt = System.currentTimeMillis();
     sweep.callFor();
   }
 
-  /** The offsets to commit once all that was read is durable. */
-  static Map<TopicPartition, OffsetAndMetadata> offsets(
-      Map<TopicPartition, Progress> partitions, int group) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    partitions.forEach((partition, progress) -> offsets.put(partition, progress.offset(group)));
-    return offsets;
-  }
-
-  private OffsetAndMetadata offset(int group) {
-    String life = topics.stamp(partition.topic());
-    Bookmark bookmark = new Bookmark(life, group, beganAt, eventAt, deletedKey, sweep.isOwed());
+  /** The offset to commit once all that was read is durable. */
+  OffsetAndMetadata offset() {
+    Bookmark.Trail trail =
+        new Bookmark.Trail(beganAt, eventAt, deletedKey, snapshot, holeAt, holeUntil);
+    Bookmark bookmark =
+        new Bookmark(start.life(), start.reader(), start.filling(), trail, sweep.isOwed());
     return new OffsetAndMetadata(next, leaderEpoch, bookmark.metadata());
   }
 

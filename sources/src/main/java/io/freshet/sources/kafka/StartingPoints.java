@@ -1,103 +1,128 @@
 package io.freshet.sources.kafka;
 
-import static java.util.Objects.requireNonNull;
-
-import io.freshet.sources.stream.Rejection;
-import io.freshet.sources.stream.Sink;
-import java.util.Collection;
+import io.freshet.sources.support.Context;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a partition at its oldest event if the consumer group has no offset for it, or one from an
- * earlier life of the topic, or one of events that went to another group. Whatever may have been
- * missed by then is reported as a dead letter first.
- *
- * @param sink for this alone, on the consumer's thread
- * @param started hears where each partition starts
+ * Finds where each partition starts, which is never past what this cluster's source has staged.
+ * Anyone may commit to a consumer group, so an offset there counts only if its bookmark names this
+ * reader, or if it is lower. Whatever has been missed is reported first.
  */
-record StartingPoints(
-    KafkaConsumer<byte[], byte[]> consumer,
-    Topics topics,
-    Checkpoint checkpoint,
-    Sink sink,
-    int group,
-    BiConsumer<TopicPartition, OffsetAndMetadata> started)
-    implements ConsumerRebalanceListener {
-  @Override
-  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
+final class StartingPoints {
+  private final KafkaSource source;
+  private final Topics topics;
+  private final Checkpoint checkpoint;
+  private final Gaps gaps;
+  private final long reader;
+  private final boolean isGroupOfItsOwn;
+  private final boolean isRestored;
+  private final Map<TopicPartition, OffsetAndMetadata> saved;
+  private final Map<TopicPartition, OffsetAndMetadata> committed;
 
-  @Override
-  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    // Before any fetch, so that a topic that is replaced later is noticed.
-    if (partitions.stream().map(TopicPartition::topic).distinct().anyMatch(topics::isReplacedNow)) {
-      throw new KafkaException("a topic was created again, which takes a new reader");
-    }
-    Map<TopicPartition, OffsetAndMetadata> starts =
-        new HashMap<>(topics.committed(consumer.groupMetadata().groupId()));
-    List<TopicPartition> adrift =
-        partitions.stream().filter(each -> isAdrift(each, starts.get(each))).toList();
-    try {
-      if (!adrift.isEmpty()) {
-        starts.putAll(rewind(adrift, starts));
-      }
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    }
-    partitions.forEach(each -> started.accept(each, requireNonNull(starts.get(each))));
-  }
-
-  private boolean isAdrift(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-    return committed == null
-        || topics.isForeign(partition.topic(), committed.metadata())
-        || Bookmark.parse(committed.metadata()).isOfAnotherGroup(group);
-  }
-
-  private Map<TopicPartition, OffsetAndMetadata> rewind(
-      List<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> committed)
+  StartingPoints(
+      KafkaSource source,
+      Context context,
+      Topics topics,
+      Checkpoint checkpoint,
+      Gaps gaps,
+      String consumerGroup)
       throws InterruptedException {
-    Map<TopicPartition, OffsetAndMetadata> saved = checkpoint.offsets();
+    this.source = source;
+    this.topics = topics;
+    this.checkpoint = checkpoint;
+    this.gaps = gaps;
+    reader = Bookmark.readerOf(context.clusterId(), source.name);
+    isGroupOfItsOwn = consumerGroup.equals(source.groupId(context));
+    Checkpoint.Saved copy = checkpoint.load();
+    isRestored = !copy.offsets().isEmpty() && !copy.cluster().equals(context.clusterId());
+    saved = copy.readBy(context.clusterId());
+    committed = topics.committed(consumerGroup);
+  }
+
+  /** The start of each partition that exists. The checkpoint begins there. */
+  Map<TopicPartition, OffsetAndMetadata> find(KafkaConsumer<?, ?> consumer)
+      throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
     for (Map.Entry<TopicPartition, Long> oldest :
-        consumer.beginningOffsets(partitions).entrySet()) {
-      TopicPartition partition = oldest.getKey();
-      OffsetAndMetadata last =
-          committed.get(partition) != null ? committed.get(partition) : saved.get(partition);
-      boolean replaced = last != null && topics.isForeign(partition.topic(), last.metadata());
-      if (last != null && replaced) {
-        report(partition, last, "the topic was deleted and created again");
-      } else if (last != null && last.offset() < oldest.getValue()) {
-        report(partition, last, "the broker has dropped the group's offset, and events after it");
-      } else if (last != null
-          && oldest.getValue() > 0
-          && Bookmark.parse(last.metadata()).isOfAnotherGroup(group)) {
-        report(
-            partition, last, "the source fills another group now, and its first events are gone");
-      }
-      // If the topic was read before, staging may hold items whose tombstones have expired since.
-      long beganAt = last == null || replaced ? System.currentTimeMillis() : 0;
-      Bookmark start = new Bookmark(topics.stamp(partition.topic()), group, beganAt, 0, 0, false);
-      starts.put(partition, new OffsetAndMetadata(oldest.getValue(), start.metadata()));
+        consumer.beginningOffsets(topics.partitions()).entrySet()) {
+      starts.put(oldest.getKey(), start(oldest.getKey(), oldest.getValue()));
     }
-    sink.flush();
-    consumer.commitSync(starts);
-    starts.forEach(consumer::seek);
+    // The broker drops a topic's offsets with it, so only these show that it was made again.
+    Map<TopicPartition, OffsetAndMetadata> known = new HashMap<>(saved);
+    known.putAll(checkpoint.remembered());
+    known.keySet().removeIf(partition -> !topics.isMissing(partition.topic()));
+    known.putAll(starts);
+    checkpoint.beginAt(known);
     return starts;
   }
 
-  private void report(TopicPartition partition, OffsetAndMetadata last, String cause)
+  private OffsetAndMetadata start(TopicPartition partition, long oldest)
       throws InterruptedException {
-    sink.reject(
-        new Gap(partition, last.offset()),
-        new Rejection(null, group, null, cause + ", so changes may have been missed" + Gap.ADVICE));
+    String life = topics.life(partition.topic());
+    OffsetAndMetadata own = own(partition);
+    OffsetAndMetadata last = own != null ? own : saved.get(partition);
+    if (last == null) {
+      return first(life, oldest);
+    }
+    Bookmark bookmark = Bookmark.parse(last.metadata());
+    if (!bookmark.life().isEmpty() && !bookmark.life().equals(life)) {
+      gaps.report(partition, last.offset(), "the topic was deleted and created again");
+      return first(life, oldest);
+    }
+    long lacking = bookmark.filling().firstLacking(source.group, last.offset());
+    if (lacking < oldest) {
+      gaps.report(
+          partition,
+          lacking,
+          lacking == last.offset()
+              ? Gaps.DROPPED
+              : "the configuration has changed, and the events to read again are gone");
+    }
+    long offset = Math.max(oldest, own != null ? lacking : Math.min(lacking, wanted(partition)));
+    Filling filling = bookmark.filling().from(offset, source.group);
+    // After a step back, staging may hold items whose tombstones have expired since.
+    Bookmark.Trail trail = offset == last.offset() ? bookmark.trail() : Bookmark.Trail.NONE;
+    String metadata = new Bookmark(life, reader, filling, trail, bookmark.sweepOwed()).metadata();
+    return offset == last.offset()
+        ? new OffsetAndMetadata(offset, last.leaderEpoch(), metadata)
+        : new OffsetAndMetadata(offset, metadata);
+  }
+
+  private OffsetAndMetadata first(String life, long oldest) {
+    Bookmark.Trail trail = Bookmark.Trail.beginningAt(System.currentTimeMillis());
+    return new OffsetAndMetadata(
+        oldest, new Bookmark(life, reader, Filling.of(source.group), trail, false).metadata());
+  }
+
+  /** The last offset that is known to be this reader's, unless someone has replaced it. */
+  private @Nullable OffsetAndMetadata own(TopicPartition partition) {
+    OffsetAndMetadata remembered = checkpoint.remembered().get(partition);
+    if (remembered != null || isRestored) {
+      return remembered != null ? remembered : saved.get(partition);
+    }
+    OffsetAndMetadata commit = committed.get(partition);
+    if (commit == null) {
+      return null;
+    }
+    Bookmark bookmark = Bookmark.parse(commit.metadata());
+    boolean isOwn =
+        bookmark.reader() == Bookmark.UNKNOWN_READER
+            ? isGroupOfItsOwn && !bookmark.life().isEmpty()
+            : bookmark.reader() == reader;
+    return isOwn ? commit : null;
+  }
+
+  /** How far back an operator has set the consumer group, by a reset or by naming a new one. */
+  private long wanted(TopicPartition partition) {
+    OffsetAndMetadata commit = committed.get(partition);
+    if (commit == null) {
+      return 0;
+    }
+    return Bookmark.parse(commit.metadata()).life().isEmpty() ? commit.offset() : Long.MAX_VALUE;
   }
 }

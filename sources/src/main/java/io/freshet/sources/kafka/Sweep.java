@@ -1,11 +1,9 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.stream.Rejection;
-import io.freshet.sources.stream.Sink;
+import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
-import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the deletes that compaction has removed unread. It reads the topics again, beside the
  * stream, and withdraws the values whose ids they no longer hold. Where that would prove too
- * little, it leaves a dead letter instead.
+ * little, it leaves a dead letter instead. Its thread also settles truncations.
  */
 final class Sweep {
   private static final Duration IDLE = Duration.ofSeconds(2);
+  private static final String LETTER = "sweep-";
   private static final String MISSED = "deletes may have been compacted away unread. ";
 
   /** Kept in the control group while a sweep waits for an operator. */
@@ -30,9 +29,16 @@ final class Sweep {
   private final Activity activity;
   private final int group;
   private final AtomicLong calls = new AtomicLong();
+  private final AtomicLong truncationsRead = new AtomicLong(1);
+  private final Gaps gaps;
+  private final Truncations truncations;
+  private boolean mayBeApproved;
   private volatile long answered;
+  private volatile long truncationsSettled;
 
-  Sweep(KafkaSource source, Context context, Activity activity) {
+  Sweep(KafkaSource source, Context context, Activity activity, Gaps gaps) {
+    this.gaps = gaps;
+    truncations = new Truncations(source, context, activity, gaps);
     this.source = source;
     this.context = context;
     this.activity = activity;
@@ -52,32 +58,72 @@ final class Sweep {
     return answered < calls.get();
   }
 
+  /** Call it once a truncation's letter is durable. An earlier reader may have left one too. */
+  void noteTruncation() {
+    truncationsRead.incrementAndGet();
+  }
+
+  /** What it has yet to do; null if nothing. */
+  @Nullable String work() {
+    if (truncationsSettled < truncationsRead.get()) {
+      return "looking for the rows of truncated tables";
+    }
+    return isOwed() ? "looking for deletes that were compacted away unread" : null;
+  }
+
   void run() throws InterruptedException {
     Stored<Approval> approval = approval(context, activity.name());
-    boolean mayBeApproved = true;
+    mayBeApproved = true;
     while (true) {
       Approval now = mayBeApproved ? approval.get() : null;
       mayBeApproved = now != null;
-      long call = calls.get();
       if (now == Approval.GIVEN) {
-        var _ = sweep(true);
-        approval.delete();
-      } else if (call > answered && !isWholeInTopics()) {
-        report(
-            "Freshet cannot find them, as the topics are not known to hold every item of the group:"
-                + " each needs cleanup.policy=compact alone and the right to describe its"
-                + " configuration, and no other source may write the group. Send the deletes again");
-      } else if (call > answered) {
-        String doubt = sweep(false);
-        if (doubt != null) {
-          approval.update(_ -> Approval.WANTED);
-          mayBeApproved = true;
-          report(doubt + ". To withdraw them, resume the source. Then discard this letter");
+        truncations.settle(true, () -> {});
+        if (isAskedAbout() && isWholeInTopics()) {
+          var _ = sweep(true);
         }
+        approval.delete();
       }
-      answered = call;
+      long read = truncationsRead.get();
+      if (read > truncationsSettled) {
+        truncations.settle(false, this::askApproval);
+        truncationsSettled = read;
+      }
+      long call = calls.get();
+      if (call > answered) {
+        sweepUnasked();
+        answered = call;
+      }
       Thread.sleep(mayBeApproved ? IDLE : IDLE.dividedBy(10));
     }
+  }
+
+  private void sweepUnasked() throws InterruptedException {
+    if (!isWholeInTopics()) {
+      report(
+          "Freshet cannot find them, as the topics are not known to hold every item of the group:"
+              + " each needs cleanup.policy=compact alone and the right to describe its"
+              + " configuration, and no other source may write the group. Send the deletes again");
+      return;
+    }
+    String doubt = sweep(false);
+    if (doubt != null) {
+      askApproval();
+      report(doubt + ". To withdraw them, resume the source. Then discard this letter");
+    }
+  }
+
+  private void askApproval() throws InterruptedException {
+    approval(context, activity.name()).update(_ -> Approval.WANTED);
+    mayBeApproved = true;
+  }
+
+  /** An operator who has discarded the letter has chosen to keep the values. */
+  private boolean isAskedAbout() throws InterruptedException {
+    DeadLetters letters = new DeadLetters(context, activity);
+    return !letters.startingWith(Gaps.PREFIX + LETTER, 1).isEmpty()
+        // Before 0.4.0 it had no prefix.
+        || !letters.startingWith(LETTER, 1).isEmpty();
   }
 
   private boolean isWholeInTopics() {
@@ -87,10 +133,7 @@ final class Sweep {
   }
 
   private void report(String advice) throws InterruptedException {
-    Sink sink = new Sink(context, Origin.live(activity.name()), activity);
-    sink.reject(
-        new Gap("sweep-" + source.group.name()), new Rejection(null, group, null, MISSED + advice));
-    sink.flush();
+    gaps.report(LETTER + source.group.name(), MISSED + advice);
   }
 
   /** Says what it has left for an operator to decide; null if nothing. */

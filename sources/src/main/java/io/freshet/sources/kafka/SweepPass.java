@@ -34,7 +34,7 @@ final class SweepPass {
   private final Map<ItemId, Cell> suspects = new HashMap<>();
   private long streamed;
   private long streamedAndGone;
-  private long importedAndGone;
+  private long othersGone;
 
   /** Reads the topics. */
   SweepPass(Context context, Activity activity, int group, TopicScan topics, IdHashes ids) {
@@ -47,8 +47,8 @@ final class SweepPass {
   }
 
   /**
-   * An imported value may never have been in the topics, and if most are gone the mapping is more
-   * likely wrong. So both need approval.
+   * A value that no event is known to have written may never have been in the topics, and if most
+   * are gone the mapping is more likely wrong. So both need approval.
    *
    * @return what was left for an operator to decide; null if nothing
    */
@@ -57,26 +57,30 @@ final class SweepPass {
     if (!approved && streamedAndGone > FEW_ITEMS && 2 * streamedAndGone > streamed) {
       return "Most of the group's items are no longer in the topics, and were kept";
     }
-    if (streamedAndGone > 0 || (approved && importedAndGone > 0)) {
+    if (streamedAndGone > 0 || (approved && othersGone > 0)) {
       findGone(gone -> withdraw(gone, approved));
     }
-    return approved || importedAndGone == 0
+    return approved || othersGone == 0
         ? null
-        : "Some items that an import or a restore wrote are not in the topics, and were kept";
+        : "Some items that an import, a request or an earlier release wrote are not in the topics, and were kept";
+  }
+
+  private static boolean isStreamed(Cell cell) {
+    return cell.marks().valueAt() != null;
   }
 
   private void count(Cell gone) {
-    if (gone.bulk()) {
-      importedAndGone++;
+    if (!isStreamed(gone)) {
+      othersGone++;
     } else {
       streamedAndGone++;
     }
   }
 
-  private void withdraw(Map<ItemId, Cell> gone, boolean importedToo) throws InterruptedException {
+  private void withdraw(Map<ItemId, Cell> gone, boolean othersToo) throws InterruptedException {
     List<Change.Withdraw> withdrawals =
         gone.entrySet().stream()
-            .filter(each -> importedToo || !each.getValue().bulk())
+            .filter(each -> othersToo || isStreamed(each.getValue()))
             .map(each -> new Change.Withdraw(each.getKey(), group, each.getValue().version(), null))
             .toList();
     for (List<Change.Withdraw> page : Lists.partition(withdrawals, 1000)) {
@@ -94,15 +98,22 @@ final class SweepPass {
     judgeSuspects(visitor);
   }
 
-  private void examine(Staging.Item item) {
-    ItemId id = Objects.requireNonNullElse(item.parentName(), item.id());
+  /** The id by which the topics know a row that has a value of the group; null for any other. */
+  static @Nullable ItemId holder(Context context, int group, Staging.Item item) {
     Cell cell = item.row().cell(group);
     GroupSpec spec = Objects.requireNonNull(context.configuration().group(group));
-    if (context.isLinked(group) == (item.parentName() != null)
-        && !item.row().isDeleted()
-        && Context.claimsRow(spec, group == context.configuration().owner(), cell)
-        && ids.covers(id)) {
-      streamed += cell.bulk() ? 0 : 1;
+    return context.isLinked(group) == (item.parentName() != null)
+            && !item.row().isDeleted()
+            && Context.claimsRow(spec, group == context.configuration().owner(), cell)
+        ? Objects.requireNonNullElse(item.parentName(), item.id())
+        : null;
+  }
+
+  private void examine(Staging.Item item) {
+    ItemId id = holder(context, group, item);
+    Cell cell = item.row().cell(group);
+    if (id != null && ids.covers(id)) {
+      streamed += isStreamed(cell) ? 1 : 0;
       if (!ids.contains(id)) {
         suspects.put(id, cell.withFields(null));
       }

@@ -1,23 +1,23 @@
 package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
-import io.freshet.model.InvalidInputException;
+import com.google.common.collect.Sets;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.stream.Rejection;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Hurry;
-import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,90 +28,70 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * One consumer's life. It reads on while earlier events are being staged, and commits only offsets
- * whose events are durable. A commit that a rebalance loses costs a replay.
+ * One consumer's life. It takes every partition of its topics, without joining the consumer group,
+ * so that nobody else can be given one. It reads on while earlier events are being staged.
  */
 final class TopicReader {
   private static final Duration POLL = Duration.ofMillis(250);
-  private static final long COMMIT_GAP_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The brokers' limits count compressed bytes, so what is unpacked at once is counted here. */
+  private static final int MAX_READ_BYTES = 2 << 20;
 
   private final Hurry hurry = new Hurry();
   private final KafkaSource source;
   private final Context context;
   private final Activity activity;
-  private final Sink sink;
-  private final Sink gaps;
-  private final Sweep sweep;
-
-  private final KafkaConsumer<byte[], byte[]> consumer;
   private final Checkpoint checkpoint;
-  private final String groupId;
+  private final Sweep sweep;
+  private final Gaps gaps;
+  private final Sink sink;
+  private final StoredCheck check;
+  private final Damage damage = new Damage();
+  private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
 
-  /** The offsets to commit next, once {@code staged} has completed. */
-  private Map<TopicPartition, OffsetAndMetadata> reached = Map.of();
-
-  private Future<?> staged = completedFuture(true);
-  private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
-  private long committedAt = System.nanoTime();
-
   TopicReader(
-      KafkaSource source, Context context, Activity activity, Checkpoint checkpoint, Sweep sweep) {
-    this.sweep = sweep;
+      KafkaSource source,
+      Context context,
+      Activity activity,
+      Checkpoint checkpoint,
+      Sweep sweep,
+      Gaps gaps) {
     this.source = source;
     this.context = context;
     this.activity = activity;
     this.checkpoint = checkpoint;
+    this.sweep = sweep;
+    this.gaps = gaps;
     sink = new Sink(context, Origin.live(activity.name()), activity);
-    groupId = source.groupId(context);
-    gaps = new Sink(context, Origin.live(activity.name()), activity);
-    // As a static member, a successor replaces a dead node at once, not after its session ends.
+    check = new StoredCheck(context, source.group, sweep::callFor);
     consumer =
         source.connect(
             activity.secrets(),
-            Map.of(
-                "group.id", groupId,
-                "group.instance.id", "freshet-" + activity.name(),
-                "client.id", "freshet-" + activity.name()));
+            Map.of("group.id", source.groupId(context), "client.id", "freshet-" + activity.name()));
   }
 
-  /** Reads until something fails, or until a topic is found to have been replaced. */
+  /** Reads until something fails, or until the topics have changed. */
   void run() throws InterruptedException {
     Admin admin = source.admin(activity.secrets());
     try (sink;
         Topics topics = new Topics(admin, source.topics, activity);
         TopicEnds ends = new TopicEnds(admin, source.topics, activity)) {
-      checkpoint.rewindIfRestored(
-          source, () -> source.connect(activity.secrets(), Map.of("group.id", groupId)));
-      consumer.subscribe(
-          source.topics,
-          new StartingPoints(
-              consumer,
-              topics,
-              checkpoint,
-              gaps,
-              source.group.id(),
-              (partition, start) -> {
-                checkpoint.remember(Map.of(partition, start));
-                progress.put(partition, new Progress(partition, start, topics, sweep));
-              }));
-      while (!topics.isAnyReplaced()) {
+      Commits commits = new Commits(consumer, checkpoint, start(topics));
+      while (!topics.haveChanged()) {
         List<Reading> readings = poll(topics);
-        commitNowAndThen(stage(readings));
+        commits.passOnNowAndThen(stage(readings), this::offsets);
         if (!readings.isEmpty()) {
           hurry.end();
         }
         var _ = sink.send().thenRun(ends.onceStaged(consumer));
-        checkpoint.saveNowAndThen(consumer);
-        if (sweep.isOwed()) {
-          activity.enter("snapshot", "looking for deletes that were compacted away unread");
-        } else if (!consumer.assignment().isEmpty()) {
-          activity.enter("running", "");
-        }
+        showState();
       }
       sink.flush();
+      checkpoint.advance(offsets());
     } catch (AuthenticationException e) {
       throw new UnavailableException(KafkaSource.explain(e));
     } finally {
@@ -119,91 +99,153 @@ final class TopicReader {
     }
   }
 
-  private List<Reading> poll(Topics topics) {
+  private Map<TopicPartition, OffsetAndMetadata> start(Topics topics) throws InterruptedException {
+    // Before any fetch, so that a topic that is replaced later is noticed.
+    consumer.assign(topics.partitions());
+    String group = consumer.groupMetadata().groupId();
+    Map<TopicPartition, OffsetAndMetadata> starts =
+        new StartingPoints(source, context, topics, checkpoint, gaps, group).find(consumer);
+    starts.forEach((partition, start) -> {
+      consumer.seek(partition, start);
+      progress.put(partition, new Progress(partition, start, topics, sweep));
+    });
+    return starts;
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> offsets() {
+    return Map.copyOf(Maps.transformValues(progress, Progress::offset));
+  }
+
+  private void showState() {
+    // A sweep reports its gap before it ends, so it is asked first.
+    String work = sweep.work();
+    Activity.State state =
+        Objects.requireNonNullElse(
+            gaps.state(),
+            work != null
+                ? new Activity.State("snapshot", work)
+                : new Activity.State("running", ""));
+    activity.enter(state.name(), state.detail());
+  }
+
+  private List<Reading> poll(Topics topics) throws InterruptedException {
     List<Reading> readings = new ArrayList<>();
-    try {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-      records
-          .nextOffsets()
-          .forEach((partition, next) -> {
-            Progress at = requireNonNull(progress.get(partition));
-            at.pass(records.records(partition), next);
-            records.records(partition).forEach(record -> read(record, at, readings));
-          });
-    } catch (OffsetOutOfRangeException e) {
-      if (e.partitions().stream().map(TopicPartition::topic).anyMatch(topics::isReplacedNow)) {
-        return readings;
+    if (progress.isEmpty()) {
+      Thread.sleep(POLL);
+      return readings;
+    }
+    Duration lag = activity.provenLag();
+    if (lag != null) {
+      long atTheEnd = System.currentTimeMillis() - lag.toMillis();
+      progress.values().forEach(partition -> partition.hasReadAllUpTo(atTheEnd));
+    }
+    long bytes = 0;
+    for (Duration patience = POLL; bytes < MAX_READ_BYTES; patience = Duration.ZERO) {
+      ConsumerRecords<byte[], byte[]> records = fetch(patience, topics);
+      for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
+        TopicPartition partition = next.getKey();
+        Progress at = requireNonNull(progress.get(partition));
+        long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
+        at.pass(records.records(partition), next.getValue(), end);
+        for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+          KafkaEvent event = at.eventOf(record, source.group.lookup() != null);
+          bytes += event.bytes();
+          read(event, at, readings);
+        }
       }
-      Rejection missed =
-          new Rejection(
-              null,
-              source.group.id(),
-              null,
-              "the broker no longer has the events from here on, so some changes were missed"
-                  + Gap.ADVICE);
-      e.offsetOutOfRangePartitions()
-          .forEach((partition, offset) ->
-              readings.add(Reading.refused(new Gap(partition, offset), missed)));
-      consumer.seekToBeginning(e.partitions());
-    } catch (KafkaException e) {
-      // What was read of a topic that is gone must still be staged.
-      if (!topics.isAnyReplaced()) {
-        throw e;
+      if (records.isEmpty()) {
+        break;
       }
     }
     return readings;
   }
 
-  private void read(ConsumerRecord<byte[], byte[]> record, Progress at, List<Reading> readings) {
-    KafkaEvent event = KafkaEvent.of(record, at.stream, source.group.lookup() != null);
+  private ConsumerRecords<byte[], byte[]> fetch(Duration patience, Topics topics)
+      throws InterruptedException {
+    try {
+      return consumer.poll(patience);
+    } catch (OffsetOutOfRangeException e) {
+      if (!topics.haveChangedNow()) {
+        Map<TopicPartition, Long> oldest = consumer.beginningOffsets(e.partitions());
+        for (Map.Entry<TopicPartition, Long> lost : e.offsetOutOfRangePartitions().entrySet()) {
+          gaps.report(lost.getKey(), lost.getValue(), Gaps.DROPPED);
+          skipTo(lost.getKey(), requireNonNull(oldest.get(lost.getKey())));
+        }
+      }
+    } catch (KafkaException e) {
+      Damage.Spot spot = Damage.spotOf(e, progress.keySet());
+      if (spot != null) {
+        passDamage(spot);
+      } else if (e instanceof InterruptException || !topics.haveChangedNow()) {
+        // What was read of a topic that is gone must still be staged.
+        throw e;
+      }
+    }
+    return ConsumerRecords.empty();
+  }
+
+  /** Nothing says where a damaged batch ends, so it is passed an offset at a time. */
+  private void passDamage(Damage.Spot spot) throws InterruptedException {
+    TopicPartition partition = spot.partition();
+    // The client keeps what it has fetched until the position moves, or the partition is taken
+    // away.
+    Set<TopicPartition> all = consumer.assignment();
+    OffsetAndMetadata position = requireNonNull(progress.get(partition)).offset();
+    consumer.assign(Sets.difference(all, Set.of(partition)));
+    consumer.assign(all);
+    consumer.seek(partition, position);
+    if (damage.isLasting(spot)) {
+      if (position.offset() <= spot.offset()) {
+        gaps.report(partition, spot.offset(), "the events here fail their checksum");
+      }
+      skipTo(partition, position.offset() + 1);
+    }
+  }
+
+  private void skipTo(TopicPartition partition, long offset) {
+    consumer.seek(partition, offset);
+    requireNonNull(progress.get(partition)).skipTo(offset);
+  }
+
+  private void read(KafkaEvent event, Progress at, List<Reading> readings) {
     boolean followsADelete = source.reader.followsADelete(event);
     if (followsADelete && at.hasJustDeleted(event.key())) {
       return;
     }
-    Reading reading;
-    try {
-      reading = source.reader.read(event);
-    } catch (InvalidInputException e) {
-      if (followsADelete) {
-        // Compaction has taken the delete, and its tombstone alone does not say enough.
-        at.missedDeleteAt(record.timestamp());
-        return;
-      }
-      reading = Reading.refused(event, source.reader.reject(event, Activity.describe(e)));
+    Reading reading = source.reader.read(event);
+    at.after(reading.event(), event.key());
+    if (followsADelete && reading.change() == null) {
+      // Compaction has taken the delete, and its tombstone alone does not say enough.
+      sweep.callFor();
+    } else {
+      readings.add(reading);
     }
-    at.after(reading, event.key());
-    readings.add(reading);
   }
 
   /** The future completes once these events, and all before them, are durable. */
   private Future<?> stage(List<Reading> readings) throws InterruptedException {
-    if (readings.stream().anyMatch(NullCheck::isNeeded)) {
-      sink.flush();
-    }
-    for (Reading reading : NullCheck.passed(context, source.group, readings)) {
-      if (reading.change() != null) {
-        sink.add(reading.change(), reading.event());
-      } else {
-        sink.reject(reading.event(), requireNonNull(reading.rejection()));
+    for (List<Reading> left = readings; !left.isEmpty(); ) {
+      List<Reading> part = left.subList(0, StoredCheck.together(left));
+      if (part.stream().anyMatch(StoredCheck::isNeeded)) {
+        sink.flush();
       }
+      for (Reading reading : check.passed(part)) {
+        stage(reading);
+      }
+      left = left.subList(part.size(), left.size());
     }
     return sink.send();
   }
 
-  private void commitNowAndThen(Future<?> allRead) throws InterruptedException {
-    if (!staged.isDone() || System.nanoTime() - committedAt < COMMIT_GAP_NANOS) {
-      return;
+  private void stage(Reading reading) throws InterruptedException {
+    if (reading.change() != null) {
+      sink.add(reading.change(), reading.event());
+    } else if (reading.rejection() != null) {
+      sink.reject(reading.event(), reading.rejection());
     }
-    Task.await(staged);
-    reached = Map.copyOf(Maps.filterKeys(reached, consumer.assignment()::contains));
-    if (!reached.equals(committed)) {
-      consumer.commitAsync(reached, null);
-      checkpoint.remember(reached);
-      committed = reached;
+    if (reading.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.TRUNCATION)) {
+      sink.flush();
+      sweep.noteTruncation();
     }
-    committedAt = System.nanoTime();
-    progress.keySet().retainAll(consumer.assignment());
-    reached = Progress.offsets(progress, source.group.id());
-    staged = allRead;
   }
 }

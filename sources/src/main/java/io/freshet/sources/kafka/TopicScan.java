@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,10 +47,15 @@ final class TopicScan implements AutoCloseable {
         return ends;
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-        ItemId id =
-            record.value() == null ? null : source.reader.idOf(KafkaEvent.of(record, 0, false));
-        if (id != null) {
-          visitor.accept(id);
+        Target target =
+            record.value() == null
+                ? null
+                : source
+                    .reader
+                    .read(KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false))
+                    .target();
+        if (target != null) {
+          visitor.accept(target.id());
         }
       }
     }

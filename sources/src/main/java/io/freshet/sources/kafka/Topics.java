@@ -11,11 +11,12 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -28,26 +29,38 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
- * Watches a source's topics for what a consumer passes in silence: brokers that are gone, a missing
- * topic, and one that was deleted and created again, in which the old offsets mean nothing.
+ * A source's topics as one reader found them. It watches for what a consumer passes in silence:
+ * brokers that are gone, a topic that is missing or has grown, and one that was deleted and created
+ * again, in which the old offsets mean nothing.
  */
 final class Topics implements AutoCloseable {
-  private static final long CHECK_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long CHECK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int CHECK_PATIENCE_MILLIS = 2000;
   private static final Duration USUAL_TOMBSTONE_LIFE = Duration.ofDays(1);
-  private static final String STAMP = "freshet-topic:";
+
+  /** A topic's life, and how many partitions it has. */
+  private record Shape(String life, int partitions) {
+    static final Shape MISSING = new Shape("", 0);
+
+    static Shape of(TopicDescription topic) {
+      return new Shape(Bookmark.LIFE + topic.topicId(), topic.partitions().size());
+    }
+  }
 
   private final Admin admin;
   private final List<String> names;
   private final Activity activity;
-  private final Map<String, String> stamps = new ConcurrentHashMap<>();
+  private final Supplier<Map<String, Shape>> shapes = Suppliers.memoize(this::fetchShapes);
   private final Supplier<Map<String, Config>> settings =
       Suppliers.memoizeWithExpiration(this::fetchSettings, Duration.ofMinutes(1));
+  private final Set<TopicPartition> transactional = new HashSet<>();
+  private final Map<TopicPartition, Long> producersAskedAt = new HashMap<>();
   private long checkedAt = System.nanoTime();
-  private volatile boolean replaced;
+  private volatile boolean changed;
 
   Topics(Admin admin, List<String> names, Activity activity) {
     this.admin = admin;
@@ -56,13 +69,37 @@ final class Topics implements AutoCloseable {
   }
 
   /** Goes with each committed offset, and names the life of the topic that this reader began in. */
-  String stamp(String topic) {
-    return stamps.computeIfAbsent(topic, this::fetchStamp);
+  String life(String topic) {
+    return requireNonNull(shapes.get().get(topic)).life();
   }
 
-  /** Whether an offset with this metadata belongs to another life of the topic. */
-  boolean isForeign(String topic, String metadata) {
-    return metadata.startsWith(STAMP) && !Bookmark.parse(metadata).life().equals(stamp(topic));
+  /** Whether the source names the topic, and the brokers do not show it. */
+  boolean isMissing(String topic) {
+    return Shape.MISSING.equals(shapes.get().get(topic));
+  }
+
+  List<TopicPartition> partitions() {
+    return shapes.get().entrySet().stream()
+        .flatMap(topic ->
+            IntStream.range(0, topic.getValue().partitions())
+                .mapToObj(partition -> new TopicPartition(topic.getKey(), partition)))
+        .toList();
+  }
+
+  /** Whether a transaction's marker, which takes one offset, may be in the partition. */
+  boolean hasTransactions(TopicPartition partition) {
+    Long askedAt = producersAskedAt.get(partition);
+    if (!transactional.contains(partition)
+        && (askedAt == null || System.nanoTime() - askedAt > CHECK_GAP_NANOS)) {
+      producersAskedAt.put(partition, System.nanoTime());
+      if (await(admin.describeProducers(List.of(partition)).partitionResult(partition))
+          .activeProducers()
+          .stream()
+          .anyMatch(producer -> producer.coordinatorEpoch().orElse(-1) >= 0)) {
+        transactional.add(partition);
+      }
+    }
+    return transactional.contains(partition);
   }
 
   /**
@@ -71,11 +108,7 @@ final class Topics implements AutoCloseable {
    * outdated.
    */
   Map<TopicPartition, OffsetAndMetadata> committed(String group) {
-    try {
-      return Task.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    }
+    return await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
   }
 
   /** How long compaction spares a tombstone; for ever in a topic that is not compacted. */
@@ -104,49 +137,72 @@ final class Topics implements AutoCloseable {
     for (String name : names) {
       ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
       try {
-        found.put(name, Task.await(admin.describeConfigs(List.of(topic)).all()).get(topic));
-      } catch (AuthorizationException e) {
+        found.put(name, await(admin.describeConfigs(List.of(topic)).all()).get(topic));
+      } catch (AuthorizationException | UnknownTopicOrPartitionException e) {
         // Its tombstones are taken to last as long as usual, and it is never swept.
-      } catch (InterruptedException e) {
-        throw new InterruptException(e);
       }
     }
     return found;
   }
 
-  /** Starts a check now and then, and says whether one has found a topic replaced. */
-  boolean isAnyReplaced() {
+  /** Starts a check now and then, and says whether one has found that it takes a new reader. */
+  boolean haveChanged() {
     if (System.nanoTime() - checkedAt > CHECK_GAP_NANOS) {
       checkedAt = System.nanoTime();
+      Map<String, Shape> known = shapes.get();
       describe(names, CHECK_PATIENCE_MILLIS)
           .forEach((topic, answer) ->
               answer.whenComplete((found, failure) -> {
                 if (failure != null) {
                   activity.problem(explain(topic, failure));
-                } else if (!stamps.getOrDefault(topic, stampOf(found)).equals(stampOf(found))) {
-                  replaced = true;
+                }
+                if ((failure == null || isAbsence(failure))
+                    && !(failure == null ? Shape.of(found) : Shape.MISSING)
+                        .equals(known.get(topic))) {
+                  changed = true;
                 }
               }));
     }
-    return replaced;
+    return changed;
   }
 
-  /** Checks one topic at once. */
-  boolean isReplacedNow(String topic) {
-    if (!stamp(topic).equals(fetchStamp(topic))) {
-      replaced = true;
+  /** Checks at once. */
+  boolean haveChangedNow() {
+    if (!shapes.get().equals(fetchShapes())) {
+      changed = true;
     }
-    return replaced;
+    return changed;
   }
 
-  private String fetchStamp(String topic) {
+  /** One topic that cannot be had must not stop the others. */
+  private Map<String, Shape> fetchShapes() {
+    Map<String, Shape> found = new HashMap<>();
+    describe(names, (int) KafkaSource.BROKER_PATIENCE.toMillis())
+        .forEach((topic, answer) -> {
+          try {
+            found.put(topic, Shape.of(await(answer)));
+          } catch (InterruptException e) {
+            throw e;
+          } catch (KafkaException e) {
+            if (!isAbsence(e)) {
+              throw new KafkaException(explain(topic, e));
+            }
+            activity.problem(explain(topic, e));
+            found.put(topic, Shape.MISSING);
+          }
+        });
+    return found;
+  }
+
+  private static boolean isAbsence(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    return cause instanceof UnknownTopicOrPartitionException
+        || cause instanceof TopicAuthorizationException;
+  }
+
+  private static <T> T await(KafkaFuture<T> answer) {
     try {
-      return stampOf(
-          requireNonNull(
-                  describe(List.of(topic), (int) KafkaSource.BROKER_PATIENCE.toMillis()).get(topic))
-              .get());
-    } catch (ExecutionException e) {
-      throw new KafkaException(explain(topic, e));
+      return Task.await(answer);
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }
@@ -157,10 +213,6 @@ final class Topics implements AutoCloseable {
     return admin
         .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(patienceMillis))
         .topicNameValues();
-  }
-
-  private static String stampOf(TopicDescription topic) {
-    return STAMP + topic.topicId();
   }
 
   private static String explain(String topic, Throwable failure) {

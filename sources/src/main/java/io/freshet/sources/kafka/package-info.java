@@ -2,9 +2,9 @@
  * The Kafka connector: JSON events with values, events that only announce a version, and Debezium's
  * envelope.
  *
- * <p>An offset says only how far the connector has read. Every version comes from the event, so
- * partitions, rebalances and replays may reorder or repeat events freely. Offsets are committed to
- * the consumer group, and only past what staging has acknowledged. One thread reads, and another
- * stages.
+ * <p>Every version comes from the event, so partitions and replays may reorder or repeat values
+ * freely. An event's place orders it only against deletes, creations and holds. Reading goes on
+ * from offsets that this cluster has staged, and from no others. One thread reads, and others
+ * stage.
  */
 package io.freshet.sources.kafka;

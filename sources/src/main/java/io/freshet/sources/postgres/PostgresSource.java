@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: postgres}. */
 public final class PostgresSource implements Source {
@@ -91,12 +90,6 @@ public final class PostgresSource implements Source {
   @Override
   public Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
     return Optional.of(new TableCheck(this, context, group, activity));
-  }
-
-  /** A row that could not be used is owed, so the connector is already reading it again. */
-  @Override
-  public List<Change> reread(Context context, JsonNode event) {
-    throw new InvalidInputException("correct the row in the database");
   }
 
   /**

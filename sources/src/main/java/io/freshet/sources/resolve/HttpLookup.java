@@ -66,7 +66,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
   /** Any router or proxy may send a 404, so one counts only if it names the item. */
   private Found notFound(ItemId id, byte[] body) {
     try {
-      JsonNode document = Json.readTree(body);
+      JsonNode document = Json.readExactTree(body);
       return mapping.idOf(document).equals(id)
           ? new Found(mapping.versionOf(document), null, false)
           : Found.NOTHING;

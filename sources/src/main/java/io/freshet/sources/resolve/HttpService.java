@@ -99,7 +99,7 @@ final class HttpService {
       if (status != 200) {
         throw new IOException("HTTP status " + status);
       }
-      return Json.readTree(body);
+      return Json.readExactTree(body);
     }
   }
 

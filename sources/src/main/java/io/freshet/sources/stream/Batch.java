@@ -1,5 +1,7 @@
 package io.freshet.sources.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
   private static final int MAX_EVENTS = 4000;
   private static final int MAX_BYTES = 1 << 20;
+
+  /** Events stay in the heap until they are durable, and may be far larger than their changes. */
+  private static final int MAX_EVENT_BYTES = 4 << 20;
 
   record Entry(Change change, Event event) {}
 
@@ -80,9 +85,11 @@ final class Batch {
 
   private int events;
   private long bytes;
+  private long eventBytes;
 
   void add(Change change, Event event) {
     events++;
+    eventBytes += event.bytes();
     bytes += change instanceof Change.Valued value ? value.fields().bytes().length : 0;
     if (change instanceof Change.Versioned named) {
       Change first = statements.putIfAbsent(Statement.of(named), change);
@@ -103,21 +110,26 @@ final class Batch {
 
   void reject(Event event, Rejection rejection) {
     events++;
+    eventBytes += event.bytes();
     ItemId id = rejection.id();
     onlyAmended.remove(id);
+    Change announcement = rejection.announcement(event);
     int wave = 0;
-    if (id != null && rejection.version() != null) {
+    if (announcement != null && !event.leavesOutValues()) {
       // The value before it is staged too, and not folded away: later events are judged by it.
-      wave =
-          append(
-              event.isCreation()
-                  ? new Change.AnnounceCreation(id, rejection.group(), rejection.version(), null)
-                  : new Change.Announce(id, rejection.group(), rejection.version()),
-              event);
+      wave = append(announcement, event);
+      // Nor is this folded away, as its outcome says whether the letter needs a hold.
+      if (event.inStream() != null) {
+        newest.compute(
+            Target.of(announcement),
+            (_, slot) -> new Slot(requireNonNull(slot).wave(), -1, slot.ordered(), slot.highest()));
+      }
     } else if (id != null) {
       Target target = new Target(id, rejection.group());
       Slot slot = newest.get(target);
-      wave = Math.max(slot == null ? 0 : slot.wave(), lastDeleteOrCreation.getOrDefault(id, 0));
+      // A letter that needs the event before it must see what that one has left.
+      int after = slot == null ? 0 : slot.wave() + (announcement != null ? 1 : 0);
+      wave = Math.max(after, lastDeleteOrCreation.getOrDefault(id, 0));
       note(target, new Slot(wave, -1, true, slot == null ? null : slot.highest()));
     }
     wave(wave).rejections().put(event, rejection);
@@ -148,7 +160,8 @@ final class Batch {
 
   /** How full it is, from 0 to 1. */
   double fullness() {
-    return Math.min(1, Math.max((double) events / MAX_EVENTS, (double) bytes / MAX_BYTES));
+    double ofBytes = Math.max((double) bytes / MAX_BYTES, (double) eventBytes / MAX_EVENT_BYTES);
+    return Math.min(1, Math.max((double) events / MAX_EVENTS, ofBytes));
   }
 
   /**
@@ -184,6 +197,13 @@ final class Batch {
     Change earlier = entries.get(slot.index()).change();
     // The earlier may be a stray copy of an old event, whose values staging has long replaced.
     if (!event.comesInOrder() && takesValuesFrom(earlier, change)) {
+      return false;
+    }
+    // A creation keeps its own place, and an amendment that nothing can make up for its letter.
+    if ((earlier instanceof Change.Create && event.inStream() != null)
+        || (earlier instanceof Change.Announce
+            && event.leavesOutValues()
+            && !event.canBeReadAgain())) {
       return false;
     }
     Change.Versioned folded = fold(earlier, change);
@@ -272,7 +292,7 @@ final class Batch {
     };
   }
 
-  private static Fields fill(Fields amendment, Fields base) {
+  static Fields fill(Fields amendment, Fields base) {
     @Nullable Object[] values = amendment.toArray(0);
     @Nullable Object[] kept = base.toArray(values.length);
     for (int field = 0; field < values.length; field++) {

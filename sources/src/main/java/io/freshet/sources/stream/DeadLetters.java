@@ -1,8 +1,10 @@
 package io.freshet.sources.stream;
 
 import com.google.common.collect.Iterables;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Names;
@@ -15,12 +17,14 @@ import io.freshet.sources.support.Task;
 import io.freshet.staging.LetterStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One source's dead letters, kept in staging under their positions. None is ever dropped: a source
@@ -67,6 +71,13 @@ public final class DeadLetters {
         .toList();
   }
 
+  /** Up to {@code limit} letters whose positions go on from this prefix. */
+  public List<Letter> startingWith(String prefix, int limit) throws InterruptedException {
+    return list(prefix, limit).stream()
+        .filter(letter -> letter.position().startsWith(prefix))
+        .toList();
+  }
+
   /** Stores a backup's letters. */
   public void restore(List<Letter> letters) throws InterruptedException {
     var _ = put(store(), letters);
@@ -83,26 +94,36 @@ public final class DeadLetters {
             () -> new InvalidInputException("there is no dead letter at " + Names.quote(position)));
   }
 
-  void remove(List<Letter> letters) throws InterruptedException {
+  public void remove(List<Letter> letters) throws InterruptedException {
     if (!letters.isEmpty()) {
       Task.await(store().remove(source, letters.stream().map(Letter::position).toList()));
     }
   }
 
-  /** Stores the letters, however long that takes, and gives the holds of those that need one. */
+  /**
+   * Stores the letters, however long that takes.
+   *
+   * @return what withholds the values of those that had to be stored first
+   */
   List<Change> keep(Map<Event, Rejection> rejections) throws InterruptedException {
     List<Change> holds = new ArrayList<>();
     for (List<Map.Entry<Event, Rejection>> page :
         Iterables.partition(rejections.entrySet(), PAGE)) {
-      for (Letter letter : keepPatiently(page)) {
+      List<Letter> letters = keepPatiently(page);
+      for (int i = 0; i < page.size(); i++) {
+        Event event = page.get(i).getKey();
+        Letter letter = letters.get(i);
         Version placeholder = letter.placeholder();
-        if (placeholder != null) {
-          holds.add(
-              new Change.Withhold(
-                  letter.target().id(),
-                  letter.group(),
-                  placeholder,
-                  placeholder.part(Placeholders.STAMP)));
+        Change hold =
+            placeholder != null
+                ? new Change.Withhold(
+                    letter.target().id(),
+                    letter.group(),
+                    placeholder,
+                    placeholder.part(Placeholders.STAMP))
+                : event.leavesOutValues() ? page.get(i).getValue().announcement(event) : null;
+        if (hold != null) {
+          holds.add(event.placed(hold));
         }
       }
     }
@@ -127,43 +148,67 @@ public final class DeadLetters {
     Map<Target, Row> rows =
         Target.read(
             context,
-            page.stream().flatMap(each -> Stream.ofNullable(held(each.getValue()))).toList());
+            page.stream()
+                .filter(each -> needsRow(each.getKey(), each.getValue()))
+                .flatMap(each -> Stream.ofNullable(each.getValue().target()))
+                .toList());
     List<Letter> letters = new ArrayList<>();
     for (Map.Entry<Event, Rejection> each : page) {
       Rejection rejection = each.getValue();
-      Row row = rows.get(held(rejection));
+      Row row = needsRow(each.getKey(), rejection) ? rows.get(rejection.target()) : null;
       letters.add(
-          Letter.of(
-              each.getKey(),
-              rejection,
-              row == null
-                  ? rejection.version()
-                  : placeholders.above(row.cell(rejection.group()), rejection.version())));
+          row == null
+              ? Letter.of(each.getKey(), rejection, rejection.version(), null)
+              : letterFor(each.getKey(), rejection, row.cell(rejection.group())));
     }
     return letters;
   }
 
-  private static @Nullable Target held(Rejection rejection) {
-    return rejection.id() == null || !rejection.needsHold()
-        ? null
-        : new Target(rejection.id(), rejection.group());
+  private static boolean needsRow(Event event, Rejection rejection) {
+    return rejection.kind() != Rejection.Kind.DELETED
+        && (rejection.needsHold()
+            || rejection.kind() == Rejection.Kind.NOT_HIGHER
+            || event.leavesOutValues());
   }
 
+  private Letter letterFor(Event event, Rejection rejection, Cell cell) {
+    Version version = rejection.version();
+    Version withheld = version;
+    if (rejection.needsHold() || Objects.equals(version, cell.sourceVersion())) {
+      withheld = placeholders.above(cell, version);
+    } else if (rejection.kind() == Rejection.Kind.NOT_HIGHER && isOfANewRow(event, cell.marks())) {
+      withheld = placeholders.above(cell, null);
+    }
+    boolean isNext = event.leavesOutValues() && version != null && version.isAfter(cell.latest());
+    return Letter.of(event, rejection, withheld, isNext ? cell.latest() : null);
+  }
+
+  /** A row that was made anew starts its versions again, so its event is not just an old one. */
+  private static boolean isOfANewRow(Event event, Marks marks) {
+    Change.Place place = event.inStream();
+    Change.Place value = marks.valueAt();
+    if (place == null || value == null) {
+      return false;
+    }
+    return place.wasMadeAfter(value)
+        ? (event.isCreation() || marks.gone())
+        : (event.isCreation() && marks.gone() && value.liesBefore(place));
+  }
+
+  /** Gives the stored letters in the same order. */
   private List<Letter> keepIfRoom(List<Letter> letters) throws InterruptedException {
     LetterStore store = store();
     requireRoom(store);
     List<Letter> stored = put(store, letters);
-    List<Letter> displaced = new ArrayList<>();
-    List<Letter> kept = new ArrayList<>();
-    for (int i = 0; i < letters.size(); i++) {
-      if (stored.get(i).holdsEventOf(letters.get(i))) {
-        kept.add(stored.get(i));
-      } else {
-        displaced.add(letters.get(i).displaced());
-      }
-    }
-    kept.addAll(put(store, displaced));
-    return kept;
+    int[] displaced =
+        IntStream.range(0, letters.size())
+            .filter(i -> !stored.get(i).holdsEventOf(letters.get(i)))
+            .toArray();
+    Iterator<Letter> elsewhere =
+        put(store, IntStream.of(displaced).mapToObj(i -> letters.get(i).displaced()).toList())
+            .iterator();
+    IntStream.of(displaced).forEach(i -> stored.set(i, elsewhere.next()));
+    return stored;
   }
 
   private void requireRoom(LetterStore store) throws InterruptedException {

@@ -4,6 +4,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one wave of events, and makes dead letters of those that fail. Any thread may call. */
@@ -21,7 +21,6 @@ final class Delivery {
   private final Activity activity;
   private final DeadLetters deadLetters;
   private final RefusedRows refusedRows;
-  private final AtomicReference<@Nullable Version> highestRival = new AtomicReference<>();
 
   Delivery(Context context, Origin origin, Activity activity) {
     this.context = context;
@@ -31,26 +30,29 @@ final class Delivery {
     refusedRows = new RefusedRows(deadLetters, context.configuration().owner());
   }
 
-  @Nullable Version highestRival() {
-    return highestRival.get();
-  }
-
   void deliver(Batch.Wave wave) throws InterruptedException {
     List<Batch.Entry> entries = wave.entries();
     List<WriteResult> results =
-        context.deliver(origin, entries.stream().map(Batch.Entry::change).toList(), activity);
+        context.deliver(
+            origin,
+            entries.stream().map(entry -> entry.event().placed(entry.change())).toList(),
+            activity);
     Map<Event, Rejection> rejections = new LinkedHashMap<>(wave.rejections());
     List<Change> withheld = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {
       Batch.Entry entry = entries.get(i);
+      Event event = entry.event();
       WriteResult result = results.get(i);
-      if (result.outcome().isFailure() && entry.change() instanceof Change.Versioned change) {
-        withheld.add(new Change.Announce(change.id(), change.group(), change.version()));
+      if (result.outcome().isFailure()
+          && entry.change() instanceof Change.Versioned change
+          && (!event.leavesOutValues() || event.canBeReadAgain())) {
+        withheld.add(
+            event.placed(new Change.Announce(change.id(), change.group(), change.version())));
       }
-      if (result.outcome() == Outcome.SUPERSEDED || result.outcome() == Outcome.DELETED) {
-        highestRival.accumulateAndGet(result.version(), Version::max);
+      if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
+        rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));
       }
-      Rejection rejection = judge(entry, result);
+      Rejection rejection = judge(context, entry, result);
       if (rejection != null) {
         rejections.putIfAbsent(entry.event(), rejection);
       }
@@ -63,13 +65,13 @@ final class Delivery {
   }
 
   /** Why the user must hear of this outcome; null if there is no need. */
-  private static @Nullable Rejection judge(Batch.Entry entry, WriteResult result) {
+  static @Nullable Rejection judge(Context context, Batch.Entry entry, WriteResult result) {
     Change change = entry.change();
     String doubt = entry.event().doubtAboutVersion();
     if (doubt != null && result.outcome() == Outcome.SUPERSEDED) {
       return new Rejection(change.id(), change.group(), null, doubt);
     }
-    if (!result.outcome().isFailure()) {
+    if (!result.outcome().isFailure() || isReadAgain(context, entry, result)) {
       return null;
     }
     Version version = change instanceof Change.Versioned named ? named.version() : null;
@@ -87,5 +89,15 @@ final class Delivery {
             change.group(),
             version,
             "it leaves out unchanged values, and there is no current value to take them from");
+  }
+
+  private static boolean isReadAgain(Context context, Batch.Entry entry, WriteResult result) {
+    GroupSpec group = context.configuration().group(entry.change().group());
+    return entry.event().inStream() != null
+        && entry.change() instanceof Change.Valued sent
+        && sent.version().equals(result.version())
+        && group != null
+        && result.current() != null
+        && RoundedNumbers.explain(group, result.current(), sent.fields());
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import io.freshet.model.Change;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -14,7 +15,35 @@ public interface Event {
   /** Whether the group's debts get paid, so that announcing the event's version is enough. */
   boolean canBeReadAgain();
 
-  /** Whether the source states that the event starts an item of the owner group. */
+  /** Where it stands among its item's events; null if its version says all about that. */
+  default Change.@Nullable Place inStream() {
+    return null;
+  }
+
+  /** The change as it goes to staging for this event. */
+  default Change placed(Change change) {
+    Change.Place place = inStream();
+    return place == null || change instanceof Change.DeleteLatest
+        ? change
+        : new Change.Placed(change, place);
+  }
+
+  /** Whether the source holds it after the event at this position. */
+  default boolean follows(String position) {
+    return position.compareTo(position()) < 0;
+  }
+
+  /** The heap that it holds beside its change, if that may be much. */
+  default int bytes() {
+    return 0;
+  }
+
+  /** Whether it lacks values that only the item's event just before it can supply. */
+  default boolean leavesOutValues() {
+    return false;
+  }
+
+  /** Whether the source states that the event makes its row. */
   default boolean isCreation() {
     return false;
   }

@@ -4,18 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.Json;
-import io.freshet.sources.support.Context;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A dead letter as it is stored.
@@ -26,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param withheld the version that the group was made to owe
  * @param event JSON, unless it is not {@code whole}
+ * @param stream that of the event's place; null if it has none, and in letters from before 0.4.0
+ * @param follows if the event leaves out values, the version of the item's event before it
  */
 public record Letter(
     String position,
@@ -35,27 +35,37 @@ public record Letter(
     String reason,
     String event,
     boolean whole,
-    long atMillis) {
+    long atMillis,
+    @Nullable Long stream,
+    long @Nullable [] follows) {
   /** Escaping may double it, and a letter must fit in one entry of a shard's log. */
   private static final int MAX_EVENT_BYTES = 3 << 20;
 
   private static final int MAX_REASON_CHARS = 300;
 
-  static Letter of(Event event, Rejection rejection, @Nullable Version withheld) {
+  static Letter of(
+      Event event, Rejection rejection, @Nullable Version withheld, @Nullable Version follows) {
+    Change.Place place = event.inStream();
     return new Letter(
             rejection.kind() == Rejection.Kind.DELETED
                 ? RefusedRows.prefix(requireNonNull(rejection.id())) + event.position()
                 : event.position(),
             rejection.id() == null ? null : rejection.id().toString(),
             rejection.group(),
-            withheld == null
-                ? null
-                : IntStream.range(0, withheld.size()).mapToLong(withheld::part).toArray(),
+            parts(withheld),
             Ascii.truncate(rejection.reason(), MAX_REASON_CHARS, "..."),
             Json.MAPPER.writeValueAsString(event.content()),
             true,
-            System.currentTimeMillis())
+            System.currentTimeMillis(),
+            place == null ? null : place.stream(),
+            parts(follows))
         .cutTo(MAX_EVENT_BYTES);
+  }
+
+  private static long @Nullable [] parts(@Nullable Version version) {
+    return version == null
+        ? null
+        : IntStream.range(0, version.size()).mapToLong(version::part).toArray();
   }
 
   private Letter cutTo(int bytes) {
@@ -70,7 +80,9 @@ public record Letter(
             reason,
             new String(content, 0, bytes, UTF_8),
             false,
-            atMillis);
+            atMillis,
+            stream,
+            follows);
   }
 
   /** Whether this is the other, or what was kept of it. A cut may split the last character. */
@@ -88,7 +100,16 @@ public record Letter(
   Letter displaced() {
     String suffix = Hashing.farmHashFingerprint64().hashString(group + event, UTF_8).toString();
     return new Letter(
-        position + "-" + suffix, item, group, withheld, reason, event, whole, atMillis);
+        position + "-" + suffix,
+        item,
+        group,
+        withheld,
+        reason,
+        event,
+        whole,
+        atMillis,
+        stream,
+        follows);
   }
 
   @Nullable Version placeholder() {
@@ -108,15 +129,33 @@ public record Letter(
     return stamp > atMillis || Objects.equals(placeholder, owed) ? stamp : 0;
   }
 
-  /** The event's change under the source's present settings; null if it still has none. */
-  @Nullable Change rereadBy(Source source, Context context) throws InterruptedException {
-    try {
-      return whole
-          ? Iterables.getOnlyElement(source.reread(context, Json.MAPPER.readTree(event)))
-          : null;
-    } catch (InvalidInputException e) {
-      return null;
+  /** The letter as an event that cannot be read again. */
+  public Reading unread() {
+    return Reading.refused(
+        new Kept(this), new Rejection(item == null ? null : target().id(), group, null, reason));
+  }
+
+  private record Kept(Letter letter) implements Event {
+    @Override
+    public String position() {
+      return letter.eventPosition();
     }
+
+    @Override
+    public JsonNode content() {
+      return Json.MAPPER.stringNode(letter.event);
+    }
+
+    @Override
+    public boolean canBeReadAgain() {
+      return false;
+    }
+  }
+
+  /** Where the source holds the event. */
+  public String eventPosition() {
+    String prefix = isRefusedRow() ? RefusedRows.prefix(target().id()) : "";
+    return position.startsWith(prefix) ? position.substring(prefix.length()) : position;
   }
 
   boolean isRefusedRow() {

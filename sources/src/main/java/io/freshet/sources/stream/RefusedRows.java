@@ -52,7 +52,7 @@ record RefusedRows(DeadLetters letters, int owner) {
     return refused;
   }
 
-  private static Rejection rejection(Change.Versioned row, @Nullable Version deletedAt) {
+  static Rejection rejection(Change.Versioned row, @Nullable Version deletedAt) {
     String reason =
         REASON
             + deletedAt
@@ -61,10 +61,9 @@ record RefusedRows(DeadLetters letters, int owner) {
   }
 
   private void dropBefore(ItemId id, Event delete) throws InterruptedException {
-    String end = prefix(id) + delete.position();
     List<Letter> older;
     do {
-      older = lettersOf(id).stream().filter(each -> each.position().compareTo(end) < 0).toList();
+      older = lettersOf(id).stream().filter(each -> delete.follows(each.eventPosition())).toList();
       letters.remove(older);
     } while (!older.isEmpty());
   }

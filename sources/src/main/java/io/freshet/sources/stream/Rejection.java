@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public record Rejection(
     UNUSABLE,
     /** It is withheld, as the event has the same version and other content. */
     CONTESTED,
+    /** It is withheld if the event may be newer, though its version is no higher. */
+    NOT_HIGHER,
     /** There is none: a tombstone refused the event. */
     DELETED
   }
@@ -29,5 +32,23 @@ public record Rejection(
   /** Whether it takes a hold to withhold the value, since no higher version can be announced. */
   boolean needsHold() {
     return id != null && (version == null || kind == Kind.CONTESTED);
+  }
+
+  @Nullable Target target() {
+    return id == null ? null : new Target(id, group);
+  }
+
+  Rejection as(Kind other) {
+    return new Rejection(id, group, version, reason, other);
+  }
+
+  /** Makes the group owe the event's version; null if it names none. */
+  @Nullable Change announcement(Event event) {
+    if (id == null || version == null) {
+      return null;
+    }
+    return event.isCreation()
+        ? new Change.AnnounceCreation(id, group, version, null)
+        : new Change.Announce(id, group, version);
   }
 }

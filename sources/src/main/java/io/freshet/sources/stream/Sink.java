@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
-import io.freshet.model.Version;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -75,11 +74,6 @@ public final class Sink implements AutoCloseable {
     ItemId id = rejection.id();
     (id == null ? open.batch : batchFor(id, earlier -> earlier.names(id))).reject(event, rejection);
     sendIfFull();
-  }
-
-  /** The highest version that any flushed change has lost to, a tombstone's included. */
-  public @Nullable Version highestRival() {
-    return delivery.highestRival();
   }
 
   /** Returns once everything added is durable, in staging or as a dead letter. */

@@ -8,13 +8,12 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
 public interface Source {
@@ -41,27 +40,26 @@ public interface Source {
     var _ = check(secrets, new HashSet<>());
   }
 
-  /**
-   * Reads a dead letter's event again, under the present settings.
-   *
-   * @throws InvalidInputException if it still cannot be used
-   */
-  List<Change> reread(Context context, JsonNode event) throws InterruptedException;
+  /** Reads dead letters' events again, under the present settings, in the letters' order. */
+  default List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
+    return letters.stream().map(Letter::unread).toList();
+  }
+
+  /** The readings, judged by what staging holds now where their events alone do not say enough. */
+  default List<Reading> completed(Context context, List<Reading> readings)
+      throws InterruptedException {
+    return readings;
+  }
 
   /**
    * The owner group's change for each letter of a row that a tombstone refused, which an operator
-   * has declared a new item. A source that can read the row as it is now should do that.
+   * has declared a new item, if the source can read the row as it is now.
    *
-   * @return in the letters' order; a delete for a row that is gone, and null for one that cannot be
-   *     used
+   * @return in the letters' order; a delete for a row that is gone, and null to go by the letter
    */
   default List<@Nullable Change> recreate(Context context, List<Letter> letters)
       throws InterruptedException {
-    List<@Nullable Change> changes = new ArrayList<>();
-    for (Letter letter : letters) {
-      changes.add(letter.rereadBy(this, context));
-    }
-    return changes;
+    return Collections.nCopies(letters.size(), null);
   }
 
   /** The way to compare one of its groups with the source, if the source can be read back. */

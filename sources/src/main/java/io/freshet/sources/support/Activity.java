@@ -98,10 +98,10 @@ public final class Activity {
     if (!needsProof || !state.name().equals("running")) {
       return state;
     }
-    if (currentAsOfNanos == null) {
+    Duration lag = provenLag();
+    if (lag == null) {
       return new State("starting", "reading the changes that were made meanwhile");
     }
-    Duration lag = Duration.ofNanos(System.nanoTime() - currentAsOfNanos);
     return lag.compareTo(PROMISED_FRESHNESS) > 0
         ? new State("behind", "changes of the last " + lag.toSeconds() + " s may not be staged yet")
         : state;
@@ -114,6 +114,11 @@ public final class Activity {
 
   synchronized void currentAsOf(long nanos) {
     currentAsOfNanos = nanos;
+  }
+
+  /** How long ago the source's log ended where staging has now got; null if that is not known. */
+  public synchronized @Nullable Duration provenLag() {
+    return currentAsOfNanos == null ? null : Duration.ofNanos(System.nanoTime() - currentAsOfNanos);
   }
 
   /** Whether TLS failed because no trusted authority had signed the server's certificate. */

@@ -1,5 +1,7 @@
 package io.freshet.sources.support;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.control.Metadata;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -12,12 +14,16 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -98,6 +104,34 @@ public record Context(
     }
   }
 
+  /** Sends the changes once. One that its item has no room for is invalid, as waiting is no use. */
+  private List<WriteResult> write(Origin origin, List<? extends Change> changes)
+      throws InterruptedException {
+    List<WriteResult> results =
+        new ArrayList<>(Task.await(writer.write(configuration, origin, changes)));
+    // An item's later changes are only held back by the first, and are judged when they come again.
+    Set<ItemId> tooLarge = new HashSet<>();
+    for (int i = 0; i < results.size(); i++) {
+      WriteResult result = results.get(i);
+      if (result.findsItemTooLarge() && tooLarge.add(changes.get(i).id())) {
+        results.set(i, WriteResult.refused(Outcome.INVALID, requireNonNull(result.reason())));
+      }
+    }
+    return results;
+  }
+
+  /** The same for an operator's request, which can be made again. */
+  public List<WriteResult> writeOrFail(Origin origin, List<? extends Change> changes)
+      throws InterruptedException {
+    List<WriteResult> results = write(origin, changes);
+    for (WriteResult result : results) {
+      if (result.outcome().asksForResend()) {
+        throw new UnavailableException(String.valueOf(result.reason()));
+      }
+    }
+    return results;
+  }
+
   /** Sends the changes until staging has decided each one, however long that takes. */
   public List<WriteResult> deliver(Origin origin, List<? extends Change> changes, Activity activity)
       throws InterruptedException {
@@ -106,7 +140,7 @@ public record Context(
     Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(200));
     while (open.length > 0) {
       List<? extends Change> sent = Arrays.stream(open).mapToObj(changes::get).toList();
-      List<WriteResult> answers = Task.await(writer.write(configuration, origin, sent));
+      List<WriteResult> answers = write(origin, sent);
       for (int i = 0; i < open.length; i++) {
         results[open[i]] = answers.get(i);
       }

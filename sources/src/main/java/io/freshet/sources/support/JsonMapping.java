@@ -115,7 +115,7 @@ public record JsonMapping(
     if (!object.isObject()) {
       throw new InvalidInputException("expected an object at " + Names.quote(container.text()));
     }
-    drift.check(object);
+    drift.check(document);
     @Nullable Object[] values = new Object[group.fieldSlots()];
     places.forEach((field, place) -> {
       JsonNode value = place.find(object);

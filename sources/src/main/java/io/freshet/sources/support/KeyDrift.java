@@ -14,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Tells a field that was left out from one whose key was renamed. A document is refused if it has
- * an unknown key where it lacks a field, and that field can hide the item, or no field is there.
+ * an unknown key where it lacks a field, and that field can hide the item, or no field is there. So
+ * is one that has a hiding field's key further out than its place.
  */
 public final class KeyDrift {
   private final GroupSpec group;
@@ -43,10 +44,10 @@ public final class KeyDrift {
   }
 
   /**
-   * @param object the container of the fields
    * @throws InvalidInputException naming the field and the key
    */
-  void check(JsonNode object) {
+  void check(JsonNode document) {
+    JsonNode object = document.at(container.pointer());
     boolean hasAny =
         places.values().stream().anyMatch(place -> !object.at(place.pointer()).isMissingNode());
     if (hasAny && !group.canHide()) {
@@ -55,6 +56,9 @@ public final class KeyDrift {
     places.forEach((field, place) -> {
       String stray =
           !hasAny || group.hideWhen().containsKey(field.id()) ? strayKey(object, place) : null;
+      if (stray == null && group.hideWhen().containsKey(field.id())) {
+        stray = movedKey(document, container.pointer().append(place.pointer()));
+      }
       if (stray != null) {
         throw new InvalidInputException(
             ("%s.%s is missing, and the unknown key %s may be its new name; correct paths.fields,"
@@ -76,9 +80,27 @@ public final class KeyDrift {
     for (String key : object.at(reached).propertyNames()) {
       JsonPointer found = container.pointer().append(reached).appendProperty(key);
       if (!known.contains(found)) {
-        return found.toString().substring(1).replace('/', '.');
+        return dotted(found);
       }
     }
     return null;
+  }
+
+  /** A missing field's own key, in any object on the way to its place. */
+  private @Nullable String movedKey(JsonNode document, JsonPointer place) {
+    if (!document.at(place).isMissingNode()) {
+      return null;
+    }
+    for (JsonPointer outer = place.head(); outer != null; outer = outer.head()) {
+      JsonPointer moved = outer.append(place.last());
+      if (!known.contains(moved) && !document.at(moved).isMissingNode()) {
+        return dotted(moved);
+      }
+    }
+    return null;
+  }
+
+  private static String dotted(JsonPointer pointer) {
+    return pointer.toString().substring(1).replace('/', '.');
   }
 }

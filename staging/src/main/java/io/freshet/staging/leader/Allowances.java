@@ -8,6 +8,7 @@ import io.freshet.control.Placement;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
@@ -126,8 +127,9 @@ final class Allowances {
     @Nullable String refusal(Change change, Rows rows, boolean mayHide) {
       int bytes = Growth.valuesOf(change).bytes().length;
       if (bytes > ordinaryBytes() && outgrowsItemLimit(change, bytes, rows.get(change.id()))) {
-        return "the item would hold more than the %d KiB that node %s can index with its heap"
-            .formatted(smallest.given().getItemBytes() >> 10, smallest.node());
+        return "%s the %d KiB that node %s can index with its heap"
+            .formatted(
+                WriteResult.ITEM_TOO_LARGE, smallest.given().getItemBytes() >> 10, smallest.node());
       }
       long growth = isPaid || change.deletes() ? 0 : Growth.of(change, rows.get(change.id()));
       boolean fromReserve =

@@ -68,7 +68,7 @@ public final class Parents {
       case Change.Announce announce ->
           new Change.Announce(parent, announce.group(), announce.version());
       case Change.Create create ->
-          new Change.Put(parent, create.group(), create.version(), create.fields());
+          new Change.Create(parent, create.group(), create.version(), create.fields());
       case Change.AnnounceCreation creation ->
           new Change.Announce(parent, creation.group(), creation.version());
       case Change.Found found ->

@@ -12,28 +12,32 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives an event one effect, whether it is read first, read again or replayed from a dead letter.
- * Within one stream, a change from before the last delete is overtaken. So is a delete from before
- * the last creation, and a hold from before the value. Otherwise versions decide: places never
- * order puts.
+ * Gives an event one effect, whether it is read first, read again, copied or replayed from a dead
+ * letter. A change from before the last delete is overtaken. So is a delete from before the last
+ * creation, and a hold from before the value. Otherwise versions decide: places never order puts,
+ * except that a row which its source has made anew may start its versions again.
  */
 record Places(Step step, Change.Place place) {
   Decision decide(Change change) {
     Change stated = change instanceof Change.Replay replay ? replay.change() : change;
     Cell cell = step.row().cell(change.group());
     if (isOvertaken(stated, cell)) {
-      return overtaken(change, cell);
+      return overtaken(change, stated, cell);
     }
     Version deletedAt = step.row().deletedAt();
     if (deletedAt != null && mayPrecedeDelete(stated, cell, deletedAt)) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
-    if (stated instanceof Change.DeleteLatest) {
-      return new WriteRules(step).decideByVersions(stated);
-    }
-    return stated instanceof Change.Delete delete
-        ? delete(delete, cell)
-        : remembering(stated, new WriteRules(step).decide(change));
+    return switch (stated) {
+      case Change.DeleteLatest _
+          when deletedAt == null && place.liesBefore(cell.marks().valueAt()) ->
+          step.conflict(
+              cell, "the item has been written since this delete, which names no version");
+      case Change.DeleteLatest _ -> new WriteRules(step).decideByVersions(stated);
+      case Change.Delete delete -> delete(delete, cell);
+      case Change.Valued value when startsAgain(value, cell) -> startAgain(change, value);
+      default -> remembering(stated, new WriteRules(step).decide(change));
+    };
   }
 
   private boolean isOvertaken(Change change, Cell cell) {
@@ -41,9 +45,57 @@ record Places(Step step, Change.Place place) {
     if (place.isAtOrBefore(marks.lastDelete()) && !passesExactDelete(change, cell)) {
       return true;
     }
-    return (change.deletes() || change instanceof Change.Remove)
-        ? place.isBefore(marks.lastCreation())
-        : (change instanceof Change.Withhold && place.isBefore(marks.valueAt()));
+    Change.Place creation = marks.lastCreation();
+    Change.Place value = marks.valueAt();
+    if (isRemoval(change)) {
+      return place.isBefore(creation)
+          || place.isCopyOf(marks.lastDelete())
+          || (value != null && place.isBefore(value) && value.wasMadeAfter(place));
+    }
+    return switch (change) {
+      case Change.Withhold _ -> place.isBefore(value);
+      case Change.Withdraw _ ->
+          value != null && (place.isBefore(value) || value.wasMadeAfter(place));
+      default -> creation != null && place.isBefore(creation) && creation.wasMadeAfter(place);
+    };
+  }
+
+  /**
+   * Whether the value is of a newer row than the stored one, though its version is no higher. Only
+   * an operator lets such a row pass the owner's tombstone.
+   */
+  private boolean startsAgain(Change.Valued value, Cell cell) {
+    Marks marks = cell.marks();
+    boolean ofOwner = cell.group() == step.configuration().owner();
+    if ((ofOwner && step.row().isDeleted())
+        || value.version().isAfter(Version.max(new SourceRules(step, cell).bar(), cell.owed()))) {
+      return false;
+    }
+    Change.Place lastDelete = marks.lastDelete();
+    boolean isNewer = place.wasMadeAfter(marks.valueAt());
+    if (value instanceof Change.Create) {
+      return isNewer || (marks.gone() && lastDelete != null && lastDelete.liesBefore(place));
+    }
+    return value instanceof Change.Put && isNewer && (marks.gone() || cell.isWithdrawn());
+  }
+
+  private Decision startAgain(Change change, Change.Valued value) {
+    Change.Correct correct =
+        new Change.Correct(
+            value.id(), value.group(), value.version(), value.fields(), step.sequence() - 1, null);
+    Decision decision =
+        new WriteRules(step)
+            .decide(
+                change instanceof Change.Replay replay
+                    ? new Change.Replay(correct, replay.stamp())
+                    : correct);
+    if (decision.outcome().isFailure()) {
+      return decision;
+    }
+    // Even if it equals the stored value, it is no longer from before a truncation.
+    Row row = decision.row() != null ? decision.row() : step.row();
+    Marks marks = row.cell(value.group()).marks();
+    return marked(decision, row, value, marks.withValueAt(place).withLastCreation(place));
   }
 
   /** A delete with a version of its own may have come late, so it overtakes no higher one. */
@@ -59,15 +111,12 @@ record Places(Step step, Change.Place place) {
   }
 
   /** A letter that was overtaken has nothing left to withhold. */
-  private Decision overtaken(Change change, Cell cell) {
+  private Decision overtaken(Change change, Change stated, Cell cell) {
     Row released =
         change instanceof Change.Replay replay
             ? new Holds(step, cell).release(replay.stamp()).row()
             : null;
-    Outcome outcome =
-        (change.deletes() && place.isAtOrBefore(cell.marks().lastDelete()))
-            ? Outcome.DUPLICATE
-            : Outcome.SUPERSEDED;
+    Outcome outcome = isRemoval(stated) ? Outcome.DUPLICATE : Outcome.SUPERSEDED;
     Version version = step.row().isDeleted() ? step.row().deletedAt() : cell.latest();
     return released == null
         ? Decision.unchanged(outcome, version)
@@ -82,7 +131,8 @@ record Places(Step step, Change.Place place) {
         && !deletedAt.equals(overruled(change))
         && Tombstones.isJustAbove(deletedAt)
         && lastDelete != null
-        && lastDelete.stream() != place.stream();
+        && lastDelete.stream() != place.stream()
+        && !place.wasMadeAfter(lastDelete);
   }
 
   /** A row's delete raises no revision, so it may name the stored version. */
@@ -93,7 +143,13 @@ record Places(Step step, Change.Place place) {
     Decision decision =
         new WriteRules(step).decide(new Change.Delete(delete.id(), delete.group(), version));
     Row row = decision.row() != null ? decision.row() : step.row();
-    if (!row.isDeleted()) {
+    Version before = step.row().deletedAt();
+    // A copy does not move the delete past the letters that came between the two.
+    boolean isCopy =
+        before != null
+            && owner.marks().lastDelete() != null
+            && (before.equals(version) || before.equals(Tombstones.justAbove(version)));
+    if (!row.isDeleted() || isCopy) {
       return decision;
     }
     Row tombstone = new Tombstones(step.on(row)).withFloors();
@@ -103,6 +159,9 @@ record Places(Step step, Change.Place place) {
 
   private Decision remembering(Change change, Decision decision) {
     Row row = decision.row();
+    if (row != null && change instanceof Change.Withdraw) {
+      return marked(decision, row, change, row.cell(change.group()).marks().withLastDelete(place));
+    }
     if (row == null || !(change instanceof Change.Versioned named)) {
       return decision;
     }
@@ -123,6 +182,10 @@ record Places(Step step, Change.Place place) {
   private Decision marked(Decision decision, Row row, Change change, Marks marks) {
     Cell cell = row.cell(change.group()).withMarks(marks).at(step.sequence());
     return step.changed(decision.outcome(), requireNonNull(decision.version()), row.with(cell));
+  }
+
+  private static boolean isRemoval(Change change) {
+    return change.deletes() || change instanceof Change.Remove;
   }
 
   private static boolean isCreation(Change change) {

@@ -10,6 +10,8 @@ import static io.freshet.staging.Fixtures.MODERATION;
 import static io.freshet.staging.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
@@ -50,7 +52,7 @@ class PlacesTest {
   void deleteFromBeforeTheCreationIsOvertaken() {
     at(5, create(9, false));
     at(6, put(CATALOG, 10, "edited"));
-    assertThat(deleteLatest(0, 4)).isEqualTo(SUPERSEDED);
+    assertThat(deleteLatest(0, 4)).isEqualTo(DUPLICATE);
     assertThat(deleteLatest(0, 7)).isEqualTo(APPLIED);
   }
 
@@ -99,5 +101,46 @@ class PlacesTest {
     assertThat(item.cell(MODERATION).marks().valueAt()).isEqualTo(new Change.Place(0, 1));
     item.live(put(MODERATION, 2, "ok"));
     assertThat(item.cell(MODERATION).marks().valueAt()).isNull();
+  }
+
+  @Test
+  void versionlessDeleteDestroysNoValueThatCameAfterIt() {
+    at(5, put(CATALOG, 9, "later"));
+    assertThat(deleteLatest(0, 4)).isEqualTo(Outcome.CONFLICT);
+    assertThat(item.row.isDeleted()).isFalse();
+  }
+
+  @Test
+  void databasesPositionTellsACopyButANewDatabaseIsNotTakenForOne() {
+    assertThat(deleteMadeAt(1, 10, 200)).isEqualTo(APPLIED);
+    item.live(new Change.Placed(create(2, false), new Change.Place(0, 2, 11, 300)));
+    assertThat(deleteMadeAt(3, 10, 200)).isEqualTo(DUPLICATE);
+    assertThat(deleteMadeAt(4, 12, 50)).isEqualTo(APPLIED);
+  }
+
+  private Outcome deleteMadeAt(long offset, long millis, long position) {
+    return item.live(
+        new Change.DeleteLatest(A, CATALOG, new Change.Place(0, offset, millis, position)));
+  }
+
+  @Test
+  void truncationSparesARowThatWasInsertedAgainUnchanged() {
+    item.live(new Change.Placed(create(1, false), new Change.Place(0, 1, 10, 100)));
+    item.live(new Change.Placed(create(1, false), new Change.Place(0, 3, 12, 300)));
+    Change withdrawal = new Change.Withdraw(A, CATALOG, item.cell(CATALOG).version(), null);
+    assertThat(item.live(new Change.Placed(withdrawal, new Change.Place(1, 0, 11, 200))))
+        .isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void placeIsWrittenWithItsSourceAndWithoutItAsBefore() {
+    ByteWriter out = new ByteWriter(8);
+    Change.Place full = new Change.Place(Long.MAX_VALUE, 2, 3, 4);
+    new Change.Place(7, 9).writeTo(out);
+    assertThat(out.toByteArray()).containsExactly(7, 9);
+    full.writeTo(out);
+    ByteReader in = new ByteReader(out.toByteArray());
+    assertThat(Change.Place.readFrom(in)).isEqualTo(new Change.Place(7, 9));
+    assertThat(Change.Place.readFrom(in)).isEqualTo(full);
   }
 }

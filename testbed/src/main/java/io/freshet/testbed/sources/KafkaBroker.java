@@ -140,6 +140,11 @@ public final class KafkaBroker implements AutoCloseable {
     }
   }
 
+  /** The file that has a partition's first events. */
+  public Path firstSegment(TopicPartition partition) {
+    return process.folder.resolve("data/" + partition + "/" + "0".repeat(20) + ".log");
+  }
+
   public void kill() {
     process.kill();
   }

@@ -7,6 +7,7 @@ import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Transition;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.system.RuntimeSettings;
@@ -75,6 +76,14 @@ public final class LoneSources implements ClusterView, AutoCloseable {
   public void apply(String yaml) {
     configuration = configuration.next(yaml).next();
     listeners.forEach(listener -> listener.accept(map()));
+  }
+
+  /** Puts in force the configuration whose index is being built, if there is one. */
+  public void finishBuild() {
+    if (configuration.building() != null) {
+      configuration = Transition.retire(Transition.switchOver(configuration));
+      listeners.forEach(listener -> listener.accept(map()));
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.sources.DeadLetter;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,6 +107,57 @@ class CompactedTopicTest extends KafkaFixture {
 
     Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("cannot find them"));
     assertThat(rig.shown("gone", "catalog")).isEqualTo("{}");
+  }
+
+  @Test
+  void sweepKeepsWhatARequestWrote() {
+    start("group: catalog");
+    rig.write(new Change.Put(ItemId.of("sent"), rig.group("catalog"), Version.of(1), Fields.EMPTY));
+    send(0, "gone", EMPTY);
+    awaitCommit(1);
+    rig.stop();
+    send(0, "gone", null);
+    compactUntil("gone", 0);
+
+    rig.start().expect("gone", "catalog", "withdrawn");
+
+    rig.expectState("events", "paused", "resume the source");
+    assertThat(rig.shown("sent", "catalog")).isEqualTo("{}");
+  }
+
+  @Test
+  void placeholderKeepsNoValueThatACompactedUpdateMayHaveReplaced() throws Exception {
+    set("delete.retention.ms", "86400000");
+    filler = "{'op':'r','after':{'id':'filler','rev':1}}";
+    String sameBody = "'title':'edited','body':'__debezium_unavailable_value'";
+    start("group: catalog, format: debezium, paths: {version: after.rev}");
+    change(0, "c", 1, "a", "'rev':1,'body':'old'");
+    change(0, "c", 2, "next", "'rev':1,'body':'old'");
+    settle();
+    rig.stop();
+    change(0, "u", 3, "a", "'rev':2,'body':'new'");
+    change(0, "u", 4, "a", "'rev':3," + sameBody);
+    change(0, "u", 5, "next", "'rev':2," + sameBody);
+    compactUntil("{\"id\":\"a\"}", 1);
+
+    rig.start();
+
+    settle();
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining()).isOne();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    assertThat(rig.shown("next", "catalog")).isEqualTo("{'title':'edited','body':'old'}");
+  }
+
+  @Test
+  void loneTombstoneFromBeforeTheFirstReadingEmptiesAnotherGroup() throws Exception {
+    set("delete.retention.ms", "86400000");
+    set("min.compaction.lag.ms", "86400000");
+    change(0, "c", 1, "a", "'tags':'x'");
+    send(0, "{'id':'a'}", null).get();
+
+    start("group: tags, format: debezium, paths: {version: source.lsn}");
+
+    rig.expect("a", "tags", "{}");
   }
 
   private void set(String name, String value) throws Exception {

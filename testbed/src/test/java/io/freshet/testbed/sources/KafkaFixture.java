@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -79,6 +80,60 @@ abstract class KafkaFixture {
               .hasEntrySatisfying(
                   new TopicPartition(topic, 0),
                   at -> assertThat(at.offset()).isGreaterThanOrEqualTo(offset)));
+    }
+  }
+
+  /** Returns once every event that was sent to the topic has had all its effects. */
+  void settle() {
+    settle("freshet-" + rig.node.map().clusterId() + "-events");
+  }
+
+  void settle(String group) {
+    producer.flush();
+    try (Admin admin = broker.admin()) {
+      Rig.eventually(() -> {
+        var committed = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
+        for (int number = 0; number < 2; number++) {
+          TopicPartition partition = new TopicPartition(topic, number);
+          long end =
+              admin
+                  .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                  .partitionResult(partition)
+                  .get()
+                  .offset();
+          assertThat(committed)
+              .hasEntrySatisfying(partition, at -> assertThat(at.offset()).isEqualTo(end));
+        }
+      });
+    }
+  }
+
+  /** Has a new consumer group read the topic from its start. */
+  void readAgain(String settings) {
+    rig.stop();
+    rig.node.apply(yaml(settings + ", properties: {group.id: " + topic + "}"));
+    rig.start();
+    settle(topic);
+  }
+
+  /** Puts the settings in force, for a replay too. */
+  void restart(String yaml) {
+    rig.stop();
+    rig.node.apply(yaml);
+    rig.node.finishBuild();
+    rig.start();
+  }
+
+  /** Sends an event of Debezium's for PostgreSQL, and after a delete its tombstone. */
+  void change(int partition, String op, long lsn, String id, String columns) {
+    String key = "{'id':'" + id + "'}";
+    send(
+        partition,
+        key,
+        "{'op':'%s','%s':{'id':'%s',%s},'source':{'lsn':%d,'ts_ms':%5$d}}"
+            .formatted(op, op.equals("d") ? "before" : "after", id, columns, lsn));
+    if (op.equals("d")) {
+      send(partition, key, null);
     }
   }
 

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -103,7 +102,7 @@ class KafkaTest extends KafkaFixture {
     send(0, "k", "{'op':'d','before':{'id':'b','rev':1},'after':null}");
     send(0, "k", null);
     send(0, "k", "{'op':'u','after':{'id':'c','rev':2,'body':'__debezium_unavailable_value'}}");
-    send(0, "k", "{'op':'t'}");
+    send(0, "k", "{'op':'m'}");
     Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(2));
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'two','body':'long'}");
     assertThat(rig.shown("b", "catalog")).isEqualTo("deleted");
@@ -178,10 +177,6 @@ class KafkaTest extends KafkaFixture {
           .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
           .all()
           .get();
-      admin
-          .removeMembersFromConsumerGroup(topic, new RemoveMembersFromConsumerGroupOptions())
-          .all()
-          .get();
       admin.deleteConsumerGroups(List.of(topic)).all().get();
     }
 
@@ -222,19 +217,19 @@ class KafkaTest extends KafkaFixture {
 
   @Test
   void offsetFromAnEarlierLifeOfTheTopicDoesNotStallTheReaderWithItsLeaderEpoch() throws Exception {
+    rig = new Rig(yaml("group: catalog"), folder);
+    String group = "freshet-" + rig.node.map().clusterId() + "-events";
     try (Admin admin = broker.admin()) {
       // What a reader commits just after a topic whose leader had changed 5 times was replaced.
       OffsetAndMetadata stale = new OffsetAndMetadata(40, Optional.of(5), "freshet-topic:earlier");
       admin
-          .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), stale))
+          .alterConsumerGroupOffsets(group, Map.of(new TopicPartition(topic, 0), stale))
           .all()
           .get();
     }
     send(0, "a", "{'version':1,'fields':{}}");
 
-    start("group: catalog, properties: {group.id: " + topic + "}");
-
-    rig.expect("a", "catalog", "{}");
+    rig.start().expect("a", "catalog", "{}");
     assertThat(rig.letters("events")).singleElement().asString().contains("created again");
   }
 
@@ -275,7 +270,8 @@ class KafkaTest extends KafkaFixture {
   }
 
   @Test
-  void eventsThatTheBrokerDroppedUnreadAreReported() throws Exception {
+  void eventsThatTheBrokerDroppedUnreadPauseTheSourceUntilTheirLetterIsDiscarded()
+      throws Exception {
     start("group: catalog, properties: {group.id: " + topic + "}");
     send(0, "a", "{'version':1,'fields':{}}");
     try (Admin admin = broker.admin()) {
@@ -297,7 +293,12 @@ class KafkaTest extends KafkaFixture {
           .get();
     }
     rig.start().expect("b", "catalog", "{}");
-    assertThat(rig.letters("events").getFirst().reason()).contains("some changes were missed");
+    assertThat(rig.letters("events").getFirst().reason()).contains("may have been missed");
+    rig.expectState("events", "paused", "may have been missed");
+    rig.stop();
+    rig.start().expectState("events", "paused", "may have been missed");
+    discard(rig.letters("events").getFirst());
+    rig.expectState("events", "running", "");
   }
 
   @Test

@@ -16,7 +16,7 @@ class ReusedIdTest extends KafkaFixture {
       "group: catalog, format: debezium, paths: {version: after.rev}";
 
   @Test
-  void debeziumsCreationStartsANewItemThatRereadingTheOldDeleteDoesNotRemove() throws Exception {
+  void debeziumsCreationStartsANewItemThatRereadingTheOldDeleteDoesNotRemove() {
     row("c", 1, "first");
     row("d", 0, "");
     send(0, "{'id':'a'}", null);
@@ -70,7 +70,7 @@ class ReusedIdTest extends KafkaFixture {
   }
 
   @Test
-  void refusedRowThatIsDeletedAgainLeavesNoLetterToBringItBack() throws Exception {
+  void refusedRowThatIsDeletedAgainLeavesNoLetterToBringItBack() {
     start(DEBEZIUM);
     row("c", 7, "first");
     row("d", 7, "first");
@@ -111,14 +111,5 @@ class ReusedIdTest extends KafkaFixture {
         "{'id':'a'}",
         "{'op':'%s','%s':{'id':'a','rev':%d,'title':'%s'}}"
             .formatted(op, op.equals("d") ? "before" : "after", revision, title));
-  }
-
-  /** Has another consumer group read the topic from its start, as after a lost commit. */
-  private void readAgain(String settings) throws Exception {
-    rig.stop();
-    rig.node.apply(yaml(settings + ", properties: {group.id: " + topic + "}"));
-    long end = send(0, null, "{'op':'r','after':{'id':'last','rev':1}}").get().offset() + 1;
-    rig.start();
-    awaitCommit(topic, end);
   }
 }

@@ -42,6 +42,7 @@ final class Rig implements AutoCloseable {
   final AtomicInteger throttledBatches = new AtomicInteger();
   final AtomicInteger largestBatch = new AtomicInteger();
   volatile Predicate<Origin> throttle = _ -> false;
+  volatile Predicate<Change> tooLarge = _ -> false;
   volatile boolean roomForLetters = true;
   Sources sources;
 
@@ -74,7 +75,8 @@ final class Rig implements AutoCloseable {
           public synchronized CompletableFuture<List<WriteResult>> write(
               Configuration configuration, Origin origin, List<? extends Change> changes) {
             Gate closed = gate;
-            if (!closed.opened().isDone() && changes.stream().anyMatch(closed.which())) {
+            if (!closed.opened().isDone()
+                && changes.stream().map(Change::unplaced).anyMatch(closed.which())) {
               return closed.opened().thenCompose(_ -> write(configuration, origin, changes));
             }
             if (throttle.test(origin)) {
@@ -84,10 +86,19 @@ final class Rig implements AutoCloseable {
                       changes.size(), WriteResult.refused(Outcome.THROTTLED, "busy")));
             }
             largestBatch.accumulateAndGet(changes.size(), Math::max);
-            List<WriteResult> results = super.write(configuration, origin, changes).join();
+            List<WriteResult> results =
+                changes.stream()
+                    .map(change ->
+                        tooLarge.test(
+                                change.unplaced() instanceof Change.Replay replay
+                                    ? replay.change()
+                                    : change.unplaced())
+                            ? WriteResult.refused(Outcome.THROTTLED, WriteResult.ITEM_TOO_LARGE)
+                            : super.write(configuration, origin, List.of(change)).join().getFirst())
+                    .toList();
             IntStream.range(0, changes.size())
                 .filter(i -> results.get(i).outcome() == Outcome.APPLIED)
-                .forEach(i -> applied.add(changes.get(i)));
+                .forEach(i -> applied.add(changes.get(i).unplaced()));
             return completedFuture(results);
           }
         };

@@ -117,9 +117,6 @@ final class BackupState {
       throw new InvalidInputException("a backup's state goes to a cluster that has no sources yet");
     }
     SourceBackups sources = backend.sources().backups();
-    if (backend.configuration().sources().isEmpty()) {
-      sources.markRestored();
-    }
     int shards = backend.map().shards().size();
     Map<String, List<JsonNode>> letters = new TreeMap<>();
     Map<Integer, List<ShardBackups.Window>> windows = new TreeMap<>();

@@ -1,0 +1,122 @@
+package io.freshet.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.model.json.Json;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BigIntegerNode;
+import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** How Debezium and Kafka Connect spell a column's value in JSON. */
+final class Columns {
+  static final int MAX_DECIMAL_SCALE = 16_383;
+
+  private static final String UNAVAILABLE = "__debezium_unavailable_value";
+  private static final String IN_BASE64 = base64(UNAVAILABLE.getBytes(UTF_8));
+  private static final Map<String, String> AS_HSTORE = Map.of(UNAVAILABLE, UNAVAILABLE);
+
+  private static final Set<JsonNode> PLACEHOLDERS =
+      Stream.of(
+              UNAVAILABLE,
+              List.of(UNAVAILABLE),
+              IN_BASE64,
+              List.of(IN_BASE64),
+              AS_HSTORE,
+              Json.MAPPER.writeValueAsString(AS_HSTORE),
+              List.of(UUID.nameUUIDFromBytes(UNAVAILABLE.getBytes(UTF_8)).toString()))
+          .<JsonNode>map(Json.MAPPER::valueToTree)
+          .collect(Collectors.toUnmodifiableSet());
+
+  private Columns() {}
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  /** Whether it stands for a large value that an update left as it was. */
+  static boolean isPlaceholder(JsonNode value) {
+    if (value.isArray() && value.size() == UNAVAILABLE.length()) {
+      // An array of numbers spells it a byte at a time.
+      return IntStream.range(0, value.size())
+          .allMatch(i ->
+              value.get(i).isNumber()
+                  && value
+                          .get(i)
+                          .decimalValue()
+                          .compareTo(BigDecimal.valueOf(UNAVAILABLE.charAt(i)))
+                      == 0);
+    }
+    return value.size() <= 1 && PLACEHOLDERS.contains(value);
+  }
+
+  /**
+   * The value with its decimals as numbers, at any depth. Each travels as the bytes of its unscaled
+   * value. One that is malformed stays as it is.
+   */
+  static JsonNode decoded(JsonNode value, JsonNode schema) {
+    switch (text(schema.path("name"))) {
+      case "org.apache.kafka.connect.data.Decimal" -> {
+        return decimal(value, value, schema.path("parameters").path("scale"));
+      }
+      case "io.debezium.data.VariableScaleDecimal" -> {
+        return decimal(value, value.path("value"), value.path("scale"));
+      }
+      default -> {}
+    }
+    if (value instanceof ArrayNode items && schema.has("items")) {
+      for (int i = 0; i < items.size(); i++) {
+        items.set(i, decoded(items.get(i), schema.path("items")));
+      }
+    } else if (value instanceof ObjectNode struct) {
+      for (JsonNode member : schema.path("fields")) {
+        String name = text(member.path("field"));
+        if (struct.has(name)) {
+          struct.set(name, decoded(struct.get(name), member));
+        }
+      }
+    }
+    return value;
+  }
+
+  private static JsonNode decimal(JsonNode value, JsonNode unscaled, JsonNode scale) {
+    if (!unscaled.isString() || isPlaceholder(unscaled)) {
+      return value;
+    }
+    try {
+      BigDecimal number = new BigDecimal(new BigInteger(unscaled.binaryValue()), scale.asInt());
+      if (number.scale() == 0) {
+        return BigIntegerNode.valueOf(number.toBigInteger());
+      }
+      return Math.abs((long) number.scale()) <= MAX_DECIMAL_SCALE
+          ? DecimalNode.valueOf(number)
+          : value;
+    } catch (JacksonException | NumberFormatException e) {
+      // A field that needs the column refuses it, and the others are not held up.
+      return value;
+    }
+  }
+
+  /** An event's or a key's payload, decoded, whether it comes with its schema or without. */
+  static JsonNode payload(JsonNode document) {
+    return document.has("schema") && document.has("payload")
+        ? decoded(document.path("payload"), document.path("schema"))
+        : document;
+  }
+
+  static String text(JsonNode node) {
+    return node.isString() ? node.stringValue() : "";
+  }
+}

@@ -1,0 +1,102 @@
+package io.freshet.sources.kafka;
+
+import com.google.common.collect.Sets;
+import io.freshet.model.Change;
+import io.freshet.sources.stream.Event;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A record, with what reading it has shown.
+ *
+ * @param snapshot the log position of the snapshot that it is from; 0 if there is none
+ */
+record ReadEvent(
+    KafkaEvent event, Change.Place inStream, Set<Trait> traits, UnsureNulls unsure, long snapshot)
+    implements Event {
+  enum Trait {
+    /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
+    ORDERED,
+    CREATION,
+    /** Debezium's delete, which its tombstone only repeats. */
+    PRECEDES_TOMBSTONE,
+    /** A tombstone of Debezium's, whose delete compaction has taken. */
+    LONE_TOMBSTONE,
+    /** A delete whose version may be made up, as Debezium fills a partial old row with defaults. */
+    DOUBTFUL_VERSION,
+    /** A change that came after a snapshot, at a position that is no higher. */
+    STRADDLES_SNAPSHOT,
+    /** It names no version, and takes one from what is stored. */
+    VERSIONLESS,
+    LEAVES_OUT_VALUES,
+    /** Compaction may have taken the event that had the values which it leaves out. */
+    LACKS_ITS_BASE,
+    TRUNCATION
+  }
+
+  boolean is(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  ReadEvent with(Trait trait) {
+    return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot);
+  }
+
+  @Override
+  public String position() {
+    return (is(Trait.TRUNCATION) ? Truncations.PREFIX : "") + event.position();
+  }
+
+  @Override
+  public boolean follows(String position) {
+    return event.follows(position);
+  }
+
+  /** It has what a replay needs of the event's past. */
+  @Override
+  public JsonNode content() {
+    ObjectNode content = event.content();
+    if (is(Trait.STRADDLES_SNAPSHOT)) {
+      content.put("snapshot_lsn", event.past().snapshot());
+    }
+    if (is(Trait.LACKS_ITS_BASE)) {
+      content.put("compacted_from", event.past().holeAt());
+    }
+    return content;
+  }
+
+  @Override
+  public int bytes() {
+    return event.bytes();
+  }
+
+  @Override
+  public boolean canBeReadAgain() {
+    return event.canBeReadAgain();
+  }
+
+  @Override
+  public boolean isCreation() {
+    return is(Trait.CREATION);
+  }
+
+  @Override
+  public boolean mayBeOfANewItem() {
+    return is(Trait.ORDERED);
+  }
+
+  @Override
+  public boolean leavesOutValues() {
+    return is(Trait.LEAVES_OUT_VALUES);
+  }
+
+  @Override
+  public @Nullable String doubtAboutVersion() {
+    return is(Trait.DOUBTFUL_VERSION)
+        ? "the delete's version is below the stored one, so its old row holds only defaults;"
+            + " give the table REPLICA IDENTITY FULL"
+        : null;
+  }
+}

@@ -1,0 +1,146 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.VersionJson;
+import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.stream.Rejection;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Context;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Judges the events that do not say enough, by what staging holds for their items. Staging must
+ * have every earlier event by now.
+ *
+ * @param sweep called for a delete whose order is not known
+ */
+record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
+  static boolean isNeeded(Reading reading) {
+    return needsCell(reading) || NullCheck.isNeeded(reading);
+  }
+
+  private static boolean needsCell(Reading reading) {
+    return isVersionless(reading)
+        || (reading.event() instanceof ReadEvent read
+            && read.leavesOutValues()
+            && read.event().past().holeAt() != KafkaEvent.Past.NO_HOLE
+            && reading.target() != null);
+  }
+
+  private static boolean isVersionless(Reading reading) {
+    return reading.event() instanceof ReadEvent read
+        && read.is(Trait.VERSIONLESS)
+        && reading.change() != null;
+  }
+
+  /** How many of the readings can be judged at once: the next needs one of them to be staged. */
+  static int together(List<Reading> readings) {
+    if (readings.stream().noneMatch(StoredCheck::isVersionless)) {
+      return readings.size();
+    }
+    Set<Target> seen = new HashSet<>();
+    for (int i = 0; i < readings.size(); i++) {
+      Target target = readings.get(i).target();
+      if (target != null && !seen.add(target) && isVersionless(readings.get(i))) {
+        return i;
+      }
+    }
+    return readings.size();
+  }
+
+  List<Reading> passed(List<Reading> readings) throws InterruptedException {
+    if (readings.stream().noneMatch(StoredCheck::isNeeded)) {
+      return readings;
+    }
+    Map<Target, Row> rows =
+        Target.read(
+            context,
+            readings.stream()
+                .filter(StoredCheck::needsCell)
+                .map(reading -> requireNonNull(reading.target()))
+                .toList());
+    Set<Target> seen = new HashSet<>();
+    List<Reading> passed = new ArrayList<>(readings.size());
+    for (Reading reading : readings) {
+      Target target = reading.target();
+      // A later event of the item builds on the first, and is withheld if that is.
+      passed.add(
+          target != null && seen.add(target) && needsCell(reading)
+              ? judge(reading, requireNonNull(rows.get(target)))
+              : reading);
+    }
+    return NullCheck.passed(context, group, passed);
+  }
+
+  private Reading judge(Reading reading, Row row) {
+    ReadEvent event = (ReadEvent) reading.event();
+    Cell cell = row.cell(group.id());
+    if (!isVersionless(reading)) {
+      return row.isDeleted() ? reading : afterHole(reading, event, cell);
+    }
+    Change.Place valueAt = cell.marks().valueAt();
+    if (event.inStream().liesBefore(valueAt)) {
+      return Reading.skipped(event);
+    }
+    Change.Valued change = (Change.Valued) requireNonNull(reading.change());
+    if (!event.is(Trait.LONE_TOMBSTONE)) {
+      // At the stored version staging tells an equal row, one that adds a field, and any other.
+      Version version = requireNonNullElse(cell.sourceVersion(), change.version());
+      return Reading.of(event, new Change.Put(change.id(), group.id(), version, change.fields()));
+    }
+    Version latest = cell.latest();
+    if (latest == null || cell.marks().gone() || cell.isWithdrawn()) {
+      return Reading.skipped(event);
+    }
+    if (valueAt == null || valueAt.stream() != event.inStream().stream()) {
+      if (!cell.bulk()) {
+        sweep.run();
+      }
+      return Reading.skipped(event);
+    }
+    int further = VersionJson.MAX_SOURCE_PARTS;
+    Version above = latest.withPart(further, latest.part(further) + 1);
+    return Reading.of(
+        event, Context.removal(context.configuration(), change.id(), group.id(), above));
+  }
+
+  /** The stored value is the base only if compaction cannot have taken an event between the two. */
+  private Reading afterHole(Reading reading, ReadEvent event, Cell cell) {
+    Target target = requireNonNull(reading.target());
+    Version version =
+        reading.change() instanceof Change.Amend amend
+            ? amend.version()
+            : reading.rejection() == null ? null : reading.rejection().version();
+    // A letter that is replayed finds its own version owed, and its own place.
+    boolean isOwed = version != null && cell.owed() != null && !version.isAfter(cell.owed());
+    Version latest = isOwed ? cell.sourceVersion() : cell.latest();
+    Change.Place hole = new Change.Place(event.inStream().stream(), event.event().past().holeAt());
+    if (version == null
+        || latest == null
+        || !version.isAfter(latest)
+        || version.isNextAfter(latest)
+        || (!isOwed && hole.liesBefore(cell.marks().valueAt()))) {
+      return reading;
+    }
+    if (event.canBeReadAgain() && reading.change() != null) {
+      return Reading.of(event, new Change.Announce(target.id(), group.id(), version));
+    }
+    String reason =
+        "it leaves out unchanged values, and compaction may have taken the event that had them;"
+            + " give the table REPLICA IDENTITY FULL, and update the row again";
+    return Reading.refused(
+        event.with(Trait.LACKS_ITS_BASE), new Rejection(target.id(), group.id(), version, reason));
+  }
+}

@@ -1,0 +1,243 @@
+package io.freshet.sources.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Origin;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a page of dead letters to staging again. Each event goes with its place, and is judged as
+ * in its stream. An item's letters go one to a round, so that each meets what the last has left.
+ *
+ * @param asNew whether the rows that tombstones refuse become new items
+ */
+record Replay(Context context, Origin origin, DeadLetters letters, Source source, boolean asNew) {
+  /**
+   * @param done the letters that staging has now, or that were overtaken
+   * @param keptAnew those whose events are now kept as refused rows, under other positions
+   */
+  record Result(List<Letter> done, List<Letter> keptAnew) {}
+
+  private record Attempt(Letter letter, Reading reading) {}
+
+  Result run(List<Letter> page) throws InterruptedException {
+    List<List<Attempt>> rounds = new ArrayList<>();
+    Map<Target, Integer> counts = new HashMap<>();
+    for (Attempt attempt : read(page)) {
+      Target target = attempt.reading().target();
+      int round = target == null ? 0 : counts.merge(target, 1, Integer::sum) - 1;
+      if (round == rounds.size()) {
+        rounds.add(new ArrayList<>());
+      }
+      rounds.get(round).add(attempt);
+    }
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    for (List<Attempt> round : rounds) {
+      send(round, result);
+    }
+    return result;
+  }
+
+  /** In the order of the events. */
+  private List<Attempt> read(List<Letter> page) throws InterruptedException {
+    List<Letter> declared = page.stream().filter(this::isDeclaredNew).toList();
+    Iterator<@Nullable Change> recreated =
+        declared.isEmpty()
+            ? Collections.emptyIterator()
+            : source.recreate(context, declared).iterator();
+    Iterator<Reading> readings = source.reread(context, page).iterator();
+    List<Attempt> attempts = new ArrayList<>();
+    for (Letter letter : page) {
+      Reading reading = readings.next();
+      Change now = isDeclaredNew(letter) ? recreated.next() : null;
+      attempts.add(new Attempt(letter, now == null ? reading : Reading.of(reading.event(), now)));
+    }
+    attempts.sort(Comparator.comparing(attempt -> attempt.letter().eventPosition()));
+    return attempts;
+  }
+
+  private boolean isDeclaredNew(Letter letter) {
+    return asNew && letter.isRefusedRow();
+  }
+
+  private void send(List<Attempt> round, Result result) throws InterruptedException {
+    List<Reading> readings =
+        source.completed(context, round.stream().map(Attempt::reading).toList());
+    Map<Target, Row> rows =
+        Target.read(
+            context, readings.stream().flatMap(each -> Stream.ofNullable(each.target())).toList());
+    List<Attempt> sent = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    List<Attempt> failed = new ArrayList<>();
+    for (int i = 0; i < round.size(); i++) {
+      Attempt attempt = new Attempt(round.get(i).letter(), readings.get(i));
+      Change change = attempt.reading().change();
+      if (attempt.reading().rejection() != null) {
+        failed.add(attempt);
+      } else if (change == null || (attempt.letter().isRefusedRow() && change.deletes())) {
+        result.done().add(attempt.letter());
+      } else {
+        sent.add(attempt);
+        Row row = requireNonNull(rows.get(Target.of(change)));
+        changes.add(attempt.reading().event().placed(toSend(attempt, change, row)));
+      }
+    }
+    Iterator<WriteResult> answers = context.writeOrFail(origin, changes).iterator();
+    Map<Event, Rejection> refused = new LinkedHashMap<>();
+    for (Attempt attempt : sent) {
+      Event event = attempt.reading().event();
+      Change change = requireNonNull(attempt.reading().change());
+      WriteResult answer = answers.next();
+      Rejection rejection = Delivery.judge(context, new Batch.Entry(change, event), answer);
+      if (rejection != null) {
+        failed.add(new Attempt(attempt.letter(), Reading.refused(event, rejection)));
+      } else if (answer.outcome() == Outcome.CONFLICT && event.canBeReadAgain()) {
+        failed.add(attempt);
+      } else if (answer.outcome() != Outcome.DELETED
+          || !(change instanceof Change.Versioned row)
+          || !looksLive(attempt, row, answer.version())) {
+        result.done().add(attempt.letter());
+      } else if (!attempt.letter().isRefusedRow()
+          && isAfterDelete(attempt, row, requireNonNull(rows.get(Target.of(row))))) {
+        refused.put(event, RefusedRows.rejection(row, answer.version()));
+        result.keptAnew().add(attempt.letter());
+      }
+    }
+    var _ = letters.keep(refused);
+    withhold(failed, rows, result);
+  }
+
+  /** Whether the letter stays if a tombstone refuses its change. */
+  private boolean looksLive(Attempt attempt, Change.Versioned row, @Nullable Version tombstone) {
+    return row.group() == context.configuration().owner()
+        && !row.deletes()
+        && (attempt.letter().isRefusedRow()
+            || row.version().isAfter(tombstone)
+            || attempt.reading().event().mayBeOfANewItem());
+  }
+
+  /**
+   * Staging refuses an event from before a delete that has a place. Of any other it cannot tell.
+   */
+  private static boolean isAfterDelete(Attempt attempt, Change.Versioned change, Row row) {
+    return attempt.letter().isRefusedRow()
+        || change.version().isAfter(row.deletedAt())
+        || row.cell(change.group()).marks().lastDelete() != null;
+  }
+
+  private Change toSend(Attempt attempt, Change change, Row row) throws InterruptedException {
+    // A replay that loses ends its hold, which one whose version is in doubt must not.
+    if (!(change instanceof Change.Versioned versioned)
+        || attempt.reading().event().doubtAboutVersion() != null) {
+      return change;
+    }
+    Version tombstone = row.deletedAt();
+    if (asNew
+        && tombstone != null
+        && looksLive(attempt, versioned, tombstone)
+        && isAfterDelete(attempt, versioned, row)) {
+      if (change instanceof Change.Valued value && !(change instanceof Change.Amend)) {
+        return new Change.Create(
+            value.id(), value.group(), value.version(), value.fields(), tombstone);
+      }
+      if (!(change instanceof Change.Amend) || attempt.reading().event().canBeReadAgain()) {
+        return new Change.AnnounceCreation(
+            change.id(), change.group(), versioned.version(), tombstone);
+      }
+    }
+    Cell cell = row.cell(change.group());
+    if (change instanceof Change.Amend amend && isJustBefore(cell, attempt.letter(), amend)) {
+      versioned = filled(amend, cell);
+    }
+    return new Change.Replay(versioned, attempt.letter().stampIn(cell));
+  }
+
+  /**
+   * Staging takes no unchanged values from a group that is owed. But if no event is missing between
+   * the stored value and this one, the debt is only this letter's, or a later one's.
+   */
+  private static boolean isJustBefore(Cell cell, Letter letter, Change.Amend amend) {
+    Version stored = cell.sourceVersion();
+    if (stored == null
+        || cell.owed() == null
+        || cell.isWithdrawn()
+        || cell.marks().gone()
+        || !amend.version().isAfter(stored)) {
+      return false;
+    }
+    return amend.version().isNextAfter(stored)
+        || (letter.follows() != null && !Version.of(letter.follows()).isAfter(stored));
+  }
+
+  private Change.Versioned filled(Change.Amend amend, Cell examined) throws InterruptedException {
+    Cell cell = Task.await(context.read(amend.id(), amend.group())).cell(amend.group());
+    Fields stored = cell.fields();
+    return stored == null || !Objects.equals(cell.version(), examined.version())
+        ? amend
+        : new Change.Put(
+            amend.id(), amend.group(), amend.version(), Batch.fill(amend.fields(), stored));
+  }
+
+  /**
+   * A letter that still fails may now name its item and version, and then withholds as it would
+   * have in its stream. One that was overtaken is done.
+   */
+  private void withhold(List<Attempt> failed, Map<Target, Row> rows, Result result)
+      throws InterruptedException {
+    List<Change> announcements = new ArrayList<>();
+    for (Attempt attempt : failed) {
+      Reading reading = attempt.reading();
+      Target target = reading.target();
+      Rejection rejection = reading.rejection();
+      if (target != null && isOvertaken(attempt, target, requireNonNull(rows.get(target)))) {
+        result.done().add(attempt.letter());
+      } else if (target != null && rejection != null && rejection.version() != null) {
+        Change announcement = new Change.Announce(target.id(), target.group(), rejection.version());
+        announcements.add(reading.event().placed(announcement));
+      }
+    }
+    var _ = context.writeOrFail(origin, announcements);
+  }
+
+  private static boolean isOvertaken(Attempt attempt, Target target, Row row) {
+    Letter letter = attempt.letter();
+    Event event = attempt.reading().event();
+    Cell cell = row.cell(target.group());
+    Change.Place place = event.inStream();
+    Change.Place lastDelete = cell.marks().lastDelete();
+    Version held = row.isDeleted() ? row.deletedAt() : cell.sourceVersion();
+    Rejection rejection = attempt.reading().rejection();
+    Version named =
+        letter.withheld() != null
+            ? Version.of(letter.withheld())
+            : rejection == null ? null : rejection.version();
+    if (named == null || letter.placeholder() != null) {
+      return false;
+    }
+    if (place != null && lastDelete != null && event.mayBeOfANewItem()) {
+      // Its versions may have started again, so only its place tells it from the deleted row's.
+      return place.isBefore(lastDelete)
+          || (!row.isDeleted() && held != null && held.isAfter(named));
+    }
+    return held != null && held.isAfter(named) && !(row.isDeleted() && letter.isRefusedRow());
+  }
+}

@@ -1,0 +1,256 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.sources.DeadLetter;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** No event is dropped in silence or stops its source, and values arrive as they were sent. */
+class EventsTest extends KafkaFixture {
+  private static final String BY_REVISION =
+      "group: catalog, format: debezium, paths: {version: after.rev}";
+  private static final String BY_LSN = BY_REVISION.replace("after.rev", "source.lsn");
+  private static final String DECIMAL =
+      "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'%d'}";
+
+  private void start(String settings, String fields) {
+    rig = new Rig(yaml(settings).replace("title: text, body: text", fields), folder).start();
+  }
+
+  private void put(String id, Fields fields) {
+    rig.write(new Change.Put(ItemId.of(id), rig.group("catalog"), Version.of(1), fields));
+  }
+
+  @Test
+  void deleteAtTheStoredVersionDeletes() {
+    start("group: catalog");
+    send(0, "a", "{'version':7,'fields':{}}");
+    send(0, "a", "{'version':7,'deleted':true}");
+    rig.expect("a", "catalog", "deleted");
+  }
+
+  @Test
+  void debeziumHeedsTheDeletedPath() {
+    start(BY_REVISION.replace("{", "{deleted: after.is_deleted, "));
+    change(0, "c", 1, "a", "'rev':1,'title':'x','is_deleted':false");
+    change(0, "u", 2, "a", "'rev':2,'title':'x','is_deleted':true");
+    rig.expect("a", "catalog", "deleted");
+  }
+
+  @Test
+  void deleteWithAMadeUpIdIsALetterAndDeletesNoOtherItem() {
+    start(BY_REVISION.replace("{", "{id: after.no, "));
+    send(0, "{'pk':1}", "{'op':'d','before':{'pk':1,'no':0,'rev':0}}");
+    send(0, "{'pk':2}", "{'op':'d','before':{'pk':2,'no':4711,'rev':3}}");
+    settle();
+
+    assertThat(rig.shown("0", "catalog")).isEqualTo("absent");
+    assertThat(rig.shown("4711", "catalog")).isEqualTo("deleted");
+    assertThat(rig.letters("events")).singleElement().asString().contains("REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  void truncationWithdrawsWhatCameBeforeItAndAsksAboutOtherValues() {
+    start(BY_REVISION);
+    put("by hand", Fields.EMPTY);
+    change(0, "c", 1, "here", "'rev':5,'title':'old'");
+    change(1, "c", 2, "there", "'rev':5,'title':'old'");
+    change(1, "c", 3, "again", "'rev':5,'title':'old'");
+    send(0, null, "{'op':'t','source':{'lsn':4,'ts_ms':4}}");
+    change(1, "c", 5, "again", "'rev':1,'title':'new'");
+
+    rig.expectState("events", "paused", "resume the source");
+    assertThat(rig.shown("here", "catalog")).isEqualTo("withdrawn");
+    assertThat(rig.shown("there", "catalog")).isEqualTo("withdrawn");
+    assertThat(rig.shown("by hand", "catalog")).isEqualTo("{}");
+    rig.sources.resume("events").join();
+    rig.expectState("events", "running", "");
+    assertThat(rig.shown("by hand", "catalog")).isEqualTo("withdrawn");
+    assertThat(rig.shown("again", "catalog")).isEqualTo("{'title':'new'}");
+    change(0, "c", 6, "here", "'rev':1,'title':'new'");
+    rig.expect("here", "catalog", "{'title':'new'}");
+  }
+
+  @Test
+  void changeThatStraddlesTheSnapshotWinsAlsoAfterARestart() {
+    start(BY_LSN);
+    change(0, "r", 500, "a", "'title':'snapshot'");
+    change(0, "r", 500, "b", "'title':'snapshot'");
+    settle();
+    restart(yaml(BY_LSN));
+    change(0, "u", 400, "a", "'title':'committed later'");
+    change(0, "d", 401, "b", "'title':null");
+
+    rig.expect("a", "catalog", "{'title':'committed later'}");
+    rig.expect("b", "catalog", "deleted");
+  }
+
+  @Test
+  void incrementalSnapshotWithholdsOnlyTheRowsThatDiffer() {
+    start(BY_LSN);
+    change(0, "c", 1, "same", "'title':'x'");
+    change(0, "c", 2, "differs", "'title':'other'");
+    for (String id : List.of("same", "differs", "new")) {
+      send(
+          0,
+          null,
+          "{'op':'r','after':{'id':'%s','title':'x'},'source':{'lsn':null,'snapshot':'incremental'}}"
+              .formatted(id));
+    }
+    settle();
+
+    assertThat(rig.shown("same", "catalog")).isEqualTo("{'title':'x'}");
+    assertThat(rig.shown("new", "catalog")).isEqualTo("{'title':'x'}");
+    assertThat(rig.shown("differs", "catalog")).isEqualTo("pending");
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isOne();
+    assertThat(rig.shown("differs", "catalog")).isEqualTo("{'title':'x'}");
+  }
+
+  @Test
+  void everyFormOfPlaceholderKeepsTheStoredValue() {
+    String word = "__debezium_unavailable_value";
+    String map = "{'" + word + "':'" + word + "'}";
+    List<String> forms =
+        List.of(
+            map,
+            "'" + map.replace("'", "\\'") + "'",
+            "['X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==']",
+            word.chars().asDoubleStream().boxed().toList().toString());
+    start(BY_REVISION, "extra: json");
+    for (int n = 0; n < forms.size(); n++) {
+      change(0, "c", 1, "v" + n, "'rev':1,'extra':[1]");
+      change(0, "u", 2, "v" + n, "'rev':2,'extra':" + forms.get(n));
+      settle();
+      assertThat(rig.shown("v" + n, "catalog")).as(forms.get(n)).isEqualTo("{'extra':[1]}");
+    }
+  }
+
+  @Test
+  void decimalsAreDecodedInArraysAndInKeys() {
+    start(BY_REVISION, "rates: keyword, prices: json");
+    String array = "{'field':'%s','type':'array','items':{" + DECIMAL.formatted(1) + "}}";
+    send(
+        0,
+        null,
+        "{'schema':{'fields':[{'field':'after','fields':[%s,%s]}]},'payload':{'op':'c','after':{'id':4711,'rev':1,'rates':['ASs='],'prices':['ASs=',null]}}}"
+            .formatted(array.formatted("rates"), array.formatted("prices")));
+    rig.expect("4711", "catalog", "{'rates':['29.9'],'prices':[29.9,null]}");
+
+    send(
+        0,
+        "{'schema':{'fields':[{'field':'id',%s}]},'payload':{'id':'Emc='}}"
+            .formatted(DECIMAL.formatted(0)),
+        null);
+
+    rig.expect("4711", "catalog", "deleted");
+  }
+
+  @Test
+  void numbersKeepEveryDigitAndWhatWasStoredRoundedIsNoConflict() {
+    start("group: catalog", "extra: json, count: long");
+    put("rounded", Fields.of("[1.5]"));
+    send(0, "rounded", "{'version':1,'fields':{'extra':[1.50]}}");
+    send(
+        0,
+        "a",
+        "{'version':1,'fields':{'extra':[1234567890.123456789,1.50,1e999],'count':9007199254740993.0}}");
+    settle();
+
+    assertThat(rig.shown("a", "catalog"))
+        .isEqualTo("{'extra':[1234567890.123456789,1.50,1E+999],'count':9007199254740993}");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void lookedUpNumbersKeepEveryDigit() {
+    Object extra = List.of(new BigDecimal("12345678901234567.89"));
+    Object item = Map.of("version", 7, "fields", Map.of("extra", extra));
+    try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(200, item))) {
+      String lookup = "lookup: {url: '" + service.url() + "/{id}'}, fields: {extra: json";
+      String yaml = yaml("group: tags, format: announcements");
+      rig = new Rig(yaml.replace("fields: {tags: keyword", lookup), folder).start();
+      send(0, null, "{'id':'a','version':7}");
+      rig.expect("a", "tags", "{'extra':[12345678901234567.89]}");
+    }
+  }
+
+  @Test
+  void hidingKeyThatHasMovedOutOfTheFieldsLiftsNoTakedown() {
+    start("group: verdict");
+    send(0, "a", "{'version':1,'fields':{'state':'taken_down'}}");
+    send(0, "a", "{'version':2,'state':'taken_down','fields':{'reason':'spam'}}");
+    settle();
+
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+  }
+
+  @Test
+  void editsThatTheirItemHasNoRoomForAreLettersAndHoldUpNothing() {
+    start("group: verdict");
+    rig.tooLarge = change -> change instanceof Change.Put && change.id().toString().equals("big");
+    for (int version = 1; version <= 10; version++) {
+      send(0, "big", "{'version':%d,'fields':{'state':'ok'}}".formatted(version));
+    }
+    send(0, "a", "{'version':1,'fields':{'state':'taken_down'}}");
+    settle();
+
+    assertThat(rig.shown("big", "verdict")).isEqualTo("pending");
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isZero();
+    rig.tooLarge = _ -> false;
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining()).isZero();
+    assertThat(rig.shown("big", "verdict")).isEqualTo("{'state':'ok'}");
+  }
+
+  @Test
+  void noMalformedEventHoldsUpTheOneBehindIt() {
+    List<String> values =
+        List.of(
+            "9".repeat(350),
+            "[" + "9".repeat(350) + "]",
+            "1e999999999",
+            "1e-999999999",
+            "1e99999999999",
+            "''",
+            "'x'",
+            "null",
+            "true",
+            "[]",
+            "{}",
+            "[[]]",
+            "-1",
+            "0.5",
+            "'\\ud800'");
+    String template =
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'j','name':'io.debezium.data.Json'},"
+            + "{'field':'k','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':<2>}}]}]},"
+            + "'payload':{'op':<'c'>,'source':{'lsn':<1>,'ts_ms':<1>},'after':{'id':<'ID'>,'rev':<1>,"
+            + "'d':<1.5>,'v':<[1]>,'j':<'1'>,'k':<'AQ=='>,'t':<0>,'n':<1>}}}";
+    String[] parts = template.split("[<>]", -1);
+    start(
+        BY_REVISION,
+        "d: double, v: {type: vector, dimensions: 1}, j: json, k: keyword, t: timestamp, n: long");
+    int sent = 0;
+    for (int spot = 1; spot < parts.length; spot += 2) {
+      for (String value : values) {
+        String[] event = parts.clone();
+        event[spot] = value;
+        send(0, null, String.join("", event).replace("ID", "bad" + sent));
+        change(0, "c", 1, "behind" + sent++, "'rev':1");
+      }
+    }
+    settle();
+
+    for (int n = 0; n < sent; n++) {
+      assertThat(rig.shown("behind" + n, "catalog")).isEqualTo("{}");
+    }
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining())
+        .isPositive();
+  }
+}

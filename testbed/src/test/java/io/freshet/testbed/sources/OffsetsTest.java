@@ -1,0 +1,196 @@
+package io.freshet.testbed.sources;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+/** Every partition of every topic is read, from an offset that this source has staged. */
+class OffsetsTest extends KafkaFixture {
+  private static final String EMPTY = "{\"version\":1,\"fields\":{}}";
+
+  private final String other = topic + "-other";
+  private final String named = "group: catalog, properties: {group.id: " + topic + "}";
+
+  private String bothTopics() {
+    return yaml("group: catalog").replace(topic, "[" + topic + ", " + other + "]");
+  }
+
+  @Test
+  void topicThatIsAddedToTheSourceIsRead() {
+    broker.createTopic(other, 1);
+    start("group: catalog");
+    settle();
+    producer.send(new ProducerRecord<>(other, "a", EMPTY));
+
+    rig.node.apply(bothTopics());
+
+    rig.expect("a", "catalog", "{}");
+  }
+
+  @Test
+  void partitionThatIsAddedDuringARestartIsRead() throws Exception {
+    start("group: catalog");
+    settle();
+    rig.stop();
+    try (Admin admin = broker.admin()) {
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+    }
+    send(2, "a", EMPTY).get();
+
+    rig.start().expect("a", "catalog", "{}");
+  }
+
+  @Test
+  void deletedTopicStopsNoOtherAndIsReportedWhenItIsMadeAgain() throws Exception {
+    broker.createTopic(other, 1);
+    producer.send(new ProducerRecord<>(other, "before", EMPTY));
+    rig = new Rig(bothTopics(), folder).start();
+    awaitCheckpoint(other + "\",\"partition\":0,\"next\":1");
+    rig.stop();
+    try (Admin admin = broker.admin()) {
+      admin.deleteTopics(List.of(other)).all().get();
+    }
+    send(0, "a", EMPTY);
+
+    rig.start().expect("a", "catalog", "{}");
+
+    rig.expectState("events", "retrying", "there is no topic " + other);
+    awaitCheckpoint(topic + "\",\"partition\":0,\"next\":1");
+    rig.stop();
+    broker.createTopic(other, 1);
+    rig.start();
+    Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("created again"));
+  }
+
+  @Test
+  void offsetThatAStrangerCommittedSkipsNothing() throws Exception {
+    start(named);
+    settle(topic);
+    rig.stop();
+    send(0, "a", EMPTY).get();
+    try (Admin admin = broker.admin()) {
+      Map<TopicPartition, OffsetAndMetadata> past =
+          Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(1));
+      Rig.eventually(() ->
+          assertThat(admin.alterConsumerGroupOffsets(topic, past).all().toCompletionStage())
+              .succeedsWithin(Duration.ofSeconds(30)));
+    }
+
+    rig.start().expect("a", "catalog", "{}");
+  }
+
+  @Test
+  void newClusterUnderAnOldGroupReadsEverything() {
+    send(0, "a", EMPTY);
+    start(named);
+    settle(topic);
+    rig.close();
+
+    rig = new Rig(yaml(named), folder.resolve("new")).start();
+
+    rig.expect("a", "catalog", "{}");
+  }
+
+  @Test
+  void twoSourcesUnderOneGroupEachGetEveryEvent() {
+    String first = yaml(named);
+    String second = first.substring(first.indexOf("  events:")).replace("events:", "more:");
+    rig = new Rig(first + second.replace("catalog", "tags"), folder).start();
+    rig.expectState("events", "running", "");
+    rig.expectState("more", "running", "");
+
+    for (int partition = 0; partition < 2; partition++) {
+      send(partition, "in " + partition, EMPTY);
+      rig.expect("in " + partition, "catalog", "{}");
+      rig.expect("in " + partition, "tags", "{}");
+    }
+  }
+
+  @Test
+  void fieldThatARollbackRestoresIsFilledFromTheEventsSince() {
+    String whole = yaml("group: verdict");
+    start("group: verdict");
+    settle();
+    restart(
+        whole.replace("state: keyword, ", "").replace(", hide_when: {state: [taken_down]}", ""));
+    send(0, "a", "{'version':5,'fields':{'state':'taken_down','reason':'spam'}}");
+    settle();
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'reason':'spam'}");
+
+    restart(whole);
+
+    rig.expect("a", "verdict", "{'state':'taken_down','reason':'spam'}");
+  }
+
+  @Test
+  void backupHasNoOffsetOfEventsThatWentToAnotherGroup() throws Exception {
+    send(0, "a", EMPTY);
+    start("group: catalog");
+    awaitCheckpoint("\"next\":1");
+    // The connector finds no broker, and so leaves the stored copy as it is.
+    restart(yaml("group: tags").replace(broker.address(), broker.saslAddress()));
+
+    assertThat(rig.sources.backups().checkpoint("events").orElseThrow().toString())
+        .doesNotContain("\"next\":1");
+  }
+
+  @Test
+  void recordsThatFailTheirChecksumAreOneGapAndTheRestIsRead() throws Exception {
+    send(0, "before", EMPTY).get();
+    send(0, "damaged", EMPTY);
+    send(0, "beside", EMPTY).get();
+    send(0, "after", EMPTY).get();
+    Path segment = broker.firstSegment(new TopicPartition(topic, 0));
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(1), Files.readString(segment, ISO_8859_1).indexOf("damaged"));
+    }
+
+    start("group: catalog");
+
+    rig.expect("after", "catalog", "{}");
+    rig.expect("before", "catalog", "{}");
+    assertThat(rig.letters("events")).singleElement().asString().contains("checksum");
+    rig.expectState("events", "paused", "checksum");
+  }
+
+  @Test
+  void compressedBacklogIsUnpackedALittleAtATime() {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "compression.type", "zstd");
+    String large = "{\"version\":1,\"fields\":{},\"pad\":\"" + "0".repeat(400_000) + "\"}";
+    try (KafkaProducer<String, String> packing =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int n = 0; n < 100; n++) {
+        packing.send(new ProducerRecord<>(topic, 0, "item" + n, large));
+      }
+    }
+
+    start("group: catalog");
+
+    settle();
+    assertThat(rig.applied).hasSize(100);
+    assertThat(rig.largestBatch).hasValueLessThan(20);
+  }
+
+  private void awaitCheckpoint(String part) {
+    Rig.eventually(() ->
+        assertThat(rig.sources.backups().checkpoint("events").map(Object::toString).orElse(""))
+            .contains(part));
+  }
+}

@@ -1,0 +1,158 @@
+package io.freshet.testbed.sources;
+
+import static io.freshet.sources.DeadLetter.Selection.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sources.DeadLetter;
+import org.junit.jupiter.api.Test;
+
+/** An event has one effect, whether it is read first, read again or replayed from a letter. */
+class ReplayTest extends KafkaFixture {
+  private static final String DEBEZIUM =
+      "group: catalog, format: debezium, paths: {version: after.rev}";
+  private static final String SAME_BODY = "'body':'__debezium_unavailable_value'";
+
+  private void startWithWholePrices() {
+    rig = new Rig(yaml(DEBEZIUM).replace("title: text", "price: long"), folder).start();
+  }
+
+  private void allowFractions() {
+    settle();
+    restart(yaml(DEBEZIUM).replace("title: text", "price: double"));
+  }
+
+  private DeadLetter.Replay replay(boolean asNew) {
+    return rig.sources.replay("events", ALL, asNew).join();
+  }
+
+  @Test
+  void oldTombstoneThatIsReplayedSparesTheNewerItem() {
+    start("group: catalog");
+    for (String id : new String[] {"reused", "gone"}) {
+      send(0, "{'id':'" + id + "'}", "{'id':'" + id + "','version':1,'create':true,'fields':{}}");
+      send(0, "{'id':'" + id + "'}", null);
+    }
+    send(0, null, "{'id':'reused','version':9,'create':true,'fields':{'title':'new'}}");
+    settle();
+    restart(yaml("group: catalog, paths: {key: id}"));
+
+    assertThat(replay(false)).isEqualTo(new DeadLetter.Replay(2, 0, null));
+
+    assertThat(rig.shown("reused", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.shown("gone", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void asNewRevivesNoRowThatWasDeletedAfterItsLetter() {
+    startWithWholePrices();
+    change(0, "c", 1, "a", "'rev':1,'price':5.5");
+    change(0, "d", 2, "a", "'rev':0");
+    allowFractions();
+
+    assertThat(replay(true)).isEqualTo(new DeadLetter.Replay(1, 0, null));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void newItemGetsItsUpdatesAndNothingOldWhenTheTopicIsReadAgain() {
+    start(DEBEZIUM);
+    change(0, "c", 1, "a", "'rev':7,'title':'old'");
+    change(0, "u", 2, "a", "'rev':8,'title':'old, edited'");
+    change(0, "d", 3, "a", "'rev':0");
+    change(0, "c", 4, "a", "'rev':1,'title':'new','body':'long'");
+    change(0, "u", 5, "a", "'rev':2,'title':'edited'," + SAME_BODY);
+    settle();
+
+    assertThat(replay(true)).isEqualTo(new DeadLetter.Replay(2, 0, null));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'edited','body':'long'}");
+
+    readAgain(DEBEZIUM);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'edited','body':'long'}");
+  }
+
+  @Test
+  void plainReplayKeepsTheUpdatesOfAReusedId() {
+    startWithWholePrices();
+    change(0, "c", 1, "a", "'rev':7,'title':'old'");
+    change(0, "d", 2, "a", "'rev':0");
+    change(0, "c", 3, "a", "'rev':1,'price':1.5");
+    change(0, "u", 4, "a", "'rev':2,'price':2.5");
+    allowFractions();
+
+    assertThat(replay(false).remaining()).isEqualTo(2);
+    assertThat(rig.letters("events")).hasSize(2).allMatch(one -> one.reason().contains("--as-new"));
+    assertThat(replay(true).remaining()).isZero();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'price':2.5}");
+  }
+
+  @Test
+  void updatesWithPlaceholdersReplayInAChainThatNoDiscardedOneBreaks() {
+    startWithWholePrices();
+    for (String id : new String[] {"broken", "whole"}) {
+      change(0, "c", 1, id, "'rev':10,'body':'long'");
+      change(0, "u", 2, id, "'rev':20,'price':2.5," + SAME_BODY);
+      change(0, "u", 3, id, "'rev':30," + SAME_BODY);
+    }
+    allowFractions();
+    discard(rig.letters("events").getFirst());
+
+    assertThat(replay(false)).isEqualTo(new DeadLetter.Replay(2, 1, null));
+
+    assertThat(rig.shown("whole", "catalog")).isEqualTo("{'body':'long'}");
+    assertThat(rig.shown("broken", "catalog")).isEqualTo("pending");
+  }
+
+  @Test
+  void loneTombstoneFromBeforeTheItemDeletesNothing() {
+    start(DEBEZIUM);
+    rig.stop();
+    send(0, "{'id':'a'}", null);
+    change(0, "c", 3, "a", "'rev':3,'title':'new'");
+    // As if the first reading had seen a delete, and so had skipped the tombstone.
+    rig.node.apply(yaml(DEBEZIUM.replace("{", "{key: nowhere, ")));
+    rig.start();
+    settle();
+
+    readAgain(DEBEZIUM);
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+  }
+
+  @Test
+  void garbledEventThatWasOvertakenHidesNothingWhenItIsReadAgain() {
+    start("group: verdict");
+    send(0, "a", "{garbled");
+    send(0, "a", "{'version':3,'fields':{'state':'ok'}}");
+    settle();
+    rig.sources.discard("events", ALL).join();
+
+    readAgain("group: verdict");
+
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'ok'}");
+  }
+
+  @Test
+  void unfitTakedownAtTheStoredVersionWithholdsUntilItIsReplayed() {
+    start("group: verdict");
+    send(0, "a", "{'version':5,'fields':{'state':'ok'}}");
+    send(0, "a", "{'version':5,'fields':{'state':'taken_down','reason':7}}");
+    settle();
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+
+    restart(yaml("group: verdict, paths: {fields: {state: fields.state}}"));
+
+    assertThat(replay(false).replayed()).isEqualTo(1);
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'taken_down'}");
+  }
+
+  @Test
+  void unfitTakedownThatIsInsertedAgainWithholds() {
+    start(DEBEZIUM.replace("catalog", "verdict"));
+    change(0, "c", 1, "a", "'rev':4,'state':'taken_down'");
+    change(0, "d", 2, "a", "'rev':4,'state':'taken_down'");
+    change(0, "c", 3, "a", "'rev':1,'state':'taken_down','reason':7");
+    settle();
+
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+  }
+}
