@@ -3,11 +3,11 @@ package io.freshet.sources;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.SourceAudits;
+import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.resolve.Budget;
 import io.freshet.sources.resolve.Deriver;
 import io.freshet.sources.resolve.Lookup;
@@ -119,30 +119,6 @@ final class Deployment implements Running {
         .toList();
   }
 
-  /**
-   * Closes, and lets the connectors that the next configuration lacks clean up on their servers.
-   */
-  void replaceWith(Configuration next) {
-    List<Activity> leaving =
-        connectors.values().stream()
-            .map(Connector::activity)
-            .filter(activity -> !next.sources().containsKey(activity.name()))
-            .toList();
-    close();
-    leaving.forEach(activity -> Thread.startVirtualThread(() -> retire(activity)));
-  }
-
-  private void retire(Activity activity) {
-    try {
-      blocks.source(activity.name()).retire(context, activity.secrets());
-    } catch (Exception e) {
-      LOG.warn(
-          "source {} was removed, but its replication slot may be left; drop it by hand: {}",
-          activity.name(),
-          activity.secrets().redact(Activity.describe(e)));
-    }
-  }
-
   private double share() {
     return (double) workByShard.size() / context.shards();
   }
@@ -171,6 +147,9 @@ final class Deployment implements Running {
 
   private List<Running> startResolvers(int shard) {
     List<Running> work = new ArrayList<>(audits.startFor(shard));
+    if (shard == 0) {
+      work.add(LeftSlots.start(context, new Activity("slots", "postgres", meters)));
+    }
     lookups.forEach((group, lookup) ->
         work.add(
             new Resolver(

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.freshet.control.ClusterMap;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
@@ -64,6 +65,7 @@ final class Reports {
     for (String name : deployment.blocks.sources.keySet()) {
       letters.put(name, DeadLetters.count(deployment.context, name));
     }
+    CompletableFuture<List<SourceStatus>> leftSlots = LeftSlots.status(deployment.context);
     List<Activity> resolving = deployment.resolving();
     List<Line> lines = letters.isEmpty() && resolving.isEmpty() ? List.of() : ask(map);
     List<SourceStatus> statuses = new ArrayList<>();
@@ -75,6 +77,7 @@ final class Reports {
       statuses.add(merge(name, source.getValue().kind(), own, count));
     }
     resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0)));
+    statuses.addAll(Task.await(leftSlots));
     return statuses;
   }
 

@@ -13,6 +13,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.postgres.FoldedFields;
+import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.LetterPass;
@@ -140,7 +141,9 @@ public final class Sources implements AutoCloseable {
     return inBackground(
             () -> {
               Deployment current = deployed();
-              current.blocks.source(source).resume(current.context);
+              if (!LeftSlots.giveUp(current.context, source)) {
+                current.blocks.source(source).resume(current.context);
+              }
               return source;
             })
         .thenAccept(_ -> {});
@@ -232,7 +235,7 @@ public final class Sources implements AutoCloseable {
     Deployment next = new Deployment(environment, context);
     deployment = next;
     if (current != null) {
-      current.replaceWith(configuration);
+      current.close();
     }
     return next;
   }

@@ -78,9 +78,12 @@ final class Connector implements Running {
       Hurry hurry = new Hurry();
       try {
         Catalog catalog = prepare();
+        new IdSpelling(context, activity.name()).requireUnchanged(catalog.tables());
         FoldedFields.of(context.metadata(), activity.name())
             .update(_ -> FoldedFields.in(catalog.tables()));
         Connection replication = own(source.database.connectForReplication(activity.secrets()));
+        LeftSlots.note(
+            context, activity.name(), Database.column(replication, "IDENTIFY_SYSTEM").getFirst());
         Slots.Opened slot = open(replication, catalog);
         hurry.end();
         read(new Session(this, catalog, slot), replication);

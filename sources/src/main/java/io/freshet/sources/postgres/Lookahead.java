@@ -135,7 +135,7 @@ final class Lookahead {
         Database.column(connection, "select set_config('lock_timeout', '100ms', false)");
       }
       Set<Long> open = table.openWriters(connection);
-      TableReader.Found found = new TableReader(connection, table, row.place()).first(ids);
+      TableReader.Found found = new TableReader(connection, table, row.place()).firstAsSpelled(ids);
       Look look = new Look(found, new HashSet<>(found.asked()), open);
       looks.put(table.group().id(), look);
       return look;

@@ -133,20 +133,15 @@ public final class PostgresSource implements Source {
 
   @Override
   public void resume(Context context) throws InterruptedException {
+    if (new IdSpelling(context, name).accept()) {
+      return;
+    }
     Slots slots = new Slots(context, name);
     Epoch epoch = slots.current();
     if (epoch == null || epoch.phase() != Epoch.Phase.SWEEP_PAUSED) {
       throw new InvalidInputException("source " + name + " is not paused");
     }
     slots.update(epoch, now -> now.moved(Epoch.Phase.SWEEP_PAUSED, Epoch.Phase.SWEEP_APPROVED, ""));
-  }
-
-  @Override
-  public void retire(Context context, Secrets secrets) throws SQLException, InterruptedException {
-    try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
-      new Slots(context, name).retire(connection);
-      FoldedFields.of(context.metadata(), name).delete();
-    }
   }
 
   Catalog catalog(Connection connection) throws SQLException {

@@ -183,9 +183,12 @@ final class Slots {
     lastEpoch.update(last -> Math.max(sound(last, inUse), floor));
   }
 
-  /** Drops every slot of the source, so that the server keeps no log for it. */
-  void retire(Connection connection) throws SQLException, InterruptedException {
+  /** Drops every slot that the source has on a server, so that it keeps no log for them. */
+  void dropAll(Connection connection) throws SQLException {
     dropBefore(connection, Long.MAX_VALUE);
+  }
+
+  void forget() throws InterruptedException {
     stored.delete();
   }
 

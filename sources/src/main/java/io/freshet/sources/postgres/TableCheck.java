@@ -69,12 +69,14 @@ final class TableCheck implements Check {
       TableReader reader = new TableReader(connection, table, epoch.snapshotVersion());
       List<ItemId> suspects = new ArrayList<>();
       Map<ItemId, Cell> cells;
+      int unfit = 0;
       Place next;
       if (place.inSource()) {
         TableReader.Page read = reader.after(place.sourceRow(), rows);
         Map<ItemId, Table.Tuple> found = Table.byId(read.rows());
         cells = cells(found.keySet());
         suspects.addAll(differing(cells, found));
+        unfit = unfit(cells, found);
         next = read.mayHaveMore() ? Place.afterSourceRow(requireNonNull(read.cursor())) : null;
       } else {
         Place.Cells scanned = place.scan(context, group, rows);
@@ -105,7 +107,11 @@ final class TableCheck implements Check {
           // The rest of the table is likely as wrong, and a snapshot is much faster than this.
           slots.update(epoch, Epoch::voided);
         }
-        return new Page(cells.size(), 0, "", missed, next);
+        String problem =
+            unfit == 0
+                ? ""
+                : "rows of " + table.name() + " do not fit their fields; see the dead letters";
+        return new Page(cells.size() - unfit, unfit, problem, missed, next);
       } catch (TimeoutException e) {
         return new Page(0, cells.size(), describe(e), List.of(), next);
       }
@@ -158,6 +164,16 @@ final class TableCheck implements Check {
       throw new UnavailableException("the source is taking a snapshot, or is paused");
     }
     return epoch;
+  }
+
+  /** How many groups have no value to compare, and will get none until their rows are corrected. */
+  private static int unfit(Map<ItemId, Cell> cells, Map<ItemId, Table.Tuple> found) {
+    return Maps.filterEntries(
+            cells,
+            cell ->
+                cell.getValue().owed() != null
+                    && !requireNonNull(found.get(cell.getKey())).isUsable())
+        .size();
   }
 
   /** An owed cell is left to its resolver. */

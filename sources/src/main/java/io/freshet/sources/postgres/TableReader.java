@@ -1,5 +1,8 @@
 package io.freshet.sources.postgres;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Sets;
+import io.freshet.model.CaseFolding;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.sql.Database;
@@ -8,10 +11,12 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 record TableReader(Connection connection, Table table, Version place) {
   /** A result ends with the row that passes this. */
   static final long RESULT_BYTES = 2 << 20;
+
+  /** An id with more has too many spellings to list, and is sought in the whole table. */
+  private static final int MOST_DOUBTFUL_LETTERS = 10;
 
   /** Begins a cursor that holds an id's bytes in hex. No text in PostgreSQL has this character. */
   private static final String RAW_ID = "\0";
@@ -69,17 +77,89 @@ record TableReader(Connection connection, Table table, Version place) {
     Table.Tuple last = lines.getLast().row();
     return new Page(
         lines.stream().map(Line::row).toList(),
-        last.values()[0] instanceof ServerText.Unreadable id ? RAW_ID + id.hex() : last.idText(),
+        // As the server spelled it: a folded id may have another place in its order.
+        last.values()[0] instanceof ServerText.Unreadable id
+            ? RAW_ID + id.hex()
+            : (String) last.values()[0],
         lines.size() == limit || isCut(lines));
   }
 
   /** The rows of the first ids: of one at least, and of all if they are small. */
   Found first(List<ItemId> ids) throws SQLException {
+    Found found = firstAsSpelled(ids);
+    if (table.columns().getFirst().folding() != CaseFolding.UNICODE) {
+      return found;
+    }
+    for (ItemId id : found.asked()) {
+      if (!found.rows().containsKey(id)) {
+        Table.Tuple row = otherwiseSpelled(id);
+        if (row != null) {
+          found.rows().put(id, row);
+        }
+      }
+    }
+    return found;
+  }
+
+  /**
+   * The server's own folding depends on its locale. Under ICU it does not hold {@code İ} equal to
+   * {@code i}, nor a word's last {@code Σ} to {@code σ}, and in Turkish not {@code I} to {@code i}.
+   * So a folded id that finds no row is tried with those capitals too.
+   */
+  private Table.@Nullable Tuple otherwiseSpelled(ItemId id) throws SQLException {
+    String folded = id.toString();
+    int doubtful = CharMatcher.anyOf("iσ").countIn(folded);
+    if (doubtful == 0) {
+      return null;
+    }
     Column key = table.columns().getFirst();
-    String among = key.quoted() + " " + key.operator("=") + " any(?)";
+    try {
+      List<Line> lines;
+      if (doubtful > MOST_DOUBTFUL_LETTERS) {
+        lines =
+            select(
+                "lower(translate("
+                    + key.quoted()
+                    + "::text collate \"default\", 'İIΣ', 'iiσ')) = ?",
+                1,
+                folded);
+      } else {
+        Set<String> spellings = Sets.union(spellings(folded, 'İ'), spellings(folded, 'I'));
+        lines = select(among(), spellings.size(), SqlText.array(spellings));
+      }
+      return Table.byId(lines.stream().map(Line::row).toList()).get(id);
+    } catch (SQLException e) {
+      if (Database.isBadValue(e)) {
+        // The database's encoding lacks those letters.
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private static Set<String> spellings(String folded, char capitalI) {
+    Set<String> all = new HashSet<>(Set.of(folded));
+    for (int i = 0; i < folded.length(); i++) {
+      char letter = folded.charAt(i);
+      if (letter == 'i' || letter == 'σ') {
+        for (String one : List.copyOf(all)) {
+          all.add(one.substring(0, i) + (letter == 'i' ? capitalI : 'Σ') + one.substring(i + 1));
+        }
+      }
+    }
+    return all;
+  }
+
+  private String among() {
+    Column key = table.columns().getFirst();
+    return key.quoted() + " " + key.operator("=") + " any(?)";
+  }
+
+  /** As {@link #first}, in fewer queries, but a missing row proves nothing. */
+  Found firstAsSpelled(List<ItemId> ids) throws SQLException {
     List<ItemId> asked = ids;
     while (true) {
-      List<Line> lines = select(among, asked.size(), SqlText.array(asked));
+      List<Line> lines = select(among(), asked.size(), SqlText.array(asked));
       if (!isCut(lines)) {
         Map<String, Long> writers = new HashMap<>();
         lines.forEach(line -> writers.put(String.valueOf(line.row().idText()), line.writer()));

@@ -140,6 +140,19 @@ class PostgresAuditTest extends PostgresFixture {
   }
 
   @Test
+  void aRowThatDoesNotFitCountsAsNotChecked() {
+    start(0);
+    sql("insert into videos values ('a', 'too long', repeat('x', 1500000))");
+    rig.expect("a", "catalog", "pending");
+    SourceAudits.Answer page = rig.sources.audit(null).join();
+    while (page.unchecked() == 0 && page.cursor() != null) {
+      page = rig.sources.audit(page.cursor()).join();
+    }
+    assertThat(page.unchecked()).isEqualTo(1);
+    assertThat(page.problem()).contains("do not fit");
+  }
+
+  @Test
   void anItemThatTheAuditWithdrewIsServedOnceItsRowIsBack() {
     sql(ROWS);
     start(0);

@@ -152,12 +152,11 @@ class PostgresHardRowsTest extends PostgresFixture {
     String yaml = yamlWithSlug();
     sql("insert into videos select n, 'Old' from generate_series(1, 3000) n");
     startWithoutAudit(yaml);
+    rig.stop();
     sql("begin; savepoint s; update videos set name = 'New'; release s; commit");
+    rig.start();
     rig.expect("3000", "catalog", "{'title':'New','slug':'new'}");
-    // The first rows may arrive before their transaction shows.
-    assertThat(List.copyOf(rig.applied))
-        .filteredOn(Change.Announce.class::isInstance)
-        .hasSizeLessThan(2000);
+    assertThat(List.copyOf(rig.applied)).noneMatch(Change.Announce.class::isInstance);
   }
 
   @Test

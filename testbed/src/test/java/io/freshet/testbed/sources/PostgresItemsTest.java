@@ -1,12 +1,12 @@
 package io.freshet.testbed.sources;
 
-import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.Stored;
 import java.sql.SQLException;
 import java.util.List;
@@ -140,7 +140,9 @@ class PostgresItemsTest extends PostgresFixture {
           read.compareAndSet(false, creates);
           return creates;
         });
-    CompletableFuture<?> replay = rig.sources.replay("db", ALL, true);
+    CompletableFuture<?> replay =
+        rig.sources.replay(
+            "db", new DeadLetter.Selection(rig.letters("db").getFirst().position(), "", 1), true);
     Rig.eventually(() -> assertThat(read).isTrue());
     sql("update videos set name = 'edited meanwhile'");
     Rig.eventually(() -> assertThat(rig.letters("db")).hasSize(2));

@@ -223,6 +223,52 @@ class PostgresUpkeepTest extends PostgresFixture {
   }
 
   @Test
+  void slotOfASourceThatWasRemovedWhileItsServerWasAwayIsDroppedLater() throws IOException {
+    startStreaming();
+    server.execute("postgres", "checkpoint");
+    server.kill();
+    try {
+      rig.node.apply(yaml().substring(0, yaml().indexOf("sources:")));
+      Rig.eventually(() ->
+          assertThat(rig.sources.status().join())
+              .singleElement()
+              .asString()
+              .contains("its replication slot is left"));
+    } finally {
+      server.restart();
+    }
+    Rig.eventually(() -> {
+      assertThat(query("select 1 from pg_replication_slots where database = current_database()"))
+          .isEmpty();
+      assertThat(rig.sources.status().join()).isEmpty();
+    });
+  }
+
+  @Test
+  void slotOnAServerThatIsGoneForGoodCanBeGivenUp() throws IOException {
+    try (PostgresServer former = PostgresServer.start("fsync=off")) {
+      former.execute("postgres", "create table videos (id text primary key, name text, body text)");
+      startWithoutAudit(yaml().replace(server.url(database), former.url("postgres")));
+    }
+    rig.node.apply(yaml());
+    catchUp();
+    Rig.eventually(
+        () -> assertThat(rig.sources.status().join()).asString().contains("db (former)"));
+    rig.sources.resume("db").join();
+    assertThat(rig.sources.status().join()).hasSize(1);
+    catchUp();
+  }
+
+  @Test
+  void tableThatGetsAChildStopsTheSource() {
+    startWithoutAudit(yaml());
+    sql("create table child () inherits (videos); insert into child values ('a', 'unseen')");
+    rig.expectState("db", "retrying", "other tables inherit");
+    sql("insert into videos select * from only child; drop table child");
+    expectTitle("a", "unseen");
+  }
+
+  @Test
   void serverThatVanishesWhileASlotIsMadeIsNoticed() throws IOException, SQLException {
     try (Relay relay = new Relay(URI.create(server.url(database)).getPort())) {
       rig.node.apply(yaml().replaceFirst(":\\d+/", ":" + relay.port() + "/"));

@@ -1,0 +1,60 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.freshet.sources.audit.SourceAudits;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Ids whose case the server ignores, by rules that are not quite Freshet's. */
+class PostgresCaselessIdTest extends PostgresFixture {
+  private String yamlWithCaselessIds() {
+    String yaml = yamlWithVerdicts();
+    sql(
+        "create extension citext; alter table videos alter id type citext; alter table verdicts alter id type citext");
+    return yaml;
+  }
+
+  @Test
+  void secondTableRenamesNoItemUntilTheOperatorAgrees() {
+    String both = yamlWithCaselessIds();
+    sql("insert into videos values ('Pan', 'old')");
+    startWithoutAudit(yaml());
+    rig.node.apply(both);
+    rig.expectState("db", "retrying", "ids would be in lower case");
+    expectTitle("Pan", "old");
+    rig.expect("pan", "catalog", "absent");
+    rig.sources.resume("db").join();
+    expectTitle("pan", "old");
+    expectWithdrawn("Pan");
+  }
+
+  @Test
+  void idsThatIcuFoldsOtherwiseAreCopiedOnceAndFoundAgain() throws SQLException {
+    assumeTrue(Integer.parseInt(query("show server_version_num").getFirst()) >= 150_000);
+    server.execute("postgres", "drop database " + database + " with (force)");
+    server.execute(
+        "postgres",
+        "create database "
+            + database
+            + " template template0 locale_provider icu icu_locale 'en-US' locale 'C.UTF-8'");
+    sql("create table videos (id text primary key, name text, body text)");
+    String yaml = yamlWithCaselessIds();
+    String many = "İ" + "i".repeat(12);
+    sql(
+        "insert into videos values ('İzmir', 'old'), ('ΟΔΟΣ', 'old'), ('%s', 'old')"
+            .formatted(many));
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    String cursor = null;
+    do {
+      SourceAudits.Answer page = rig.sources.audit(cursor).join();
+      assertThat(page.missed()).isEmpty();
+      cursor = page.cursor();
+    } while (cursor != null);
+    List.of("izmir", "οδοσ", "i".repeat(13)).forEach(id -> expectTitle(id, "old"));
+  }
+}
