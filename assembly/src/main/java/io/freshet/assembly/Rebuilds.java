@@ -243,9 +243,28 @@ public final class Rebuilds {
           if (standing.shardsReady() < standing.shards()) {
             return CompletableFuture.allOf();
           }
-          LOG.info("index {} is built, and queries switch to it", target.index());
-          return admin.install(Transition.switchOver(present));
+          return areLinksBuilt(present, target)
+              .thenCompose(
+                  built -> built ? switchOver(present, target) : CompletableFuture.allOf());
         });
+  }
+
+  /** A linked group that is added or brought back is served only once every item has it. */
+  private CompletableFuture<Boolean> areLinksBuilt(Configuration present, Configuration target) {
+    boolean addsLinks =
+        target.groups().stream()
+            .anyMatch(group -> group.link() != null && present.group(group.id()) == null);
+    return Futures.all(
+            shards().stream()
+                .filter(_ -> addsLinks)
+                .map(placement -> staging.areLinksBuilt(placement.shard(), target.index()))
+                .toList())
+        .thenApply(shards -> !shards.contains(false));
+  }
+
+  private CompletableFuture<Void> switchOver(Configuration present, Configuration target) {
+    LOG.info("index {} is built, and queries switch to it", target.index());
+    return admin.install(Transition.switchOver(present));
   }
 
   /** Installing what is there already waits until every live node has it. */

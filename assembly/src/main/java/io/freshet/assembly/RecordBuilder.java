@@ -87,6 +87,12 @@ public final class RecordBuilder {
       if (group.canHide() && cell.owed() != null && !group.serveStale()) {
         return "a newer value of " + group.name() + ", which could hide it, is owed";
       }
+      if (group.canHide()
+          && group.link() != null
+          && cell.owed() != null
+          && cell.version() == null) {
+        return "its parent in " + group.name() + ", which could hide it, has not been read yet";
+      }
       if (group.canHide() && cell.version() != null && group.hides(requireNonNull(cell.fields()))) {
         return "it matches the hide_when of " + group.name();
       }

@@ -74,6 +74,9 @@ public interface Disk {
   /** A real folder for a library that does its own I/O. The simulator has none. */
   Path folder(String name);
 
+  /** A file with no name, which is gone once it is closed or the process has ended. */
+  ScratchFile scratch();
+
   long freeBytes();
 
   /** The note of this name in the machine's memory. Call it once for a name. */

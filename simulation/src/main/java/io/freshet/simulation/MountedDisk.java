@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.ScratchFile;
 import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -149,6 +150,12 @@ final class MountedDisk implements Disk {
   @Override
   public Path folder(String name) {
     throw new UnsupportedOperationException("a simulated disk has no real folders");
+  }
+
+  @Override
+  public ScratchFile scratch() {
+    beforeWriteThatNeedsSpace();
+    return new SimulatedScratch(this);
   }
 
   @Override

@@ -106,8 +106,8 @@ public interface Staging {
 
   /**
    * The fence that the cut must reach for queries to see what a token stands for. For a write to a
-   * linked group, it waits until the change has reached all the parent's items. It also waits a
-   * little for the parents of items whose links were just set.
+   * linked group, it waits until the change has reached all the parent's items. It also waits for
+   * the parents of items whose links were just set. It fails if that takes too long.
    */
   CompletableFuture<Fence> settle(Fence token, Duration timeout);
 
@@ -140,4 +140,12 @@ public interface Staging {
   }
 
   CompletableFuture<ShardStatus> status(int shard);
+
+  /**
+   * Whether, in a shard's cut, every item has its cells of the linked groups that an index under
+   * construction adds or brings back.
+   */
+  default CompletableFuture<Boolean> areLinksBuilt(int shard, long index) {
+    return CompletableFuture.completedFuture(true);
+  }
 }

@@ -27,6 +27,9 @@ public final class StagingMethods {
   /** The same for bulk rows. */
   public static final Duration BULK_WAIT = Duration.ofSeconds(5);
 
+  /** Why the rest of a batch was throttled, if it may be sent again at once. */
+  public static final String ENTRY_IS_FULL = "its shard is busy rewriting large values";
+
   public static final Rpc.Signal<Noticed> NOTICED =
       new Rpc.Signal<>("staging.noticed", Noticed.parser());
   public static final Rpc.Signal<Released> RELEASED =
@@ -62,6 +65,8 @@ public final class StagingMethods {
   public static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   public static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
   public static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> LINKS_BUILT =
+      read("staging.links-built", false);
   public static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
   static final Rpc.Method<ReadRequest, ReadReply> EXPORT = read("staging.export", true);
   public static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);

@@ -12,6 +12,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
 import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.StoreException;
@@ -29,6 +30,7 @@ import io.freshet.staging.split.Splits;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.ShardState;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
@@ -72,14 +74,7 @@ public final class StagingService {
     this.cluster = cluster;
     this.fetcher = new RowFetcher(env);
     Executor writer = env.workers().serial("staging-write-back");
-    this.replicas =
-        host.host((shard, store) ->
-            new Shard(
-                env,
-                store,
-                Splits.firstState(map().placement(shard)),
-                writer,
-                this::cacheBytesPerShard));
+    this.replicas = host.host((shard, store) -> open(shard, store, writer));
     this.client = new StagingClient(env, cluster, this::knownLeader);
     this.room = new Room(env, cluster);
     this.crowding = new Crowding(env, cluster);
@@ -105,9 +100,10 @@ public final class StagingService {
     serveRead(StagingMethods.LETTERS, LeaderReads::letters);
     serveRead(StagingMethods.LETTER_COUNT, LeaderReads::letters);
     serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
+    serveRead(StagingMethods.LINKED, LeaderReads::linkedThrough);
     serveRead(
-        StagingMethods.LINKED,
-        (leader, request) -> completedFuture(LeaderReads.linkedThrough(leader, request)));
+        StagingMethods.LINKS_BUILT,
+        (leader, request) -> completedFuture(LeaderReads.linksBuilt(leader, request)));
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,
@@ -152,6 +148,13 @@ public final class StagingService {
    */
   public CompletableFuture<Fence> heads() {
     return client.heads(false);
+  }
+
+  /** It replays its log at once, and so needs its share of the heap before the next tick. */
+  private Shard open(int shard, KeyValueStore store, Executor writer) {
+    replicaCount = Math.max(1, replicas.local().size());
+    ShardState first = Splits.firstState(map().placement(shard));
+    return new Shard(env, store, first, writer, this::cacheBytesPerShard);
   }
 
   private ClusterMap map() {
@@ -201,7 +204,7 @@ public final class StagingService {
     if (replica == null || machine == null || !replica.isLeader()) {
       return null;
     }
-    LinkWork links = new LinkWork(env.loop(), machine, shard, () -> map().shards().size(), client);
+    LinkWork links = new LinkWork(env.loop(), machine, shard, this::map, client);
     leader = new ShardLeader(env, cluster, shard, replica, machine, links, crowding);
     leaders.put(shard, leader);
     splits.elected(shard, leader);

@@ -1,5 +1,6 @@
 package io.freshet.staging;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,8 @@ import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,29 +52,20 @@ class LinkedGroupsTest {
     return Fields.of(creator + " v" + version + " ".repeat((int) version % 2 * 50));
   }
 
+  private static Change announce(String creator, long version) {
+    return new Change.Announce(ItemId.of(creator), CREATOR, Version.of(version));
+  }
+
+  private static int homeOf(StagingCluster cluster, String creator) {
+    return cluster.map().shardOf(Parents.id(CREATOR, creator.getBytes(UTF_8)));
+  }
+
   private static List<Change> linkAll(int items, String creator) {
     return IntStream.range(0, items).mapToObj(item -> link(item, 1, creator)).toList();
   }
 
-  private static List<Staging.Item> items(StagingCluster cluster) {
-    List<Staging.Item> items = new ArrayList<>();
-    for (int shard = 0; shard < 3; shard++) {
-      ItemId from = null;
-      do {
-        Staging.Page page = cluster.world.await(cluster.staging().scan(shard, 0, from, 100_000));
-        items.addAll(page.items());
-        from = page.next();
-      } while (from != null);
-    }
-    return items;
-  }
-
   private static List<Cell> creatorCells(StagingCluster cluster) {
-    return items(cluster).stream().map(item -> item.row().cell(CREATOR)).toList();
-  }
-
-  private static void settle(StagingCluster cluster, Fence token) {
-    cluster.world.await(cluster.staging().settle(token, Duration.ofSeconds(20)));
+    return cluster.items().stream().map(item -> item.row().cell(CREATOR)).toList();
   }
 
   @Test
@@ -83,7 +78,7 @@ class LinkedGroupsTest {
         .allMatch(cell -> cell.owed() == null && Fields.EMPTY.equals(cell.fields()));
 
     cluster.write(List.of(rename("ada", 4)));
-    settle(cluster, cluster.write(List.of(rename("ada", 5))));
+    cluster.settle(cluster.write(List.of(rename("ada", 5))));
 
     assertThat(creatorCells(cluster))
         .hasSize(9000)
@@ -128,8 +123,7 @@ class LinkedGroupsTest {
     cluster.write(linkAll(50, "ada"));
     cluster.world.runFor(Duration.ofSeconds(1));
 
-    settle(
-        cluster,
+    cluster.settle(
         cluster.write(List.of(new Change.Announce(ItemId.of("ada"), CREATOR, Version.of(3)))));
     assertThat(creatorCells(cluster))
         .hasSize(50)
@@ -138,12 +132,11 @@ class LinkedGroupsTest {
     cluster.crashAndRestart(1);
     cluster.crashAndRestart(2);
     cluster.world.runFor(Duration.ofSeconds(10));
-    for (int shard = 0; shard < 3; shard++) {
-      assertThat(cluster.world.await(cluster.staging().debts(shard, CREATOR, false, null, 10)))
-          .containsExactly(new Staging.Debt(ItemId.of("ada"), Version.of(3), null));
-      assertThat(cluster.world.await(cluster.staging().status(shard)).owedFor().get(CREATOR))
-          .isPositive();
-    }
+    int home = homeOf(cluster, "ada");
+    assertThat(cluster.world.await(cluster.staging().debts(home, CREATOR, false, null, 10)))
+        .containsExactly(new Staging.Debt(ItemId.of("ada"), Version.of(3), null));
+    assertThat(cluster.world.await(cluster.staging().status(home)).owedFor().get(CREATOR))
+        .isPositive();
 
     cluster.write(List.of(rename("ada", 3)));
     cluster.world.runFor(Duration.ofSeconds(1));
@@ -162,6 +155,161 @@ class LinkedGroupsTest {
     assertThat(creatorCells(cluster))
         .hasSize(7000)
         .allMatch(cell -> cell.owed() == null && nameOf("ada", 2).equals(cell.fields()));
+  }
+
+  @Test
+  void aLargeParentReachesItsItemsAFewAtATime() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    Fields large = Fields.of("x".repeat(20_000));
+    cluster.write(List.of(new Change.Put(ItemId.of("ada"), CREATOR, Version.of(1), large)));
+
+    cluster.settle(cluster.write(linkAll(2400, "ada")));
+    assertThat(creatorCells(cluster)).hasSize(2400).allMatch(cell -> large.equals(cell.fields()));
+
+    Shard shard = cluster.machine(0);
+    List<Long> sequences = new ArrayList<>(List.of(shard.sequence()));
+    cluster.world.afterEachStep(() -> sequences.add(shard.sequence()));
+    Fields larger = Fields.of("y".repeat(40_000));
+    cluster.settle(
+        cluster.write(List.of(new Change.Put(ItemId.of("ada"), CREATOR, Version.of(2), larger))));
+
+    assertThat(
+            IntStream.range(1, sequences.size())
+                .mapToLong(at -> sequences.get(at) - sequences.get(at - 1))
+                .max()
+                .orElseThrow())
+        .as("the most items that one step rewrote")
+        .isLessThan((10 << 20) / 40_000);
+    assertThat(creatorCells(cluster)).allMatch(cell -> larger.equals(cell.fields()));
+  }
+
+  @Test
+  void manyLargeParentsThatChangeAtOnceAllSpread() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    Fields large = Fields.of("x".repeat(100_000));
+    List<String> creators =
+        IntStream.range(0, 1000)
+            .mapToObj(n -> "c" + n)
+            .filter(name -> homeOf(cluster, name) == 0)
+            .limit(120)
+            .toList();
+    cluster.settle(
+        cluster.write(IntStream.range(0, 120).mapToObj(n -> link(n, 1, creators.get(n))).toList()));
+    // The changes pile up, since rounds in the other shards wait for their cuts.
+    cluster.releasing = shard -> shard == 0;
+    Fence token = Fence.NONE;
+    for (String creator : creators) {
+      token =
+          token.merge(
+              cluster.write(
+                  List.of(new Change.Put(ItemId.of(creator), CREATOR, Version.of(1), large))));
+    }
+    cluster.releasing = _ -> true;
+
+    cluster.settle(token);
+    assertThat(creatorCells(cluster)).hasSize(120).allMatch(cell -> large.equals(cell.fields()));
+  }
+
+  @Test
+  void aChangeReachesEveryItemThoughItsParentGoesOnChanging() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.settle(cluster.write(linkAll(30_000, "ada")));
+
+    CompletableFuture<Fence> spread =
+        cluster.staging().settle(cluster.write(List.of(rename("ada", 1))), Duration.ofSeconds(5));
+    for (long version = 2; !spread.isDone(); version++) {
+      cluster.write(List.of(rename("ada", version)));
+    }
+
+    assertThat(spread).isCompleted();
+    assertThat(creatorCells(cluster)).noneMatch(cell -> Fields.EMPTY.equals(cell.fields()));
+  }
+
+  @Test
+  void theTokenOfAParentsValueCoversTheItemsThatWaitedForIt() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.settle(cluster.write(List.of(link(-1, 1, "bo"), announce("bo", 1))));
+    cluster.write(linkAll(9000, "ada"));
+    cluster.settle(cluster.write(List.of(announce("ada", 1))));
+
+    Fence settled = cluster.settle(cluster.write(List.of(rename("ada", 1))));
+
+    cluster.world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.items())
+        .filteredOn(item -> nameOf("ada", 1).equals(item.row().cell(CREATOR).fields()))
+        .hasSize(9000)
+        .allMatch(item -> isCovered(cluster, settled, item));
+  }
+
+  @Test
+  void aParentsTokenWaitsForTheBackfillOfANewGroup() {
+    StagingCluster cluster = new StagingCluster(1, CATALOG_ONLY);
+    cluster.write(linkAll(30_000, "ada"));
+    cluster.apply(LINKED);
+
+    Fence settled = cluster.settle(cluster.write(List.of(rename("ada", 1))));
+
+    assertThat(cluster.items())
+        .hasSize(30_000)
+        .allMatch(item -> nameOf("ada", 1).equals(item.row().cell(CREATOR).fields()))
+        .allMatch(item -> isCovered(cluster, settled, item));
+  }
+
+  private static boolean isCovered(StagingCluster cluster, Fence fence, Staging.Item item) {
+    return item.row().sequence() <= fence.sequence(cluster.map().shardOf(item.id()));
+  }
+
+  @Test
+  void aLinksTokenFailsWhileTheParentCannotBeRead() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    int home = homeOf(cluster, "ada");
+    int frozen = cluster.leaderOf(home);
+    int item =
+        IntStream.range(0, 100)
+            .filter(n -> cluster.leaderOf(cluster.map().shardOf(ItemId.of("item-" + n))) != frozen)
+            .findFirst()
+            .orElseThrow();
+    assertThat(frozen).as("the node of the parent's leader").isNotZero();
+    cluster.node(frozen).pause();
+
+    Fence token = cluster.write(List.of(link(item, 1, "ada")));
+    CompletableFuture<Fence> hasty = cluster.staging().settle(token, Duration.ofMillis(100));
+    cluster.world.runUntil(hasty::isDone);
+
+    assertThat(hasty).isCompletedExceptionally();
+    assertThat(cluster.settle(token)).isNotEqualTo(token);
+  }
+
+  @Test
+  void theItemsOfAnOwedParentHoldUpNoOthers() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.write(List.of(announce("ada", 1), rename("bo", 1)));
+    cluster.write(linkAll(45_000, "ada"));
+    cluster.world.runFor(Duration.ofSeconds(10));
+
+    cluster.write(IntStream.range(-30, 0).mapToObj(item -> link(item, 1, "bo")).toList());
+    cluster.world.runFor(Duration.ofMillis(300));
+
+    assertThat(creatorCells(cluster)).filteredOn(cell -> cell.owed() == null).hasSize(30);
+  }
+
+  @Test
+  void everyOwedParentIsListedHoweverManyThereAre() {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    List<String> creators =
+        IntStream.range(0, 40_000)
+            .mapToObj(n -> "c" + n)
+            .filter(name -> homeOf(cluster, name) == 0)
+            .limit(10_100)
+            .toList();
+    cluster.settle(cluster.write(creators.stream().map(name -> announce(name, 1)).toList()));
+    cluster.write(List.of(rename(creators.getFirst(), 1)));
+
+    assertThat(cluster.world.await(cluster.staging().debts(0, CREATOR, false, null, 20_000)))
+        .map(debt -> debt.id().toString())
+        .hasSize(10_099)
+        .doesNotContain(creators.getFirst());
   }
 
   @ParameterizedTest
@@ -186,7 +334,7 @@ class LinkedGroupsTest {
     }
     cluster.world.runFor(Duration.ofSeconds(10));
 
-    assertThat(items(cluster))
+    assertThat(cluster.items())
         .hasSizeGreaterThan(6000)
         .allSatisfy(item -> {
           String creator = (String) requireNonNull(item.row().cell(CATALOG).fields()).get(0);

@@ -15,6 +15,8 @@ import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,44 @@ class RoomTest {
   private Change review(long seq, Fields fields) {
     int group = cluster.configuration().group("review").id();
     return new Change.Patch(ItemId.of("old"), group, fields, Fixtures.once(seq));
+  }
+
+  @Test
+  void smallWritesThatRewriteALargeValueGoInManyEntriesAndWaitForTheCut() {
+    write(LIVE, review(1, Fields.of("open", "e".repeat(500_000))));
+    Change[] patches =
+        LongStream.range(2, 102)
+            .mapToObj(seq -> review(seq, Fields.of("state " + seq)))
+            .toArray(Change[]::new);
+    assertThat(write(LIVE, patches)).containsOnly(APPLIED);
+
+    cluster.releases = false;
+    assertThat(
+            write(
+                LIVE,
+                review(200, Fields.of("a")),
+                review(201, Fields.of("b")),
+                review(202, Fields.of("c"))))
+        .containsOnly(APPLIED);
+    assertThat(write(LIVE, review(203, Fields.of("d")))).containsExactly(THROTTLED);
+    assertThat(write(Origin.live("other"), put("old", "quality", 1))).containsExactly(APPLIED);
+    assertThat(write(LIVE, review(204, Fields.of("down")))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void aNewLeaderCallsNothingUnservedForLongerThanItHasLed() {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    int shard =
+        IntStream.range(0, SHARDS)
+            .filter(number -> cluster.leaderOf(number) != 0)
+            .findFirst()
+            .orElseThrow();
+    cluster.releases = false;
+
+    cluster.node(cluster.leaderOf(shard)).crash();
+
+    assertThat(cluster.world.await(cluster.staging().status(shard)).unservedFor().values())
+        .allMatch(age -> age.compareTo(Duration.ofSeconds(5)) < 0);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
@@ -13,8 +14,10 @@ import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.shard.MovingKeys;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Pull;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,6 +151,42 @@ class SplitTest {
 
     cluster.splitInto(4);
     assertThat(cluster.world.await(client.pull(parent, second)).hasFill()).isTrue();
+  }
+
+  @Test
+  void childDropsTheRowsAboveItsRangeThatAnEarlierReleaseGaveIt() {
+    cluster.splitInto(6);
+    int child =
+        IntStream.range(3, 6)
+            .filter(shard -> cluster.map().lastHash(shard) != -1)
+            .findFirst()
+            .orElseThrow();
+    List<ItemId> ids = IntStream.range(0, 3000).mapToObj(i -> ItemId.of("item" + i)).toList();
+    cluster.write(ids.stream().map(id -> put(id, 0, "title")).toList());
+    ByteWriter copies = new ByteWriter(64);
+    List<ItemId> strays =
+        ids.stream()
+            .filter(id -> Integer.compareUnsigned(id.hash(), cluster.map().lastHash(child)) > 0)
+            .toList();
+    strays.forEach(id -> ChangeCodec.write(copies, put(id, 0, "stale copy")));
+    StagingClient client = (StagingClient) cluster.staging();
+    cluster.world.await(
+        client.submit(
+            child,
+            "test",
+            Batch.newBuilder().setCount(strays.size()).setChanges(copies.toByteString())));
+    assertThat(cluster.items()).hasSizeGreaterThan(ids.size());
+
+    cluster.crashAndRestart(1);
+    cluster.crashAndRestart(2);
+    cluster.eventually(() ->
+        cluster.machine(child).items()
+            == ids.stream().filter(id -> cluster.map().shardOf(id) == child).count());
+
+    assertThat(cluster.items()).map(Staging.Item::id).containsExactlyInAnyOrderElementsOf(ids);
+    cluster.eventually(() -> !cluster.machine(child).splits().lineage().hasLeftoverItems());
+    cluster.splitInto(9);
+    assertThat(cluster.items()).hasSameSizeAs(ids);
   }
 
   @Test

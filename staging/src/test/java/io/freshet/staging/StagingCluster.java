@@ -12,8 +12,10 @@ import io.freshet.control.Role;
 import io.freshet.control.node.ShardHost;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
+import io.freshet.model.ItemId;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Transition;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedNode;
@@ -21,9 +23,12 @@ import io.freshet.simulation.World;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Released;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,6 +48,9 @@ final class StagingCluster {
 
   /** Whether the stand-in assembler keeps up. */
   boolean releases = true;
+
+  /** The shards for which it does. */
+  IntPredicate releasing = _ -> true;
 
   StagingCluster(long seed, String yaml) {
     this(seed, yaml, 256 << 20);
@@ -72,6 +80,7 @@ final class StagingCluster {
             _ -> {});
     controls[node] = control;
     services[node] = new StagingService(env, control.view(), control::hostShards);
+    control.recoverCutFrom(services[node]::heads);
     consensus[node] = groups;
     control
         .view()
@@ -86,7 +95,10 @@ final class StagingCluster {
                         StagingMethods.RELEASED,
                         Released.newBuilder()
                             .setShard(notices.getShard())
-                            .setSequence(releases ? notices.getSequence() : 0)
+                            .setSequence(
+                                releases && releasing.test(notices.getShard())
+                                    ? notices.getSequence()
+                                    : 0)
                             .build()));
   }
 
@@ -111,6 +123,66 @@ final class StagingCluster {
     world.await(controls[0].admin().apply(yaml));
   }
 
+  /** Takes a change that needs a second index through its build, its switch and its end. */
+  void rebuild(String yaml) {
+    beginRebuild(yaml);
+    finishRebuild();
+  }
+
+  void beginRebuild(String yaml) {
+    install(configuration().next(yaml).next());
+  }
+
+  void finishRebuild() {
+    long index = requireNonNull(configuration().building()).index();
+    for (int shard = 0; shard < map().shards().size(); shard++) {
+      int number = shard;
+      eventually(
+          () -> world.await(staging().areLinksBuilt(number, index).exceptionally(_ -> false)));
+    }
+    install(Transition.switchOver(configuration()));
+    install(Transition.retire(configuration()));
+  }
+
+  void install(Configuration next) {
+    eventually(() -> {
+      world.await(controls[0].admin().install(next).handle((_, _) -> true));
+      return configuration().version() == next.version();
+    });
+    eventually(() ->
+        map().shards().stream()
+            .map(shard ->
+                staging().status(shard.shard()).thenApply(Staging.ShardStatus::configuration))
+            .allMatch(version -> world.await(version.exceptionally(_ -> 0L)) == next.version()));
+  }
+
+  /** Asks again and again, for a minute at most. The condition may itself let time pass. */
+  void eventually(BooleanSupplier condition) {
+    Duration limit = world.now().plusMinutes(1);
+    while (!condition.getAsBoolean()) {
+      assertThat(world.now()).as("the time at which a condition is still false").isLessThan(limit);
+      world.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  /** Every item of every shard. */
+  List<Staging.Item> items() {
+    List<Staging.Item> items = new ArrayList<>();
+    for (int shard = 0; shard < map().shards().size(); shard++) {
+      ItemId from = null;
+      do {
+        Staging.Page page = world.await(staging().scan(shard, 0, from, 100_000));
+        items.addAll(page.items());
+        from = page.next();
+      } while (from != null);
+    }
+    return items;
+  }
+
+  Fence settle(Fence token) {
+    return world.await(staging().settle(token, Duration.ofSeconds(20)));
+  }
+
   void requestShards(int shards) {
     world.await(controls[0].admin().splitInto(shards));
   }
@@ -133,6 +205,10 @@ final class StagingCluster {
   Shard machine(int shard) {
     String group = ShardHost.groupName(map().clusterId(), shard, 0);
     return (Shard) requireNonNull(requireNonNull(consensus[0].openGroups().get(group)).machine());
+  }
+
+  int leaderOf(int shard) {
+    return NODES.indexOf(world.await(staging().status(shard)).leader());
   }
 
   SimulatedNode node(int node) {

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.ScratchFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -191,6 +192,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     Path folder = resolve(name);
     Io.run("create", folder, () -> DurableFiles.createFolders(folder));
     return folder;
+  }
+
+  @Override
+  public ScratchFile scratch() {
+    return new TemporaryFile(root.resolve(TRASH).resolve(UUID.randomUUID().toString()));
   }
 
   @Override

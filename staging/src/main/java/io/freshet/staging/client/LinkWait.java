@@ -1,78 +1,107 @@
 package io.freshet.staging.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.freshet.control.ClusterView;
+import io.freshet.control.Placement;
+import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.ReadReply;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /**
  * Extends a fence over the answers to the links that its writes set. An item is pending, and may be
- * hidden, from the write that sets its link until its parent has been read, and whoever waits for
- * that write does not want to see this. Since it is a true state of the item all the same, the wait
- * is short, and a fence stays as it is if staging cannot say.
+ * hidden, from the write that sets its link until its parent has been read. Whoever waits for that
+ * write must not see this, so the wait fails if staging cannot say in time. On the loop only.
  */
 final class LinkWait {
-  private static final Duration LONGEST = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(10);
+  private static final Comparator<Answered> LATEST = Comparator.comparingLong(Answered::sequence);
+
+  /** The links set up to {@code sequence} were answered by {@code through}. */
+  private record Answered(long sequence, long through) {}
 
   /**
-   * Asks a shard's leader for a sequence that covers the links set up to this one; 0 if none does
-   * yet.
+   * @param everyLink whether the links that await a backfill count too
    */
-  interface Leaders {
-    CompletableFuture<Long> linkedThrough(int shard, long sequence);
-  }
+  private record Wait(boolean everyLink, long deadlineNanos) {}
 
   private final Loop loop;
-  private final Leaders leaders;
-  private final SortedMap<Integer, Long> sequences;
-  private final CompletableFuture<Fence> extended = new CompletableFuture<>();
-  private int unanswered;
+  private final ClusterView cluster;
+  private final StagingClient client;
 
-  private LinkWait(Loop loop, Leaders leaders, Fence fence) {
+  /** By shard, so that a token that is used again needs no leader. */
+  private final Map<Integer, Answered> known = new HashMap<>();
+
+  LinkWait(Loop loop, ClusterView cluster, StagingClient client) {
     this.loop = loop;
-    this.leaders = leaders;
-    this.sequences = new TreeMap<>(fence.sequences());
-    this.unanswered = sequences.size();
+    this.cluster = cluster;
+    this.client = client;
   }
 
   /**
-   * Call it on the loop. The future never fails.
-   *
-   * @param timeout that of the whole query, of which this takes half at most
+   * @param everyLink whether the links that await a backfill count too
    */
-  static CompletableFuture<Fence> extend(
-      Loop loop, Leaders leaders, Fence fence, Duration timeout) {
-    LinkWait wait = new LinkWait(loop, leaders, fence);
-    loop.schedule(Collections.min(List.of(LONGEST, timeout.dividedBy(2))), wait::finish);
-    fence.sequences().forEach(wait::ask);
-    return wait.extended;
+  CompletableFuture<Fence> extend(Fence fence, boolean everyLink, long deadlineNanos) {
+    Wait wait = new Wait(everyLink, deadlineNanos);
+    int shards = requireNonNull(cluster.map()).placements().size();
+    CompletableFuture<Fence> extended = completedFuture(fence);
+    // The query refuses a token that names a shard which the cluster lacks.
+    for (Map.Entry<Integer, Long> at : fence.sequences().headMap(shards).entrySet()) {
+      extended = extended.thenCombine(cover(at.getKey(), at.getValue(), wait), Fence::merge);
+    }
+    return extended;
   }
 
-  private void ask(int shard, long sequence) {
-    Futures.guard(
-        loop,
-        leaders
-            .linkedThrough(shard, sequence)
-            .exceptionally(_ -> sequence)
-            .thenAccept(through -> {
-              if (through >= sequence) {
-                sequences.put(shard, through);
-                if (--unanswered == 0) {
-                  finish();
-                }
-              } else if (!extended.isDone()) {
-                loop.schedule(POLL, () -> ask(shard, sequence));
-              }
-            }));
+  /** A child that took an item before its parent was read has to answer for it. */
+  private CompletableFuture<Fence> cover(int shard, long sequence, Wait wait) {
+    return linkedThrough(shard, sequence, wait)
+        .thenCompose(through -> {
+          CompletableFuture<Fence> covered = completedFuture(Fence.of(shard, through));
+          for (Placement child : requireNonNull(cluster.map()).shards()) {
+            Split split = child.split();
+            if (split != null && split.getParent() == shard && split.getSealedAt() >= sequence) {
+              covered =
+                  covered.thenCombine(
+                      cover(child.shard(), split.getOpenedAt(), wait), Fence::merge);
+            }
+          }
+          return covered;
+        });
   }
 
-  private void finish() {
-    extended.complete(new Fence(new TreeMap<>(sequences)));
+  private CompletableFuture<Long> linkedThrough(int shard, long sequence, Wait wait) {
+    Answered answered = known.get(shard);
+    if (answered != null && answered.sequence() >= sequence && !wait.everyLink()) {
+      return completedFuture(answered.through());
+    }
+    return client
+        .ask(
+            StagingMethods.LINKED,
+            StagingClient.about(shard, null).setAfter(sequence).setWithParents(wait.everyLink()))
+        .exceptionally(_ -> ReadReply.getDefaultInstance())
+        .thenCompose(reply -> {
+          long through = reply.getSequence();
+          if (through >= sequence) {
+            known.merge(shard, new Answered(sequence, through), BinaryOperator.maxBy(LATEST));
+            return completedFuture(through);
+          }
+          return loop.nanoTime() - wait.deadlineNanos() > 0
+              ? failedFuture(
+                  new UnavailableException(
+                      "the items of shard " + shard + " have not all read their parents yet"))
+              : Futures.delay(loop, POLL).thenCompose(_ -> linkedThrough(shard, sequence, wait));
+        });
   }
 }

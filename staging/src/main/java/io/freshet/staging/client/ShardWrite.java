@@ -14,12 +14,14 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
 import io.freshet.staging.Origin;
+import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,9 @@ import java.util.stream.IntStream;
 final class ShardWrite {
   private static final int MAX_REQUEST_BYTES = 512 << 10;
   private static final int MAX_BULK_ROWS_PER_REQUEST = 256;
+
+  /** How often the rest goes again at once, after a log entry took only the start of a request. */
+  private static final int MOST_CUTS = 16;
 
   /** What the shards of one write share. Each fills its own places in {@code results}. */
   record Whole(
@@ -82,6 +87,8 @@ final class ShardWrite {
 
   /** What follows a refusal has waited enough. */
   private int awaitedShards = 1;
+
+  private int cuts;
 
   private ShardWrite(Whole whole, int shard, int splits) {
     this.whole = whole;
@@ -154,7 +161,7 @@ final class ShardWrite {
     return send(parts.get(index))
         .thenCompose(refusal -> {
           if (refusal.isEmpty()) {
-            return index + 1 == parts.size() ? completedFuture(true) : sendAfter(index);
+            return sendAfter(index);
           }
           List<Part> refused = parts.subList(index, parts.size());
           refused.stream().skip(1).forEach(part -> refuse(part, refusal.get()));
@@ -166,17 +173,29 @@ final class ShardWrite {
         });
   }
 
-  /** A change that the leader had no {@code Room} for holds back the later ones of its target. */
+  /**
+   * A change that the leader had no {@code Room} for holds back the later ones of its target. Those
+   * that only found their log entry full go again, ahead of the later parts.
+   */
   private CompletableFuture<Boolean> sendAfter(int index) {
     Map<Target, WriteResult> waiting = new HashMap<>();
+    IntStream.Builder cutOff = IntStream.builder();
     placesOf(List.of(parts.get(index)))
         .filter(place -> whole.results()[place].outcome() == Outcome.THROTTLED)
-        .forEach(place -> waiting.put(target(place), whole.results()[place]));
-    if (waiting.isEmpty()) {
-      return sendInOrder(index + 1);
+        .forEach(place -> {
+          if (StagingMethods.ENTRY_IS_FULL.equals(whole.results()[place].reason())) {
+            cutOff.add(place);
+          } else {
+            waiting.put(target(place), whole.results()[place]);
+          }
+        });
+    int[] again = cutOff.build().toArray();
+    if (waiting.isEmpty() && again.length == 0) {
+      return index + 1 == parts.size() ? completedFuture(true) : sendInOrder(index + 1);
     }
-    ShardWrite rest = new ShardWrite(whole, shard, splits);
-    placesOf(parts.subList(index + 1, parts.size()))
+
+    ShardWrite rest = followUp(again.length == 0 ? 0 : 1);
+    IntStream.concat(Arrays.stream(again), placesOf(parts.subList(index + 1, parts.size())))
         .forEach(place -> {
           Change change = whole.changes().get(place);
           WriteResult refusal = isVersionedDelete(place) ? null : waiting.get(target(place));
@@ -190,7 +209,18 @@ final class ShardWrite {
             whole.results()[place] = refusal;
           }
         });
-    return rest.send();
+    if (again.length == 0 || rest.cuts <= MOST_CUTS) {
+      return rest.send();
+    }
+    rest.parts.forEach(part ->
+        rest.refuse(part, WriteResult.refused(Outcome.THROTTLED, StagingMethods.ENTRY_IS_FULL)));
+    return rest.sendUrgentOnly(rest.parts);
+  }
+
+  private ShardWrite followUp(int moreCuts) {
+    ShardWrite next = new ShardWrite(whole, shard, splits);
+    next.cuts = cuts + moreCuts;
+    return next;
   }
 
   /**
@@ -205,7 +235,7 @@ final class ShardWrite {
     placesOf(refused)
         .filter(place -> !isVersionedDelete(place) && isUrgent(whole.changes().get(place)))
         .forEach(place -> lastTakedown.put(target(place), place));
-    ShardWrite urgent = new ShardWrite(whole, shard, splits);
+    ShardWrite urgent = followUp(0);
     placesOf(refused)
         .filter(place ->
             isVersionedDelete(place) || place <= lastTakedown.getOrDefault(target(place), -1))

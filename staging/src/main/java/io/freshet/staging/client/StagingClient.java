@@ -217,6 +217,12 @@ public final class StagingClient implements Staging {
   }
 
   @Override
+  public CompletableFuture<Boolean> areLinksBuilt(int shard, long index) {
+    return call(StagingMethods.LINKS_BUILT, about(shard, null).setAfter(index))
+        .thenApply(reply -> reply.getSequence() > 0);
+  }
+
+  @Override
   public CompletableFuture<Row> readParent(int group, ItemId name) {
     return read(Parents.id(group, name.utf8()));
   }

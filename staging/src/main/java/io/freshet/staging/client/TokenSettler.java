@@ -12,7 +12,6 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.wire.ReadReply;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,19 +26,24 @@ final class TokenSettler {
   private final Loop loop;
   private final ClusterView cluster;
   private final StagingClient client;
+  private final LinkWait links;
 
   TokenSettler(Loop loop, ClusterView cluster, StagingClient client) {
     this.loop = loop;
     this.cluster = cluster;
     this.client = client;
+    this.links = new LinkWait(loop, cluster, client);
   }
 
   CompletableFuture<Fence> settle(Fence token, Duration timeout) {
-    CompletableFuture<Fence> spread = settleSpreads(token, timeout);
+    long deadline = loop.nanoTime() + timeout.toNanos();
+    CompletableFuture<Fence> spread = settleSpreads(token, deadline);
+    // A spread reaches only the items whose links are indexed.
+    boolean everyLink = !token.sequences().tailMap(Parents.SPREAD_TOKEN).isEmpty();
     return token.sequences().isEmpty() || !hasLinksToAwait()
         ? spread
-        : spread.thenCompose(fence ->
-            Futures.onLoop(loop, () -> LinkWait.extend(loop, this::linkedThrough, fence, timeout)));
+        : spread.thenCompose(
+            fence -> Futures.onLoop(loop, () -> links.extend(fence, everyLink, deadline)));
   }
 
   private boolean hasLinksToAwait() {
@@ -49,18 +53,11 @@ final class TokenSettler {
         && configuration.groups().stream().anyMatch(group -> group.link() != null);
   }
 
-  private CompletableFuture<Long> linkedThrough(int shard, long sequence) {
-    return client
-        .ask(StagingMethods.LINKED, StagingClient.about(shard, null).setAfter(sequence))
-        .thenApply(ReadReply::getSequence);
-  }
-
-  private CompletableFuture<Fence> settleSpreads(Fence token, Duration timeout) {
+  private CompletableFuture<Fence> settleSpreads(Fence token, long deadline) {
     SortedMap<Integer, Long> spreads = token.sequences().tailMap(Parents.SPREAD_TOKEN);
     if (spreads.isEmpty()) {
       return completedFuture(token);
     }
-    long deadline = loop.nanoTime() + timeout.toNanos();
     Fence ordinary = new Fence(token.sequences().headMap(Parents.SPREAD_TOKEN));
     return CompletableFuture.allOf(
             spreads.entrySet().stream()

@@ -1,12 +1,13 @@
 package io.freshet.staging.leader;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.ByteWriter;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
-import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
 import io.freshet.staging.client.ReadReplies;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.ChangeLog;
@@ -16,10 +17,11 @@ import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of {@code Staging}, as a shard's leader answers them. {@link ReadReplies} decodes them.
@@ -71,7 +73,7 @@ public final class LeaderReads {
         .thenApply(_ ->
             ReadReply.newBuilder()
                 .setSequence(
-                    shard.links().unspread(1).stream()
+                    shard.links().unspread(0, 1).stream()
                         .mapToLong(oldest -> oldest.sequence() - 1)
                         .findAny()
                         .orElse(shard.sequence()))
@@ -100,26 +102,13 @@ public final class LeaderReads {
   /** The items of a linked group wait for their parents, so its source owes only those. */
   public static CompletableFuture<ReadReply> debts(ShardLeader leader, ReadRequest request) {
     Shard shard = leader.shard();
-    if (shard.linkedGroups().stream().noneMatch(group -> group.id() == request.getGroup())) {
-      int input = inputOf(shard, request.getGroup());
-      List<ItemId> owing = owing(shard, request);
-      CompletableFuture<Void> read =
-          shard.readAhead(
-              owing.stream().map(id -> input < 0 ? Need.row(id) : Need.value(id, input)).toList());
-      boolean isCurrent = read.isDone();
-      return read.thenApply(_ -> debts(shard, request, isCurrent ? owing : owing(shard, request)));
-    }
-    NavigableMap<ItemId, Version> due = leader.links().owedParents().due(request.getGroup());
-    ItemId after = ReadReplies.optionalId(request.getId());
-    ByteWriter out = new ByteWriter(256);
-    (after == null ? due : due.tailMap(after, false))
-        .entrySet().stream()
-            .limit(request.getLimit())
-            .forEach(debt -> {
-              debt.getValue().writeTo(out.sized(debt.getKey().utf8()));
-              out.varint(0);
-            });
-    return completedFuture(reply(shard).setPayload(out.toByteString()).build());
+    int input = inputOf(shard, request.getGroup());
+    List<ItemId> owing = owing(shard, request);
+    CompletableFuture<Void> read =
+        shard.readAhead(
+            owing.stream().map(id -> input < 0 ? Need.row(id) : Need.value(id, input)).toList());
+    boolean isCurrent = read.isDone();
+    return read.thenApply(_ -> debts(shard, request, isCurrent ? owing : owing(shard, request)));
   }
 
   /** The group that one is derived from; -1 if it is not derived. */
@@ -134,13 +123,30 @@ public final class LeaderReads {
   }
 
   private static List<ItemId> owing(Shard shard, ReadRequest request) {
-    return shard
-        .debts()
-        .owing(
-            request.getGroup(),
-            request.getBulk(),
-            ReadReplies.optionalId(request.getId()),
-            request.getLimit());
+    int group = request.getGroup();
+    ItemId after = ReadReplies.optionalId(request.getId());
+    if (shard.linkedGroup(group) == null) {
+      return shard.debts().owing(group, request.getBulk(), after, request.getLimit());
+    }
+    return request.getBulk() ? List.of() : owedParents(shard, group, after, request.getLimit());
+  }
+
+  /** They are in the order of their names, so those that were handed over lie among the rest. */
+  private static List<ItemId> owedParents(
+      Shard shard, int group, @Nullable ItemId after, int limit) {
+    List<ItemId> own = new ArrayList<>();
+    List<ItemId> names = shard.debts().owedParents(group, after, limit);
+    while (!names.isEmpty()) {
+      names.stream()
+          .map(name -> Parents.id(group, name.utf8()))
+          .filter(shard.splits()::owns)
+          .forEach(own::add);
+      names =
+          own.size() < limit
+              ? shard.debts().owedParents(group, names.getLast(), limit - own.size())
+              : List.of();
+    }
+    return own;
   }
 
   private static ReadReply debts(Shard shard, ReadRequest request, List<ItemId> owing) {
@@ -151,10 +157,16 @@ public final class LeaderReads {
         break;
       }
       Rows.Held held = shard.rows().get(id);
-      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(id.utf8()));
+      ItemId name = Parents.isParent(id) ? Parents.nameOf(id) : id;
+      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(name.utf8()));
       out.varint(input < 0 ? 0 : 1);
       if (input >= 0) {
-        out.sized(held.row.cell(input).valueOrEmpty(held).bytes());
+        Configuration configuration = requireNonNull(shard.configuration());
+        Fields inputs = held.row.cell(input).valueOrEmpty(held);
+        out.sized(
+            Conversions.asConfigured(
+                    configuration, requireNonNull(configuration.group(input)), inputs)
+                .bytes());
       }
       if (out.size() > MAX_REPLY_BYTES) {
         break;
@@ -205,11 +217,22 @@ public final class LeaderReads {
 
   /**
    * A sequence that covers the answers to the links set up to the one asked about; 0 if none does
-   * yet.
+   * yet. With {@code with_parents}, the links that await a backfill count too.
    */
-  public static ReadReply linkedThrough(ShardLeader leader, ReadRequest request) {
-    return ReadReply.newBuilder()
-        .setSequence(leader.links().linkedThrough(request.getAfter()))
-        .build();
+  public static CompletableFuture<ReadReply> linkedThrough(
+      ShardLeader leader, ReadRequest request) {
+    // A leader that was deposed may not know of a backfill.
+    return (request.getWithParents() ? leader.readBarrier() : CompletableFuture.allOf())
+        .thenApply(_ ->
+            ReadReply.newBuilder()
+                .setSequence(
+                    leader.links().linkedThrough(request.getAfter(), request.getWithParents()))
+                .build());
+  }
+
+  /** Its sequence is 0 unless the linked groups of the index that is asked about are built. */
+  public static ReadReply linksBuilt(ShardLeader leader, ReadRequest request) {
+    boolean built = leader.links().isBuilt(request.getAfter(), leader.released());
+    return ReadReply.newBuilder().setSequence(built ? leader.released() : 0).build();
   }
 }

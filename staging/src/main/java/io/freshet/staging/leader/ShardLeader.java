@@ -182,13 +182,16 @@ public final class ShardLeader {
     for (long sequence = Math.max(released, shard.changes().tail()) + 1;
         sequence <= shard.sequence();
         sequence++) {
+      // Until it hears of the cut, it cannot tell that what it took over is unserved.
+      long age = now - shard.changes().appliedAtNanos(sequence);
       unserved.putIfAbsent(
-          shard.changes().entry(sequence).group(), now - shard.changes().appliedAtNanos(sequence));
+          shard.changes().entry(sequence).group(),
+          released == 0 ? Math.min(age, now - electedAtNanos) : age);
     }
     for (LinkIndex.Unspread oldest :
         shard.linkedGroups().isEmpty()
             ? List.<LinkIndex.Unspread>of()
-            : shard.links().unspread(ParentSpreader.MAX_OPEN)) {
+            : shard.links().unspread(0, ParentSpreader.MAX_OPEN)) {
       long since =
           oldest.sequence() > shard.changes().tail()
               ? shard.changes().appliedAtNanos(oldest.sequence())
@@ -199,14 +202,11 @@ public final class ShardLeader {
     long unknown =
         released < shard.changes().tail() ? Math.max(lagNanos(), now - electedAtNanos) : 0;
     for (GroupSpec group : shard.groups()) {
+      long behind = Math.max(unknown, links.backfillNanos(group.id()));
       standing
-          .putUnservedNanos(group.id(), Math.max(unknown, unserved.getOrDefault(group.id(), 0L)))
+          .putUnservedNanos(group.id(), Math.max(behind, unserved.getOrDefault(group.id(), 0L)))
           .putOwed(group.id(), shard.debts().owed(group.id()))
-          .putOwedNanos(
-              group.id(),
-              Math.max(
-                  shard.debts().oldestNanos(group.id(), now),
-                  links.owedParents().oldestNanos(group.id())));
+          .putOwedNanos(group.id(), shard.debts().oldestNanos(group.id(), now));
     }
     if (lineage.hasLeftoverItems()) {
       standing.setLeftoverItems(lineage.getLeftoverItems());
@@ -243,9 +243,9 @@ public final class ShardLeader {
             open || !env.has(Defence.BULK_PACING),
             bulkRoom,
             !links.isFull(),
-            request -> holdsLarge && LargeBacklog.surplusOf(request.getBatch()) > 0,
+            request -> holdsLarge && largeBacklog.mayAddTo(request),
             Admission.MOST_BYTES - configuration.size());
-    if (writes.isEmpty() && newer == null) {
+    if (writes.isEmpty() && newer == null && !shard.awaitsUpgrade()) {
       return;
     }
     LogEntry.Builder entry = LogEntry.newBuilder().setFormat(ShardFormat.VERSION);
@@ -319,7 +319,7 @@ public final class ShardLeader {
         write.reply().complete(moved());
         continue;
       }
-      largeBacklog.took(write.batch(), shard.sequence());
+      largeBacklog.took(write.request(), shard.surplusOfBatch(i), shard.sequence());
       if (write.batch().hasSplit()) {
         // The live writes that it must leave room for are those of the node's other shards.
         pacer.tookLive(env.loop().nanoTime());

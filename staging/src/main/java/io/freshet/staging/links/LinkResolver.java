@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteWriter;
-import io.freshet.model.Change;
+import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -13,25 +13,25 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
-import io.freshet.staging.Origin;
 import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.shard.LinkIndex;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the debts of one linked group in one shard, by reading the parents. It runs on that
- * shard's leader. For a group that was added later, it first has the existing links indexed.
+ * shard's leader, and drives the group's {@link Backfiller} while there is one.
  */
 final class LinkResolver {
   private static final int BATCH = 512;
@@ -51,7 +51,7 @@ final class LinkResolver {
      */
     long turnFrom;
 
-    /** Each debt made up to here is answered, or waits for a parent that is owed itself. */
+    /** Each debt made up to here is answered. */
     long resolvedThrough;
 
     Pass(boolean bulk) {
@@ -72,10 +72,16 @@ final class LinkResolver {
   private final int number;
   private final GroupSpec group;
   private final StagingClient staging;
-  private final OwedParents owedParents;
+  private final ParentReads parents;
   private final Runnable wake;
   private final List<Pass> passes = List.of(new Pass(false), new Pass(true));
   private final Pass backfill = new Pass(true);
+  private @Nullable Backfiller backfiller;
+  private long backfillSinceNanos;
+
+  /** The last backfill had ended by this sequence. */
+  private long backfilledAt;
+
   private long lastAnswer;
 
   LinkResolver(
@@ -84,17 +90,17 @@ final class LinkResolver {
       int number,
       GroupSpec group,
       StagingClient staging,
-      OwedParents owedParents,
+      ParentReads parents,
       Runnable wake) {
     this.loop = loop;
     this.shard = shard;
     this.number = number;
     this.group = group;
     this.staging = staging;
-    this.owedParents = owedParents;
+    this.parents = parents;
     this.wake = wake;
     this.lastAnswer = shard.sequence();
-    backfill.busy = !shard.links().awaitsBackfill(group.id());
+    this.backfilledAt = shard.sequence();
   }
 
   void step(Configuration configuration) {
@@ -103,28 +109,49 @@ final class LinkResolver {
         resolveNext(pass);
       }
     }
-    if (!backfill.busy) {
-      run(backfill, backfillNext(configuration));
+    followBackfill();
+    if (backfiller != null && !backfill.busy) {
+      run(backfill, backfiller.step(configuration));
     }
   }
 
-  /** The bulk list is not waited for while it may be long with the items of an owed parent. */
-  long resolvedThrough() {
-    return passes.stream()
-        .filter(pass -> !pass.bulk || !owedParents.hasAnyOf(group.id()))
-        .mapToLong(pass -> pass.resolvedThrough)
-        .min()
-        .orElseThrow();
+  private void followBackfill() {
+    ByteString mark = shard.links().backfill(group.id());
+    if (mark == null) {
+      if (backfiller != null) {
+        backfilledAt = shard.sequence();
+        lastAnswer = backfilledAt;
+      }
+      backfiller = null;
+    } else if (backfiller == null || !backfiller.mark.equals(mark)) {
+      backfiller = new Backfiller(number, group, mark, staging, parents);
+      backfillSinceNanos = loop.nanoTime();
+    }
   }
 
-  /** No debt was answered after this sequence. */
+  /** How long this leader has been at the group's backfill; 0 if it awaits none. */
+  long backfillNanos() {
+    return backfiller == null ? 0 : loop.nanoTime() - backfillSinceNanos;
+  }
+
+  /** Whether every item that has a link is indexed, and has read its parent since. */
+  boolean isBackfilled() {
+    followBackfill();
+    return backfiller == null && resolvedThrough() >= backfilledAt;
+  }
+
+  long resolvedThrough() {
+    return passes.stream().mapToLong(pass -> pass.resolvedThrough).min().orElseThrow();
+  }
+
+  /** No debt was answered, and no backfill ended, after this sequence. */
   long lastAnswer() {
     return lastAnswer;
   }
 
-  /** Only debts that are being worked off count, so that a parent that never comes stops no job. */
+  /** Only debts that are being worked off count, so that a shard that is down stops no job. */
   boolean isBehind() {
-    return passes.getLast().moved && shard.debts().owed(group.id()) > MOST_WAITING;
+    return passes.getLast().moved && shard.debts().payable(group.id()) > MOST_WAITING;
   }
 
   private void resolveNext(Pass pass) {
@@ -136,11 +163,12 @@ final class LinkResolver {
     List<Debt> debts = new ArrayList<>();
     for (ItemId item : items.stream().filter(shard.splits()::owns).toList()) {
       Rows.Held held = shard.rows().get(item);
-      debts.add(
-          new Debt(
-              item,
-              requireNonNull(held.row.cell(group.id()).owed()),
-              requireNonNull(Parents.of(held.row, group, held))));
+      Version owed = unread(held.row);
+      ItemId parent = Parents.of(held.row, group, held);
+      // A group that has come back may owe for a link that is gone. Its backfill ends that debt.
+      if (owed != null && parent != null) {
+        debts.add(new Debt(item, owed, parent));
+      }
     }
     if (debts.isEmpty()) {
       pass.moved = false;
@@ -148,33 +176,38 @@ final class LinkResolver {
     } else {
       run(
           pass,
-          staging
-              .rows(debts.stream().map(Debt::parent).distinct().toList())
-              .thenCompose(parents -> answer(pass, debts, parents)));
+          parents
+              .some(debts.stream().map(Debt::parent))
+              .thenCompose(rows -> answer(pass, debts, rows)));
     }
   }
 
-  private CompletableFuture<Boolean> answer(Pass pass, List<Debt> debts, Map<ItemId, Row> parents) {
+  private @Nullable Version unread(Row row) {
+    Cell cell = row.cell(group.id());
+    return LinkRules.isUnread(cell) ? cell.owed() : null;
+  }
+
+  /** Each answer holds a copy of its parent, so the small ones go first and the rest may wait. */
+  private CompletableFuture<Boolean> answer(Pass pass, List<Debt> debts, Map<ItemId, Row> rows) {
+    Function<Debt, byte[]> parentOf = debt -> requireNonNull(rows.get(debt.parent())).bytes();
+    List<Debt> answerable =
+        debts.stream()
+            .filter(debt -> rows.containsKey(debt.parent()))
+            .sorted(Comparator.comparingInt(debt -> parentOf.apply(debt).length))
+            .toList();
     LinkBatch.Builder batch = LinkBatch.newBuilder();
-    List<Debt> answered = new ArrayList<>();
-    for (Debt debt : debts) {
-      Row parent = requireNonNull(parents.get(debt.parent()));
-      owedParents.saw(debt.parent(), parent, false);
-      if (parent.cell(group.id()).owed() == null) {
-        answered.add(debt);
-        ByteWriter owed = new ByteWriter(16);
-        debt.owed().writeTo(owed);
-        batch.addInheritances(
-            Inheritance.newBuilder()
-                .setItem(ByteString.copyFrom(debt.item().utf8()))
-                .setOwed(owed.toByteString())
-                .setValue(
-                    ParentValue.newBuilder()
-                        .setGroup(group.id())
-                        .setRow(ByteString.copyFrom(parent.bytes()))));
-      }
+    for (long bytes = 0;
+        bytes < LinkWork.BATCH_BYTES && batch.getInheritancesCount() < answerable.size(); ) {
+      Debt debt = answerable.get(batch.getInheritancesCount());
+      batch.addInheritances(inheritance(debt, parentOf.apply(debt)));
+      bytes += parentOf.apply(debt).length;
     }
-    int count = answered.size();
+
+    int count = batch.getInheritancesCount();
+    List<Debt> answered = answerable.subList(0, count);
+    if (count < debts.size()) {
+      pass.turnFrom = 0;
+    }
     return count == 0
         ? completedFuture(false)
         : staging
@@ -191,39 +224,19 @@ final class LinkResolver {
             });
   }
 
-  /** The answer was refused, because the parent had changed again. */
-  private boolean isStillOwed(Debt debt) {
-    return debt.owed().equals(shard.rows().get(debt.item()).row.cell(group.id()).owed());
+  private Inheritance inheritance(Debt debt, byte[] parent) {
+    ByteWriter owed = new ByteWriter(16);
+    debt.owed().writeTo(owed);
+    return Inheritance.newBuilder()
+        .setItem(ByteString.copyFrom(debt.item().utf8()))
+        .setOwed(owed.toByteString())
+        .setValue(ParentValue.newBuilder().setGroup(group.id()).setRow(ByteString.copyFrom(parent)))
+        .build();
   }
 
-  private CompletableFuture<Boolean> backfillNext(Configuration configuration) {
-    if (!shard.links().awaitsBackfill(group.id())) {
-      // Never completes, so the backfill stays at rest.
-      return new CompletableFuture<>();
-    }
-    return staging
-        .scan(number, 0, backfill.after, 4 * BATCH)
-        .thenCompose(page ->
-            staging
-                .write(
-                    configuration,
-                    Origin.bulk("links"),
-                    page.items().stream()
-                        .map(item -> new Change.Rederive(item.id(), group.id()))
-                        .toList())
-                .thenCompose(results -> {
-                  if (results.stream().anyMatch(result -> result.outcome().asksForResend())) {
-                    return completedFuture(false);
-                  }
-                  backfill.after = page.next() != null ? page.next() : backfill.after;
-                  LinkBatch finished =
-                      LinkBatch.newBuilder()
-                          .addFinished(ByteString.copyFrom(LinkIndex.backfillKey(group.id())))
-                          .build();
-                  return page.next() != null
-                      ? completedFuture(true)
-                      : staging.link(number, finished, 0).thenApply(Optional::isPresent);
-                }));
+  /** The answer was refused, because the parent had changed again. */
+  private boolean isStillOwed(Debt debt) {
+    return debt.owed().equals(unread(shard.rows().get(debt.item()).row));
   }
 
   /** Goes on at once after progress; else the leader's next tick tries again. */

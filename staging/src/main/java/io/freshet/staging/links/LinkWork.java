@@ -1,72 +1,119 @@
 package io.freshet.staging.links;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.control.ClusterMap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.shard.Shard;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The work on linked groups that falls to a shard's leader. It does nothing unless there are some.
  */
 public final class LinkWork {
+  /** A batch of work takes no further parent's row once it holds so many bytes of them. */
+  static final int BATCH_BYTES = 1 << 20;
+
   private final Loop loop;
   private final Shard shard;
   private final int number;
   private final StagingClient staging;
   private final ParentSpreader spreader;
-  private final OwedParents owedParents;
+  private final ParentReads parents;
   private final Map<Integer, LinkResolver> resolvers = new HashMap<>();
   private boolean stopped;
+  private boolean idle;
+
+  /** The answers to the backfills for the index of this number all lie before this sequence. */
+  private long builtIndex;
+
+  private long builtAt;
 
   public LinkWork(
-      Loop loop, Shard shard, int number, IntSupplier shardCount, StagingClient staging) {
+      Loop loop, Shard shard, int number, Supplier<ClusterMap> map, StagingClient staging) {
     this.loop = loop;
     this.shard = shard;
     this.number = number;
     this.staging = staging;
-    this.owedParents = new OwedParents(loop, staging);
+    this.parents = new ParentReads(staging, map);
     this.spreader =
-        new ParentSpreader(loop, shard, number, shardCount, staging, owedParents, this::step);
-  }
-
-  public OwedParents owedParents() {
-    return owedParents;
+        new ParentSpreader(
+            loop, shard, number, () -> map.get().shards().size(), staging, this::step);
   }
 
   public void step() {
     Configuration configuration = shard.configuration();
-    // A rollback may bring a removed group back, and its backfill must then begin again.
-    resolvers.keySet().removeIf(id -> configuration == null || configuration.group(id) == null);
+    resolvers.keySet().removeIf(id -> shard.linkedGroup(id) == null);
     if (stopped
         || shard.isClosed()
         || configuration == null
-        || shard.linkedGroups().isEmpty()
+        || shard.awaitsUpgrade()
+        || (idle && shard.linkedGroups().isEmpty())
         || shard.splits().isFilling()) {
       return;
     }
+
+    // A removed group's changes are finished too, or a split would wait for them for ever. If the
+    // group comes back, its backfill finds the items that they did not reach.
     spreader.step();
-    owedParents.step();
+    idle = shard.linkedGroups().isEmpty() && spreader.isIdle();
     for (GroupSpec group : shard.linkedGroups()) {
       resolvers
           .computeIfAbsent(
               group.id(),
-              _ -> new LinkResolver(loop, shard, number, group, staging, owedParents, this::step))
+              _ -> new LinkResolver(loop, shard, number, group, staging, parents, this::step))
           .step(configuration);
     }
   }
 
-  /** A sequence that covers the answers to the links set up to this one; 0 if none does yet. */
-  public long linkedThrough(long sequence) {
+  /**
+   * A sequence that covers the answers to the links set up to this one, in the groups that are
+   * served; 0 if none does yet.
+   *
+   * @param everyLink whether the links that await a backfill count too
+   */
+  public long linkedThrough(long sequence, boolean everyLink) {
+    return sequence > shard.sequence() ? 0 : answeredThrough(this::isServed, sequence, everyLink);
+  }
+
+  /** Whether every item has its cells, in the cut, of the linked groups that a new index adds. */
+  public boolean isBuilt(long index, long cut) {
+    if (shard.configurationVersion() < index) {
+      return false;
+    }
+    if (builtIndex != index || builtAt == 0) {
+      builtIndex = index;
+      builtAt = answeredThrough(group -> !isServed(group), 1, true);
+    }
+    return builtAt > 0 && cut >= builtAt;
+  }
+
+  /** How long a group's backfill has been under way here; 0 if it has none. */
+  public long backfillNanos(int group) {
+    LinkResolver resolver = resolvers.get(group);
+    return resolver == null ? 0 : resolver.backfillNanos();
+  }
+
+  private boolean isServed(GroupSpec group) {
+    return requireNonNull(shard.configuration()).group(group.id()) != null;
+  }
+
+  private long answeredThrough(Predicate<GroupSpec> counts, long sequence, boolean everyLink) {
+    if (shard.awaitsUpgrade()) {
+      return 0;
+    }
     long through = sequence;
-    for (GroupSpec group :
-        sequence > shard.sequence() ? List.<GroupSpec>of() : shard.linkedGroups()) {
+    for (GroupSpec group : shard.linkedGroups().stream().filter(counts).toList()) {
       LinkResolver resolver = resolvers.get(group.id());
-      if (resolver == null || resolver.resolvedThrough() < sequence) {
+      if (resolver == null
+          || resolver.resolvedThrough() < sequence
+          || (everyLink && !resolver.isBackfilled())) {
         return 0;
       }
       through = Math.max(through, resolver.lastAnswer());

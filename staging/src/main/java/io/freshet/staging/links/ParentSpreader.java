@@ -1,7 +1,5 @@
 package io.freshet.staging.links;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
@@ -15,8 +13,10 @@ import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
 import io.freshet.staging.wire.Spread;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,34 +25,75 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Carries the changes of the parents that live in one shard to their items in every shard. It runs
  * on that shard's leader. Only the list of unspread changes is durable: a new leader starts each
  * from the beginning, and skips the items that have it.
  *
- * <p>Every round moves all open changes on a little, so a small creator never waits for a large
+ * <p>A parent's items in one shard are walked in laps, and each round of a lap carries the parent's
+ * newest value. So a change reaches all of them within one lap's time, however often the parent
+ * changes. It has spread once a lap that began after it has ended in every shard.
+ *
+ * <p>Every round moves all open parents on a little, so a small creator never waits for a large
  * one. Rounds are paced like bulk rows. But most parents have few items, so the first of them in
  * each shard go at once, as a live write.
  */
 public final class ParentSpreader {
   public static final int MAX_OPEN = 256;
+  private static final int MOST_CHANGES = 16_384;
+  private static final int MOST_FINISHED_AT_ONCE = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
   private static final int FIRST_ITEMS = 128;
-  private static final int CHANGES_PER_FIRST_ROUND = 8;
+  private static final int PARENTS_PER_FIRST_ROUND = 8;
 
-  /**
-   * One parent's newest value on its way, with the place reached in each shard that is not done.
-   *
-   * @param sending the shards that have not answered a round with it yet
-   */
-  private record Open(
-      ItemId parent,
-      long sequence,
-      ParentValue value,
-      Map<Integer, ByteString> places,
-      Set<Integer> sending) {}
+  /** Each item gets a copy of its parent, so a round of large parents reaches fewer. */
+  private static final int COPIED_BYTES_PER_ROUND = 4 << 20;
+
+  /** A parent with changes that have not spread. */
+  private final class Open {
+    final ItemId parent;
+    final Deque<LinkIndex.Unspread> changes = new ArrayDeque<>();
+
+    /** By shard. */
+    List<Lap> laps = List.of();
+
+    Open(ItemId parent) {
+      this.parent = parent;
+      startOver();
+    }
+
+    void startOver() {
+      laps = Stream.generate(() -> new Lap(this)).limit(shardCount).toList();
+    }
+  }
+
+  /** How far one parent has come in one shard. */
+  private static final class Lap {
+    final Open of;
+    ByteString place = ByteString.EMPTY;
+    long beganAt;
+
+    /** Every item has the parent's changes up to this sequence. */
+    long covered;
+
+    long lastRound;
+    boolean sending;
+
+    Lap(Open of) {
+      this.of = of;
+    }
+
+    boolean isDue() {
+      return !sending && covered < of.changes.getLast().sequence();
+    }
+
+    void reach(byte[] item) {
+      place = ByteString.copyFrom(item);
+      covered = place.isEmpty() ? beganAt : covered;
+    }
+  }
 
   /** Each has one round under way at most. */
   private record Lane(int target, boolean paced) {}
@@ -62,11 +103,13 @@ public final class ParentSpreader {
   private final int home;
   private final IntSupplier shardsInMap;
   private final StagingClient staging;
-  private final OwedParents owedParents;
   private final Runnable wake;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
   private final Set<Lane> busy = new HashSet<>();
   private int shardCount;
+  private long takenThrough;
+  private int openChanges;
+  private long rounds;
   private boolean finishing;
   private boolean full;
 
@@ -76,14 +119,12 @@ public final class ParentSpreader {
       int home,
       IntSupplier shardsInMap,
       StagingClient staging,
-      OwedParents owedParents,
       Runnable wake) {
     this.loop = loop;
     this.shard = shard;
     this.home = home;
     this.shardsInMap = shardsInMap;
     this.staging = staging;
-    this.owedParents = owedParents;
     this.wake = wake;
   }
 
@@ -92,100 +133,149 @@ public final class ParentSpreader {
     return full;
   }
 
+  /** Whether its last step left nothing to do. */
+  boolean isIdle() {
+    return open.isEmpty();
+  }
+
   void step() {
     if (shardCount != shardsInMap.getAsInt()) {
       // Items that were not reached may have moved to a new shard.
       shardCount = shardsInMap.getAsInt();
-      open.clear();
+      open.values().forEach(Open::startOver);
     }
-    List<LinkIndex.Unspread> unspread = shard.links().unspread(MAX_OPEN);
-    full = unspread.size() == MAX_OPEN;
-    Set<ItemId> parents = new HashSet<>();
-    LinkBatch.Builder finished = LinkBatch.newBuilder();
-    for (LinkIndex.Unspread change : unspread) {
-      parents.add(change.parent());
-      Open spreading = open.get(change.parent());
-      if (spreading == null || spreading.sequence() < change.sequence()) {
-        open.put(change.parent(), start(change.parent()));
-      } else if (spreading.places().isEmpty()) {
-        finished.addFinished(ByteString.copyFrom(change.key()));
-      }
-    }
-    open.keySet().retainAll(parents);
+    takeChanges();
     for (int target = 0; target < shardCount && !open.isEmpty(); target++) {
       sendRound(new Lane(target, false));
       sendRound(new Lane(target, true));
     }
-    if (!finishing && finished.getFinishedCount() > 0) {
-      finishing = true;
-      send(home, finished, 0, _ -> finishing = false);
+    finishSpread();
+  }
+
+  /** Parents are counted, so that one that keeps changing leaves room for the others. */
+  private void takeChanges() {
+    full = false;
+    for (LinkIndex.Unspread change : shard.links().unspread(takenThrough, MAX_OPEN + 1)) {
+      full =
+          openChanges == MOST_CHANGES
+              || (open.size() == MAX_OPEN && !open.containsKey(change.parent()));
+      if (full) {
+        return;
+      }
+      open.computeIfAbsent(change.parent(), Open::new).changes.add(change);
+      openChanges++;
+      takenThrough = change.sequence();
     }
   }
 
-  private Open start(ItemId parent) {
-    Row row = shard.wholeRow(parent);
-    owedParents.saw(parent, row, true);
-    Map<Integer, ByteString> places = new HashMap<>();
-    IntStream.range(0, shardCount).forEach(target -> places.put(target, ByteString.EMPTY));
-    return new Open(
-        parent,
-        row.sequence(),
-        ParentValue.newBuilder()
-            .setGroup(Parents.groupOf(parent))
-            .setRow(ByteString.copyFrom(row.bytes()))
-            .build(),
-        places,
-        new HashSet<>());
-  }
-
-  /** The changes that a lane's next round would carry. */
-  private List<Open> due(Lane lane) {
-    List<Open> first = new ArrayList<>();
-    List<Open> paced = new ArrayList<>();
+  private void finishSpread() {
+    if (finishing) {
+      return;
+    }
+    List<Open> owners = new ArrayList<>();
+    LinkBatch.Builder batch = LinkBatch.newBuilder();
     for (Open spreading : open.values()) {
-      ByteString place = spreading.places().get(lane.target());
-      if (place != null && !spreading.sending().contains(lane.target())) {
-        (place.isEmpty() && first.size() < CHANGES_PER_FIRST_ROUND ? first : paced).add(spreading);
+      long covered = spreading.laps.stream().mapToLong(lap -> lap.covered).min().orElse(0);
+      List<LinkIndex.Unspread> spread =
+          spreading.changes.stream()
+              .takeWhile(change -> change.sequence() <= covered)
+              .limit(MOST_FINISHED_AT_ONCE - owners.size())
+              .toList();
+      for (LinkIndex.Unspread change : spread) {
+        owners.add(spreading);
+        batch.addFinished(ByteString.copyFrom(change.key()));
+      }
+      if (!spread.isEmpty() && !shard.rows().get(spreading.parent).row.owedCells().isEmpty()) {
+        batch.addOwedParents(ByteString.copyFrom(spreading.parent.utf8()));
       }
     }
+    if (!owners.isEmpty()) {
+      finishing = true;
+      send(
+          home,
+          batch,
+          0,
+          answer -> {
+            finishing = false;
+            answer.ifPresent(_ -> owners.forEach(this::forgetOldestChange));
+          });
+    }
+  }
+
+  private void forgetOldestChange(Open spreading) {
+    spreading.changes.remove();
+    openChanges--;
+    if (spreading.changes.isEmpty()) {
+      open.remove(spreading.parent);
+    }
+  }
+
+  /** The laps that a lane's next round may move on, those that have waited longest first. */
+  private List<Lap> due(Lane lane) {
+    List<Lap> first = new ArrayList<>();
+    List<Lap> paced = new ArrayList<>();
+    open.values().stream()
+        .map(spreading -> spreading.laps.get(lane.target()))
+        .filter(Lap::isDue)
+        .sorted(Comparator.comparingLong(lap -> lap.lastRound))
+        .forEach(lap ->
+            (lap.place.isEmpty() && first.size() < PARENTS_PER_FIRST_ROUND ? first : paced)
+                .add(lap));
     return lane.paced() ? paced : first;
   }
 
+  /** As many of those as one batch holds, each with its parent's row. */
+  private Map<Lap, Row> nextRound(Lane lane) {
+    Map<Lap, Row> round = new LinkedHashMap<>();
+    long bytes = 0;
+    for (Lap lap : due(lane)) {
+      if (bytes >= LinkWork.BATCH_BYTES) {
+        break;
+      }
+      Row parent = shard.wholeRow(lap.of.parent);
+      round.put(lap, parent);
+      bytes += parent.bytes().length;
+    }
+    return round;
+  }
+
   private void sendRound(Lane lane) {
-    List<Open> round = busy.contains(lane) ? List.of() : due(lane);
+    Map<Lap, Row> round = busy.contains(lane) ? Map.of() : nextRound(lane);
     if (round.isEmpty()) {
       return;
     }
     busy.add(lane);
-    int target = lane.target();
+    rounds++;
+
+    int items = lane.paced() ? ITEMS_PER_ROUND / round.size() : FIRST_ITEMS;
     LinkBatch.Builder batch = LinkBatch.newBuilder();
-    for (Open spreading : round) {
-      spreading.sending().add(target);
+    round.forEach((lap, parent) -> {
+      lap.sending = true;
+      lap.lastRound = rounds;
+      lap.beganAt = lap.place.isEmpty() ? parent.sequence() : lap.beganAt;
+      int copies = COPIED_BYTES_PER_ROUND / round.size() / parent.bytes().length;
       batch.addSpreads(
           Spread.newBuilder()
-              .setParent(ByteString.copyFrom(spreading.parent().utf8()))
-              .setValue(spreading.value())
-              .setAfter(requireNonNull(spreading.places().get(target)))
-              .setLimit(lane.paced() ? ITEMS_PER_ROUND / round.size() : FIRST_ITEMS));
-    }
+              .setParent(ByteString.copyFrom(lap.of.parent.utf8()))
+              .setValue(
+                  ParentValue.newBuilder()
+                      .setGroup(Parents.groupOf(lap.of.parent))
+                      .setRow(ByteString.copyFrom(parent.bytes())))
+              .setAfter(lap.place)
+              .setLimit(Math.clamp(copies, 1, items)));
+    });
+
+    List<Lap> laps = List.copyOf(round.keySet());
     send(
-        target,
+        lane.target(),
         batch,
         lane.paced() ? ITEMS_PER_ROUND : 0,
         answer -> {
           busy.remove(lane);
-          round.forEach(spreading -> spreading.sending().remove(target));
+          laps.forEach(lap -> lap.sending = false);
           answer
               .map(ByteReader::new)
-              .ifPresent(places ->
-                  round.forEach(spreading -> {
-                    byte[] reached = places.sized();
-                    spreading
-                        .places()
-                        .compute(
-                            target,
-                            (_, _) -> reached.length == 0 ? null : ByteString.copyFrom(reached));
-                  }));
+              .ifPresent(places -> laps.forEach(lap -> lap.reach(places.sized())));
         });
   }
 

@@ -1,6 +1,7 @@
 package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
@@ -9,6 +10,8 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,97 +19,151 @@ import org.jspecify.annotations.Nullable;
  * is (version of the group with the link, parent's version), and its precedence is the sequence of
  * the newest parent value that it has heard of.
  *
- * <p>Setting a link indexes it and makes the cell owed in one step, before the parent is read. So
- * each change of the parent is either seen by that read, or spread to the item afterwards.
+ * <p>Setting a link indexes it and leaves the cell <em>unread</em> in one step: owed, and with no
+ * value. So each change of the parent is either seen by the read that follows, or spread to the
+ * item afterwards. From that read on the cell mirrors its parent, with the stored value and with
+ * any announced version.
  */
 public record LinkRules(Edition edition) {
-  /** The cell after its link was set, changed or removed. */
-  Cell relinked(Row row, GroupSpec linked, boolean hasParent, boolean bulk, long sequence) {
-    Cell cell = row.cell(linked.id());
-    Version version = above(cell, linkVersion(row, linked).append(Version.of(0)));
-    return hasParent
-        ? new Cell(
-            cell.group(),
-            sequence,
-            cell.version(),
-            version,
-            bulk && (cell.owed() == null || cell.bulk()),
-            0,
-            cell.fields(),
-            marks(cell.marks().gone()))
-        : new Cell(cell.group(), sequence, version, null, false, 0, Fields.EMPTY, marks(true));
+  private static final Version UNWRITTEN = Version.of(0);
+
+  /** Whether a linked cell waits for its parent to be read. */
+  public static boolean isUnread(Cell cell) {
+    return cell.owed() != null && cell.marks().streamed() == null;
   }
 
-  /** The cell with its debt answered; null if the answer is for an older link or is out of date. */
-  public @Nullable Cell answered(
-      Row row, GroupSpec linked, Version owed, Row parent, long sequence) {
+  /** Whether a linked cell is owed because its parent is. Only the parent's change ends that. */
+  public static boolean waitsWithParent(Cell cell) {
+    return cell.owed() != null && cell.marks().streamed() != null;
+  }
+
+  /** Whether an item's cell says what its parent says. Both rows must carry their values. */
+  public static boolean mirrors(Row row, GroupSpec linked, Row parent) {
     Cell cell = row.cell(linked.id());
-    boolean current = owed.equals(cell.owed()) && parent.sequence() >= cell.precedence();
-    return current && parent.cell(linked.id()).owed() == null
-        ? inherited(row, linked, parent, sequence)
-        : null;
+    Cell value = parent.cell(linked.id());
+    return !isUnread(cell)
+        && cell.version() != null
+        && endsWith(cell.version(), versionOf(value))
+        && fieldsOf(cell).equals(fieldsOf(value))
+        && Objects.equals(cell.marks().streamed(), pendingOf(value))
+        && cell.precedence() <= parent.sequence()
+        && (!linked.required() || cell.hasRow() == value.hasRow());
+  }
+
+  /** The cell after its link was set, changed or removed. */
+  public Cell relinked(Row row, GroupSpec linked, boolean hasParent, boolean bulk, long sequence) {
+    if (!edition.isSince04()) {
+      return EarlierLinkRules.relinked(row, linked, hasParent, bulk, sequence);
+    }
+
+    Cell cell = row.cell(linked.id());
+    Version version =
+        new JoinedVersions(linkVersion(row, linked), UNWRITTEN).above(cell.highestShown());
+    // A live debt stays live, so that bulk work cannot push it to the back.
+    boolean asBulk = bulk && (!isUnread(cell) || cell.bulk());
+    return hasParent
+        ? new Cell(cell.group(), sequence, null, version, asBulk, 0, null)
+        : new Cell(
+            cell.group(),
+            sequence,
+            version,
+            null,
+            false,
+            0,
+            Fields.EMPTY,
+            Marks.NONE.withGone(true));
+  }
+
+  /**
+   * The cell once its parent has been read; null if the answer is for an older link or is out of
+   * date.
+   *
+   * @param largeValues gives, by group, a value that the item's row left out
+   */
+  public @Nullable Cell answered(
+      Row row,
+      IntFunction<Fields> largeValues,
+      GroupSpec linked,
+      Version owed,
+      Row parent,
+      long sequence) {
+    Cell cell = row.cell(linked.id());
+    if (!owed.equals(cell.owed()) || parent.sequence() < cell.precedence()) {
+      return null;
+    }
+    if (!edition.isSince04()) {
+      return EarlierLinkRules.answered(row, linked, parent, sequence);
+    }
+    return isUnread(cell) ? mirrored(row, largeValues, linked, parent, sequence) : null;
   }
 
   /**
    * The cell after a parent's change has reached it; null if it has already seen that or a later
    * one.
    */
-  public @Nullable Cell spread(Row row, GroupSpec linked, Row parent, long sequence) {
+  public @Nullable Cell spread(
+      Row row, IntFunction<Fields> largeValues, GroupSpec linked, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
     if (row.isDeleted() || parent.sequence() <= cell.precedence()) {
       return null;
     }
-    // This value may be older than the link, so it cannot answer a debt. It only rules older
-    // answers out.
-    Version owed = cell.owed();
-    Version parentOwes = parent.cell(linked.id()).owed();
-    if (owed == null && parentOwes != null) {
-      owed = above(cell, linkVersion(row, linked).append(parentOwes));
+    if (!edition.isSince04()) {
+      return EarlierLinkRules.spread(row, linked, parent, sequence);
     }
-    return owed == null
-        ? inherited(row, linked, parent, sequence)
-        : new Cell(
-            cell.group(),
-            sequence,
-            cell.version(),
-            owed,
-            cell.owed() == null || cell.bulk(),
-            parent.sequence(),
-            cell.fields(),
-            marks(cell.marks().gone()));
+
+    // This value may be older than the link, so it cannot stand for the read. It only rules older
+    // answers out.
+    return isUnread(cell)
+        ? cell.at(sequence).withPrecedence(parent.sequence())
+        : mirrored(row, largeValues, linked, parent, sequence);
   }
 
-  private Cell inherited(Row row, GroupSpec linked, Row parent, long sequence) {
+  private static Cell mirrored(
+      Row row, IntFunction<Fields> largeValues, GroupSpec linked, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
     Cell value = parent.cell(linked.id());
-    Version version =
-        linkVersion(row, linked).append(Objects.requireNonNullElse(value.version(), Version.of(0)));
-    Version owed = cell.owed();
+    Version link = linkVersion(row, linked);
+    Version pending = pendingOf(value);
+
+    // A stale value may stay below a pending version, but no value goes back or changes in place.
+    JoinedVersions versions = new JoinedVersions(link, versionOf(value));
+    boolean isStale = pending != null && cell.version() != null;
+    Version version = versions.atLeast(isStale ? cell.version() : cell.highestShown());
+    if (version.equals(cell.version()) && !cell.valueOrEmpty(largeValues).equals(fieldsOf(value))) {
+      version = versions.above(version);
+    }
+
+    Version owed =
+        pending == null
+            ? null
+            : Version.max(
+                new JoinedVersions(link, pending).atLeast(cell.highestShown()),
+                new JoinedVersions(link, pending).above(version));
+    Marks marks = Marks.NONE.withGone(!value.hasRow()).withStreamed(pending, false);
     return new Cell(
-        cell.group(),
-        sequence,
-        owed == null ? above(cell, version) : version.isAfter(owed) ? version : owed,
-        null,
-        false,
-        parent.sequence(),
-        Objects.requireNonNullElse(value.fields(), Fields.EMPTY),
-        marks(!value.hasRow()));
+        cell.group(), sequence, version, owed, false, parent.sequence(), fieldsOf(value), marks);
   }
 
-  private Marks marks(boolean lacksParent) {
-    return lacksParent && edition.isSince04() ? Marks.NONE.withGone(true) : Marks.NONE;
+  /** The group with the link has no version only where the link has gone with it. */
+  static Version linkVersion(Row row, GroupSpec linked) {
+    return requireNonNullElse(row.cell(requireNonNull(linked.link()).group()).version(), UNWRITTEN);
   }
 
-  private static Version linkVersion(Row row, GroupSpec linked) {
-    return requireNonNull(row.cell(requireNonNull(linked.link()).group()).version());
+  private static Version versionOf(Cell parents) {
+    return requireNonNullElse(parents.version(), UNWRITTEN);
   }
 
-  /**
-   * The wanted version, unless a tie between a bulk row and the stream has left it no higher than
-   * the cell's.
-   */
-  private static Version above(Cell cell, Version wanted) {
-    Version known = cell.highestShown();
-    return known == null || wanted.isAfter(known) ? wanted : known.append(Version.of(1));
+  private static @Nullable Version pendingOf(Cell parents) {
+    return parents.owed() == null ? null : parents.highestShown();
+  }
+
+  private static Fields fieldsOf(Cell cell) {
+    return requireNonNullElse(cell.fields(), Fields.EMPTY);
+  }
+
+  private static boolean endsWith(Version whole, Version end) {
+    int from = whole.size() - end.size();
+    return from > 0
+        && IntStream.range(0, end.size()).allMatch(at -> whole.part(from + at) == end.part(at));
   }
 }

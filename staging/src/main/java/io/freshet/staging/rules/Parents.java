@@ -9,10 +9,13 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,19 @@ public final class Parents {
   public static ItemId id(int group, byte[] name) {
     return ItemId.fromUtf8(
         Bytes.concat(new byte[] {MARK, (byte) (group >>> 8), (byte) group}, name));
+  }
+
+  /**
+   * The linked groups of both indexes. One that is added or brought back is thus kept current while
+   * its index is built, before any query sees it.
+   */
+  public static List<GroupSpec> linkedGroups(Configuration configuration) {
+    Map<Integer, GroupSpec> linked = new LinkedHashMap<>();
+    configuration.indexes().stream()
+        .flatMap(index -> index.groups().stream())
+        .filter(group -> group.link() != null)
+        .forEach(group -> linked.putIfAbsent(group.id(), group));
+    return List.copyOf(linked.values());
   }
 
   public static boolean isParent(ItemId id) {

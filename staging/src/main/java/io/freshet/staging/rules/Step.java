@@ -98,17 +98,30 @@ record Step(
             changed.with(
                 owingDerived(stored.cell(group.id()), requireNonNull(after.version()), derivation));
       }
-      FieldRef link = group.link();
-      if (link != null && link.group() == after.group()) {
-        ItemId parent = Parents.of(changed, group, largeValues);
-        if (!Objects.equals(parent, Parents.of(row, group, largeValues))
-            || (parent != null && row.cell(group.id()).latest() == null)) {
-          changed =
-              changed.with(linkRules().relinked(changed, group, parent != null, bulk, sequence));
-        }
+      changed = withLinkFollowed(changed, group, after);
+    }
+
+    Configuration second = isSince04() ? configuration.transition().second() : null;
+    for (GroupSpec group : second == null ? List.<GroupSpec>of() : second.groups()) {
+      if (configuration.group(group.id()) == null) {
+        changed = withLinkFollowed(changed, group, after);
       }
     }
     return changed;
+  }
+
+  private Row withLinkFollowed(Row changed, GroupSpec group, Cell after) {
+    FieldRef link = group.link();
+    if (link == null || link.group() != after.group()) {
+      return changed;
+    }
+    ItemId parent = Parents.of(changed, group, largeValues);
+    boolean isNew =
+        !Objects.equals(parent, Parents.of(row, group, largeValues))
+            || (parent != null && row.cell(group.id()).latest() == null);
+    return isNew
+        ? changed.with(linkRules().relinked(changed, group, parent != null, bulk, sequence))
+        : changed;
   }
 
   private static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
@@ -125,7 +138,10 @@ record Step(
     if (known != null && !owed.isAfter(known)) {
       // The input changed without a higher version (a tie with a bulk row), or changed its number
       // of parts.
-      owed = known.append(Version.of(1)).append(model);
+      owed =
+          isSince04()
+              ? new JoinedVersions(input, model).above(known)
+              : known.append(Version.of(1)).append(model);
     }
     // A live debt stays live, so that bulk work cannot push it to the back.
     boolean asBulk = bulk && (cell.owed() == null || cell.bulk());

@@ -172,6 +172,10 @@ public final class WriteRules {
 
   private Decision decideForGroup(Change change) {
     GroupSpec group = step.configuration().group(change.group());
+    GroupSpec backfilled = change instanceof Change.Rederive ? linkedGroup(change.group()) : null;
+    if (backfilled != null) {
+      return new LinkBackfill(step, backfilled).decide();
+    }
     if (group == null) {
       return Decision.invalid("the group is no longer configured");
     }
@@ -211,8 +215,7 @@ public final class WriteRules {
               ? source.put(restore.version(), restore.fields())
               : Decision.unchanged(Outcome.SUPERSEDED, cell.version());
       case Change.RestoreCell saved -> new Restores(step, group).restore(saved);
-      case Change.Rederive _ ->
-          group.link() != null ? backfillLink(group, cell) : rederive(group, cell);
+      case Change.Rederive _ -> rederive(group, cell);
     };
   }
 
@@ -315,19 +318,12 @@ public final class WriteRules {
     return step.owe(step.owingDerived(cell, input, derivation));
   }
 
-  /** A group that a rollback brought back may also have missed a change of its link. */
-  private Decision backfillLink(GroupSpec group, Cell cell) {
-    boolean hasParent = Parents.of(step.row(), group, step.largeValues()) != null;
-    long linkChangedAt = step.row().cell(requireNonNull(group.link()).group()).changedAt();
-    boolean mayBeStale =
-        step.keepsMarks()
-            && linkChangedAt > cell.changedAt()
-            && (hasParent || cell.owed() != null || !step.valueOf(cell).equals(Fields.EMPTY));
-    if (cell.latest() == null ? !hasParent : !mayBeStale) {
-      return Decision.unchanged(Outcome.SUPERSEDED, cell.latest());
-    }
-    Cell relinked =
-        step.linkRules().relinked(step.row(), group, hasParent, step.bulk(), step.sequence());
-    return step.set(Outcome.APPLIED, requireNonNull(relinked.latest()), relinked);
+  /** Null unless the group is linked. From release 0.4.0 on, it may be the second index's. */
+  private @Nullable GroupSpec linkedGroup(int id) {
+    return Parents.linkedGroups(step.configuration()).stream()
+        .filter(group -> group.id() == id)
+        .filter(_ -> step.isSince04() || step.configuration().group(id) != null)
+        .findAny()
+        .orElse(null);
   }
 }

@@ -1,5 +1,7 @@
 package io.freshet.staging.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.Change;
@@ -31,10 +33,8 @@ final class BatchNeeds {
       if (group.derive() != null) {
         inputs.set(group.derive().inputGroup());
       }
-      if (group.link() != null) {
-        inputs.set(group.link().group());
-      }
     }
+    shard.linkedGroups().forEach(group -> inputs.set(requireNonNull(group.link()).group()));
   }
 
   CompletableFuture<?> read(List<Batch> batches) {
@@ -52,6 +52,7 @@ final class BatchNeeds {
         .getInheritancesList()
         .forEach(answer -> needs.add(Need.row(id(answer.getItem()))));
     batch.getLinks().getSpreadsList().forEach(this::add);
+    batch.getLinks().getBackfill().getStaleList().forEach(id -> needs.add(Need.wholeRow(id(id))));
     batch.getSplit().getDrop().getIdsList().forEach(id -> needs.add(Need.row(id(id))));
     for (MovedRows moved : batch.getSplit().getFill().getRowsList()) {
       for (ByteReader in = new ByteReader(moved.getRows()); in.hasMore(); in.skip(in.varint32())) {
@@ -74,11 +75,7 @@ final class BatchNeeds {
 
   /** Its items are not named, so the index of links is read first. */
   private void add(Spread spread) {
-    GroupSpec group =
-        shard.groups().stream()
-            .filter(g -> g.id() == spread.getValue().getGroup())
-            .findAny()
-            .orElse(null);
+    GroupSpec group = shard.linkedGroup(spread.getValue().getGroup());
     if (group == null || group.link() == null) {
       return;
     }

@@ -8,12 +8,14 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.runtime.Disk;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +24,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries are bytes in large recycled arrays, so the garbage collector never sees a change, and
  * reading a range of them is sequential. An entry never changes.
+ *
+ * <p>One Raft entry may rewrite any amount of large values, and none can be dropped before all of
+ * it is stored. So those past the shard's budget go to scratch files.
  */
 public final class ChangeLog {
   private static final int LEAST_CHUNK_BYTES = 256;
   private static final int INDEX_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
+
+  /** A chunk ends here, so that its file goes soon after the store has its values. */
+  private static final int MOST_SPILLED_BYTES_A_CHUNK = 64 << 20;
+
+  /** In place of the length of a value, before its place and length in the chunk's file. */
+  private static final int SPILLED = 0;
 
   /** One change, decoded as far as it is read. One that changes no item has no id. */
   public static final class Entry {
@@ -66,8 +77,18 @@ public final class ChangeLog {
     Fields largeValue(int group) {
       version();
       while (in.varint32() != group) {
-        in.skip(in.varint32());
+        int length = in.varint32();
+        if (length == SPILLED) {
+          in.varint();
+          in.varint();
+        }
+        in.skip(length);
       }
+      int start = in.position();
+      if (in.varint32() == SPILLED) {
+        return Fields.wrap(requireNonNull(chunk.spilled).read(in.varint(), in.varint32()));
+      }
+      in.seek(start);
       return Fields.wrap(in.sized());
     }
   }
@@ -95,6 +116,7 @@ public final class ChangeLog {
     volatile int[] offsets = new int[0];
 
     long[] appliedAt = new long[0];
+    volatile @Nullable SpilledValues spilled;
     long first;
     int count;
     int used;
@@ -106,8 +128,25 @@ public final class ChangeLog {
     long heldBytes() {
       return bytes.length + (long) INDEX_BYTES_PER_ENTRY * count;
     }
+
+    long spilledBytes() {
+      SpilledValues values = spilled;
+      return values == null ? 0 : values.bytes();
+    }
+
+    void dropSpilled() {
+      SpilledValues values = spilled;
+      if (values != null) {
+        values.close();
+      }
+    }
   }
 
+  /** What a spilled value takes in its entry, at most. */
+  private static final int SPILLED_VALUE_BYTES = 24;
+
+  private final Disk disk;
+  private final LongSupplier heapBudget;
   private final int chunkBytes;
   private final NavigableMap<Long, Chunk> bySequence = new TreeMap<>();
   private final ByteWriter scratch = new ByteWriter(1024);
@@ -117,9 +156,12 @@ public final class ChangeLog {
   private long head;
   private long tail;
   private long heldBytes;
+  private long spilledBytes;
   private long appendedBytes;
 
-  ChangeLog(long head, long heapBytes) {
+  ChangeLog(long head, long heapBytes, Disk disk, LongSupplier heapBudget) {
+    this.disk = disk;
+    this.heapBudget = heapBudget;
     this.head = head;
     this.tail = head;
     this.chunkBytes = Math.clamp(heapBytes / 2048, LEAST_CHUNK_BYTES, 256 << 10);
@@ -149,10 +191,17 @@ public final class ChangeLog {
   void append(
       byte[] id, long previous, int group, Version version, List<Cell> large, long nowNanos) {
     version.writeTo(scratch.clear().varint(previous).sized(id).varint(group));
-    for (Cell cell : large) {
-      scratch.varint(cell.group()).sized(requireNonNull(cell.fields()).bytes());
+    Chunk chunk;
+    if (!large.isEmpty() && heldBytes > heapBudget.getAsLong()) {
+      chunk = chunkWithRoom(scratch.size() + large.size() * SPILLED_VALUE_BYTES);
+      large.forEach(cell -> spill(chunk, cell));
+    } else {
+      for (Cell cell : large) {
+        scratch.varint(cell.group()).sized(requireNonNull(cell.fields()).bytes());
+      }
+      chunk = chunkWithRoom(scratch.size());
     }
-    Chunk chunk = chunkWithRoom(scratch.size());
+
     int index = chunk.count++;
     if (index == chunk.offsets.length) {
       chunk.offsets = Arrays.copyOf(chunk.offsets, index * 3 / 2 + 16);
@@ -165,6 +214,26 @@ public final class ChangeLog {
     appendedBytes += scratch.size() + INDEX_BYTES_PER_ENTRY;
     heldBytes += INDEX_BYTES_PER_ENTRY;
     head++;
+  }
+
+  private void spill(Chunk chunk, Cell cell) {
+    SpilledValues values =
+        Objects.requireNonNullElseGet(chunk.spilled, () -> new SpilledValues(disk));
+    chunk.spilled = values;
+    byte[] value = requireNonNull(cell.fields()).bytes();
+    scratch.varint(cell.group()).varint(SPILLED).varint(values.append(value)).varint(value.length);
+    spilledBytes += value.length;
+    appendedBytes += value.length;
+  }
+
+  /** What it holds on the heap. */
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Call it once no worker reads an entry. */
+  void close() {
+    bySequence.values().forEach(Chunk::dropSpilled);
   }
 
   /**
@@ -194,7 +263,7 @@ public final class ChangeLog {
 
   /** Drops the oldest entries until the rest fit, but none past a sequence, and never the last. */
   void shrinkTo(long budgetBytes, long through) {
-    while (heldBytes > budgetBytes && bySequence.size() > 1) {
+    while (heldBytes + spilledBytes > budgetBytes && bySequence.size() > 1) {
       Chunk oldest = bySequence.firstEntry().getValue();
       long last = oldest.first + oldest.count - 1;
       if (last > through) {
@@ -203,6 +272,8 @@ public final class ChangeLog {
       bySequence.pollFirstEntry();
       tail = last;
       heldBytes -= oldest.heldBytes();
+      spilledBytes -= oldest.spilledBytes();
+      oldest.dropSpilled();
       lastRead = null;
       spare = oldest.bytes.length == chunkBytes ? oldest : spare;
     }
@@ -210,7 +281,9 @@ public final class ChangeLog {
 
   private Chunk chunkWithRoom(int size) {
     Chunk last = current;
-    if (last != null && last.used + size <= last.bytes.length) {
+    if (last != null
+        && last.used + size <= last.bytes.length
+        && last.spilledBytes() < MOST_SPILLED_BYTES_A_CHUNK) {
       return last;
     }
     Chunk chunk =
@@ -219,6 +292,7 @@ public final class ChangeLog {
     chunk.first = head + 1;
     chunk.count = 0;
     chunk.used = 0;
+    chunk.spilled = null;
     bySequence.put(chunk.first, chunk);
     heldBytes += chunk.heldBytes();
     current = chunk;

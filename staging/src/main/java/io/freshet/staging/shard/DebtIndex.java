@@ -2,7 +2,12 @@ package io.freshet.staging.shard;
 
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
+import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.staging.rules.LinkRules;
+import io.freshet.staging.rules.Parents;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,11 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which items owe which group. It changes in the same step as the row, so no debt is ever lost.
- * Each group has a live and a bulk list, so that live debts never wait behind bulk ones.
+ * Each group has a live and a bulk list, so that live debts never wait behind bulk ones. A linked
+ * group also lists its owed parents, and apart from all others the items that wait with them.
+ *
+ * <p>No rule reads it, so replicas need not agree on which list holds a debt.
  */
 public final class DebtIndex {
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
   private static final int MAX_TIMED = 20_000;
+  private static final byte PREFIX = 'o';
+  private static final int NO_LIST = -1;
+
+  // The numbers of these lists are stored. Each is added to a group's id.
+  private static final int WITH_PARENT_LISTS = 1 << 20;
+  private static final int PARENT_LISTS = 2 << 20;
 
   /**
    * When a group's live debts arose. Those past the limit, or from before a restart, share one
@@ -45,21 +59,91 @@ public final class DebtIndex {
   }
 
   /**
-   * Follows one cell's change. Debts of {@code derived} or linked groups may be bulk; announced
+   * Follows the change of an item's cell. Debts of derived or linked groups may be bulk; announced
    * ones are always live.
+   *
+   * @param group null if it was removed for good
    */
-  void update(ItemId id, Cell before, Cell after, boolean derived, long nowNanos) {
-    int from = before.owed() == null ? -1 : list(before.group(), derived && before.bulk());
-    int to = after.owed() == null ? -1 : list(after.group(), derived && after.bulk());
+  void update(ItemId id, Cell before, Cell after, @Nullable GroupSpec group, long nowNanos) {
+    move(id, holderOf(id, before), listFor(after, group), nowNanos);
+  }
+
+  /** Lists a parent, under its name, exactly if its cell is owed. */
+  void updateParent(ItemId parent, Cell cell, long nowNanos) {
+    ItemId name = Parents.nameOf(parent);
+    int list = PARENT_LISTS + cell.group();
+    move(name, holds(list, name) ? list : NO_LIST, cell.owed() != null ? list : NO_LIST, nowNanos);
+  }
+
+  private static int listFor(Cell cell, @Nullable GroupSpec group) {
+    if (cell.owed() == null) {
+      return NO_LIST;
+    }
+    boolean linked = group != null && group.link() != null;
+    boolean mayBeBulk = linked || (group != null && group.derive() != null);
+    return linked && LinkRules.waitsWithParent(cell)
+        ? WITH_PARENT_LISTS + cell.group()
+        : list(cell.group(), mayBeBulk && cell.bulk());
+  }
+
+  /** The configuration that chose a debt's list may be gone, so the lists themselves are asked. */
+  private int holderOf(ItemId id, Cell cell) {
+    if (cell.owed() == null) {
+      return NO_LIST;
+    }
+    int live = list(cell.group(), false);
+    int bulk = list(cell.group(), true);
+    if (LinkRules.waitsWithParent(cell) && count(WITH_PARENT_LISTS + cell.group()) > 0) {
+      return holds(live, id) ? live : WITH_PARENT_LISTS + cell.group();
+    }
+    return cell.bulk() && count(bulk) > 0 && !holds(live, id) ? bulk : live;
+  }
+
+  private boolean holds(int list, ItemId id) {
+    Map<ItemId, Long> known = agesOf(list).since;
+    return known.containsKey(id)
+        || (known.size() < count(list) && keys.get(RowKeys.withId(prefix(list), id, 0)) != null);
+  }
+
+  /**
+   * Drops the keys that stand for no debt, and counts the rest anew. Releases up to 0.3.0 left such
+   * keys when a row changed while its group was removed. Call it before anything has changed.
+   */
+  void mend(KeyValueStore store) {
+    counts.clear();
+    store.scan(
+        new byte[] {PREFIX},
+        new byte[] {PREFIX + 1},
+        (key, _) -> {
+          int list = ByteBuffer.wrap(key).getInt(1);
+          if (standsForADebt(store, list, RowKeys.idAfter(PREFIX_BYTES, key))) {
+            counts.merge(list, 1L, Long::sum);
+          } else {
+            keys.remove(key);
+          }
+          return true;
+        });
+  }
+
+  private static boolean standsForADebt(KeyValueStore store, int list, ItemId id) {
+    byte[] stored = store.get(RowKeys.row(id));
+    Row row = stored == null ? Row.EMPTY : Row.wrap(stored);
+    Cell cell = row.cell(list / 2);
+    int bulk = list(cell.group(), true);
+    boolean isInBulk = cell.bulk() && store.get(RowKeys.withId(prefix(bulk), id, 0)) != null;
+    return !row.isDeleted() && cell.owed() != null && isInBulk == (list == bulk);
+  }
+
+  private void move(ItemId id, int from, int to, long nowNanos) {
     if (from == to) {
       return;
     }
-    if (from >= 0) {
+    if (from != NO_LIST) {
       keys.remove(RowKeys.withId(prefix(from), id, 0));
       counts.merge(from, -1L, Long::sum);
       agesOf(from).since.remove(id);
     }
-    if (to >= 0) {
+    if (to != NO_LIST) {
       Ages timed = agesOf(to);
       if (timed.since.size() == count(to)) {
         timed.untimedSince = nowNanos;
@@ -73,7 +157,15 @@ public final class DebtIndex {
   }
 
   public List<ItemId> owing(int group, boolean bulk, @Nullable ItemId after, int limit) {
-    int list = list(group, bulk);
+    return listed(list(group, bulk), after, limit);
+  }
+
+  /** The names of a linked group's owed parents. */
+  public List<ItemId> owedParents(int group, @Nullable ItemId after, int limit) {
+    return listed(PARENT_LISTS + group, after, limit);
+  }
+
+  private List<ItemId> listed(int list, @Nullable ItemId after, int limit) {
     LinkedHashMap<ItemId, Long> known = agesOf(list).since;
     if (known.size() == count(list) && known.size() <= limit) {
       return known.keySet().stream()
@@ -91,6 +183,7 @@ public final class DebtIndex {
   /** Some of the items with this hash or a higher one that owe anything. */
   public List<ItemId> owingFrom(int hash, int limit) {
     return counts.keySet().stream()
+        .filter(list -> list < PARENT_LISTS)
         .flatMap(list ->
             keys.keys(RowKeys.firstWithHash(prefix(list), hash), prefix(list + 1), limit).stream())
         .map(key -> RowKeys.idAfter(PREFIX_BYTES, key))
@@ -98,13 +191,23 @@ public final class DebtIndex {
         .toList();
   }
 
+  /** How many items owe a group. */
   public long owed(int group) {
+    return payable(group) + count(WITH_PARENT_LISTS + group);
+  }
+
+  /** The same, without those that wait with an owed parent. */
+  public long payable(int group) {
     return count(list(group, false)) + count(list(group, true));
   }
 
-  /** How long the group's oldest live debt has stood; 0 if it has none. */
+  /** How long the oldest of a group's live debts and owed parents has stood; 0 if it has none. */
   public long oldestNanos(int group, long nowNanos) {
-    int list = list(group, false);
+    return Math.max(
+        oldestOf(list(group, false), nowNanos), oldestOf(PARENT_LISTS + group, nowNanos));
+  }
+
+  private long oldestOf(int list, long nowNanos) {
     Ages timed = agesOf(list);
     long oldest = timed.since.isEmpty() ? 0 : nowNanos - timed.since.firstEntry().getValue();
     return timed.since.size() < count(list)
@@ -130,6 +233,6 @@ public final class DebtIndex {
   }
 
   private static byte[] prefix(int list) {
-    return ByteBuffer.allocate(PREFIX_BYTES).put((byte) 'o').putInt(list).array();
+    return ByteBuffer.allocate(PREFIX_BYTES).put(PREFIX).putInt(list).array();
   }
 }

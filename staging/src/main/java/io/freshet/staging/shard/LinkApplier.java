@@ -13,6 +13,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.Backfill;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
@@ -37,21 +38,50 @@ final class LinkApplier {
     batch.getInheritancesList().forEach(this::inherit);
     batch.getSpreadsList().forEach(spread -> places.sized(spread(spread)));
     batch.getFinishedList().forEach(key -> shard.links.finish(key.toByteArray()));
+    batch.getOwedParentsList().forEach(parent -> listIfOwed(id(parent)));
+    if (batch.hasBackfill()) {
+      backfill(batch.getBackfill());
+    }
+  }
+
+  private void listIfOwed(ItemId parent) {
+    if (shard.splits.owns(parent)) {
+      Cell cell = shard.rows.get(parent).row.cell(Parents.groupOf(parent));
+      shard.debts.updateParent(parent, cell, nowNanos);
+    }
+  }
+
+  private void backfill(Backfill step) {
+    GroupSpec group = shard.linkedGroup(step.getGroup());
+    if (group == null) {
+      return;
+    }
+    for (ByteString item : step.getStaleList()) {
+      Rows.Held held = shard.rows.get(id(item));
+      if (Parents.of(held.row, group, held) != null) {
+        commit(held, rules.relinked(held.row, group, true, true, shard.sequence() + 1));
+      }
+    }
+    if (step.hasEnded() && step.getEnded().equals(shard.links.backfill(group.id()))) {
+      shard.links.finish(LinkIndex.backfillKey(group.id()));
+    }
   }
 
   private void inherit(Inheritance answer) {
-    GroupSpec group = groupOf(answer.getValue());
+    GroupSpec group = shard.linkedGroup(answer.getValue().getGroup());
     if (group != null) {
       Rows.Held held = shard.rows.get(id(answer.getItem()));
       Version owed = Version.readFrom(new ByteReader(answer.getOwed()));
       commit(
           held,
-          rules.answered(held.row, group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
+          rules.answered(
+              held.row, held, group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
     }
   }
 
   private byte[] spread(Spread spread) {
-    GroupSpec group = groupOf(spread.getValue());
+    // A shard that does not keep the group will read every parent when it comes to keep it.
+    GroupSpec group = shard.linkedGroup(spread.getValue().getGroup());
     if (group == null) {
       return new byte[0];
     }
@@ -65,7 +95,7 @@ final class LinkApplier {
       Rows.Held held = shard.rows.get(item);
       // While a group is removed its links are not kept, so after a rollback some are stale.
       if (id(spread.getParent()).equals(Parents.of(held.row, group, held))) {
-        commit(held, rules.spread(held.row, group, parent, shard.sequence() + 1));
+        commit(held, rules.spread(held.row, held, group, parent, shard.sequence() + 1));
       }
     }
     return items.size() < spread.getLimit() ? new byte[0] : items.getLast().utf8();
@@ -76,17 +106,6 @@ final class LinkApplier {
       shard.commit(
           held, held.row.with(cell), cell.group(), requireNonNull(cell.latest()), nowNanos);
     }
-  }
-
-  /**
-   * Null if this shard has not heard of the group. Then it has no links yet, and will read the
-   * parent when it does.
-   */
-  private @Nullable GroupSpec groupOf(ParentValue value) {
-    return shard.linkedGroups().stream()
-        .filter(group -> group.id() == value.getGroup())
-        .findAny()
-        .orElse(null);
   }
 
   private static Row rowOf(ParentValue value) {

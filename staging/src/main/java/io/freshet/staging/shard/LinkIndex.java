@@ -2,6 +2,7 @@ package io.freshet.staging.shard;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemId;
 import io.freshet.model.RowKeys;
@@ -59,9 +60,11 @@ public final class LinkIndex {
     keys.insert(Bytes.concat(SPREADS, Longs.toByteArray(sequence), parent.utf8()));
   }
 
-  /** The oldest first. */
-  public List<Unspread> unspread(int limit) {
-    return keys.keys(SPREADS, past(SPREADS), limit).stream()
+  /** Those after a sequence, the oldest first. */
+  public List<Unspread> unspread(long after, int limit) {
+    return keys
+        .keys(Bytes.concat(SPREADS, Longs.toByteArray(after + 1)), past(SPREADS), limit)
+        .stream()
         .map(key ->
             new Unspread(
                 key,
@@ -71,17 +74,21 @@ public final class LinkIndex {
   }
 
   /**
-   * A linked group was added, so the items that are already here have links that are not indexed.
+   * A linked group was added or has come back, so its links and cells cannot be trusted.
+   *
+   * @param mark tells this backfill from the group's earlier ones
    */
-  void needsBackfill(int group) {
-    keys.put(backfillKey(group), new byte[0]);
+  void needsBackfill(int group, byte[] mark) {
+    keys.put(backfillKey(group), mark);
   }
 
-  public boolean awaitsBackfill(int group) {
-    return keys.get(backfillKey(group)) != null;
+  /** The mark of the backfill that a group awaits; null if it awaits none. */
+  public @Nullable ByteString backfill(int group) {
+    byte[] mark = keys.get(backfillKey(group));
+    return mark == null ? null : ByteString.copyFrom(mark);
   }
 
-  public static byte[] backfillKey(int group) {
+  static byte[] backfillKey(int group) {
     return Bytes.concat(BACKFILLS, Longs.toByteArray(group));
   }
 

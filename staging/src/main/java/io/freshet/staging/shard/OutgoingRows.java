@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +59,12 @@ final class OutgoingRows {
   }
 
   /** See {@link WriteBack.Changes#nextPiece}. */
-  @Nullable Supplier<List<KeyValueStore.Write>> nextPiece() {
+  @Nullable Supplier<Stream<KeyValueStore.Write>> nextPiece() {
     if (!sorted) {
       sorted = true;
       return () -> {
         UnsignedInts.sort(hashes);
-        return List.of();
+        return Stream.empty();
       };
     }
     if (copiedBelow == PAST_ALL_HASHES) {
@@ -93,22 +94,21 @@ final class OutgoingRows {
     }
   }
 
-  /** The rows, then their new large values. */
-  private List<KeyValueStore.Write> writesOf(ByteReader in) {
+  /** The rows, then their new large values, each of which is read only when its turn comes. */
+  private Stream<KeyValueStore.Write> writesOf(ByteReader in) {
     List<KeyValueStore.Write> rows = new ArrayList<>();
-    List<KeyValueStore.Write> values = new ArrayList<>();
+    List<Supplier<KeyValueStore.Write>> values = new ArrayList<>();
     while (in.hasMore()) {
       ItemId id = ItemId.fromUtf8(in.sized());
       Row row = Row.wrap(in.sized());
       rows.add(new KeyValueStore.Write(RowKeys.row(id), row.bytes()));
       for (Cell cell : row.cellsLeftOutAfter(after)) {
-        values.add(
+        values.add(() ->
             new KeyValueStore.Write(
                 RowKeys.largeValue(id, cell.group()),
                 changes.entry(cell.changedAt()).largeValue(cell.group()).bytes()));
       }
     }
-    rows.addAll(values);
-    return rows;
+    return Stream.concat(rows.stream(), values.stream().map(Supplier::get));
   }
 }

@@ -29,6 +29,9 @@ public final class Rows {
   /** So many cache misses overlap well, and what they fetch is still there when it is used. */
   static final int WARMED_AT_ONCE = 64;
 
+  /** A change may rewrite so many bytes of large values, and still count as one like any other. */
+  public static final int ORDINARY_CHANGE_BYTES = 4 << 10;
+
   /** An item's row now. It is valid until the next change to the shard. */
   public final class Held implements IntFunction<Fields> {
     final ItemId id;
@@ -57,6 +60,19 @@ public final class Rows {
     Row whole() {
       return row.withValuesAfter(-1, this);
     }
+
+    /** Those of some cells that have large values, each with its value. */
+    List<Cell> withLargeValues(List<Cell> cells) {
+      List<Cell> large = new ArrayList<>();
+      for (Cell cell : cells) {
+        if (cell.isLeftOut()) {
+          large.add(cell.withFields(apply(cell.group())));
+        } else if (cell.carriesLargeValue()) {
+          large.add(cell);
+        }
+      }
+      return large;
+    }
   }
 
   private final KeyValueStore store;
@@ -64,6 +80,7 @@ public final class Rows {
   private final RowCache cache;
   private final LargeValues values = new LargeValues();
   private final Counter readsOnLoop;
+  private long surplusBytes;
 
   // What has changed since the last write-back took its rows.
   private long takenThrough;
@@ -163,14 +180,9 @@ public final class Rows {
    * @param cells those that the change touched
    */
   void set(Held before, Row after, List<Cell> cells, int group, Version version, long nowNanos) {
-    List<Cell> large = new ArrayList<>();
-    for (Cell cell : cells) {
-      if (cell.isLeftOut()) {
-        large.add(cell.withFields(before.apply(cell.group())));
-      } else if (cell.carriesLargeValue()) {
-        large.add(cell);
-      }
-    }
+    List<Cell> large = before.withLargeValues(cells);
+    surplusBytes += surplusOf(large);
+
     Row row = large.isEmpty() ? after : after.withoutLargeValues();
     long previous = before.row.sequence();
     log.append(before.id.utf8(), previous, group, version, large, nowNanos);
@@ -184,6 +196,19 @@ public final class Rows {
     } else {
       changedRowBytes += row.bytes().length - before.row.bytes().length;
     }
+  }
+
+  /** What all changes so far have rewritten beyond {@link #ORDINARY_CHANGE_BYTES} each. */
+  long surplusBytes() {
+    return surplusBytes;
+  }
+
+  static long surplusOf(List<Cell> large) {
+    long bytes = 0;
+    for (Cell cell : large) {
+      bytes += requireNonNull(cell.fields()).bytes().length;
+    }
+    return Math.max(0, bytes - ORDINARY_CHANGE_BYTES);
   }
 
   /** The memory that only the next write-back can free. */
@@ -215,9 +240,13 @@ public final class Rows {
 
   /** Forgets the oldest of what the store has, until the rest fits. */
   void shrinkTo(long budgetBytes) {
-    log.shrinkTo(budgetBytes / 4, storedThrough);
+    shrinkLogTo(budgetBytes);
     cache.shrink(budgetBytes * 3 / 4, storedThrough, changedRowBytes + outgoingRowBytes);
     values.shrinkTo(valuesShareOf(budgetBytes));
+  }
+
+  void shrinkLogTo(long budgetBytes) {
+    log.shrinkTo(budgetBytes / 4, storedThrough);
   }
 
   /** Values that were read ahead are held only briefly, on top of the budget. */

@@ -67,6 +67,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
+  private boolean linksUpgraded;
+  private long[] surplusByBatch = new long[0];
   private boolean closed;
   private long appliedIndex;
   private long items;
@@ -91,10 +93,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.cacheBytes = () -> Math.min(cacheBytes.getAsLong(), cache.largestBudget());
     this.appliedIndex = index == null ? 0 : Longs.fromByteArray(index);
     this.items = state.getItems();
+    this.linksUpgraded = state.getLinksUpgraded();
     if (!state.getConfiguration().isEmpty()) {
       adopt(Configuration.decode(state.getConfiguration()));
     }
-    this.changes = new ChangeLog(state.getSequence(), env.heapBytes());
+    this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
     this.rows = new Rows(store, changes, cache, env.meters().counter("freshet.staging.loop.reads"));
     this.reader = new ReadAhead(env, store, rows, this.cacheBytes);
@@ -105,6 +108,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.letters = new ShardLetters(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
+    if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
+      debts.mend(store);
+    }
   }
 
   public Rows rows() {
@@ -160,12 +166,28 @@ public final class Shard implements StateMachine<List<ByteString>> {
     return configuration;
   }
 
+  /** Those whose links and cells it keeps current, which includes those of a second index. */
   public List<GroupSpec> linkedGroups() {
     return linkedGroups;
   }
 
+  /** One of those; null for any other group. */
+  public @Nullable GroupSpec linkedGroup(int id) {
+    return linkedGroups.stream().filter(group -> group.id() == id).findAny().orElse(null);
+  }
+
+  /** Whether it has data of an earlier release, whose links the next entry must take over. */
+  public boolean awaitsUpgrade() {
+    return configuration != null && !linksUpgraded;
+  }
+
   public List<GroupSpec> groups() {
     return configuration == null ? List.of() : configuration.groups();
+  }
+
+  /** By how many bytes a batch of the last entry rewrote more than so many changes usually do. */
+  public long surplusOfBatch(int batch) {
+    return surplusByBatch[batch];
   }
 
   /** The row with every value; {@link Row#EMPTY} if there is none. */
@@ -225,12 +247,18 @@ public final class Shard implements StateMachine<List<ByteString>> {
     long now = env.loop().nanoTime();
     long budget = cacheBytes.getAsLong();
     Edition edition = ShardFormat.editionOf(entry);
+    if (edition.isSince04() && !linksUpgraded) {
+      upgradeLinks();
+    }
     if (!entry.getConfiguration().isEmpty()) {
       configure(Configuration.decode(entry.getConfiguration()), now);
     }
     Conflicts conflicts = new Conflicts();
+    Rewrites rewrites = new Rewrites(rows, edition);
+    surplusByBatch = new long[entry.getBatchesCount()];
     List<ByteString> decisions = new ArrayList<>(entry.getBatchesCount());
     for (Batch batch : entry.getBatchesList()) {
+      long surplusBefore = rows.surplusBytes();
       if (batch.hasSplit()) {
         new SplitApplier(this, now).apply(batch.getSplit());
         rows.shrinkTo(budget);
@@ -239,6 +267,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         continue;
       }
       ByteWriter out = new ByteWriter(8 * batch.getCount());
+      boolean cut = false;
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
         List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
         while (in.hasMore() && next.size() < Rows.WARMED_AT_ONCE) {
@@ -246,7 +275,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
         }
         rows.warm(next, Change::id);
         for (Change change : next) {
-          ChangeCodec.write(out, conflicts.bounded(apply(change, batch, edition, now)));
+          Decision decision = cut ? Rewrites.CUT : apply(change, batch, edition, rewrites, now);
+          cut = decision.outcome() == Outcome.THROTTLED;
+          ChangeCodec.write(out, conflicts.bounded(decision));
         }
         rows.shrinkTo(budget);
       }
@@ -258,6 +289,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       if (batch.hasLetters()) {
         letters.apply(batch.getLetters(), out);
       }
+      surplusByBatch[decisions.size()] = rows.surplusBytes() - surplusBefore;
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
@@ -275,18 +307,42 @@ public final class Shard implements StateMachine<List<ByteString>> {
   @Override
   public CompletableFuture<Void> close() {
     closed = true;
-    return writeBack.close();
+    return writeBack.close().thenRun(changes::close);
   }
 
   private void configure(Configuration next, long now) {
     if (next.version() > configurationVersion()) {
-      Set<Integer> known = linkedGroups.stream().map(GroupSpec::id).collect(Collectors.toSet());
-      adopt(next);
-      linkedGroups.stream()
-          .filter(group -> sequence() > 0 && !known.contains(group.id()))
-          .forEach(group -> links.needsBackfill(group.id()));
+      keepLinksOf(next);
       skipSequence(now);
     }
+  }
+
+  /** Earlier releases lost links and bans of a group that was removed and came back. */
+  private void upgradeLinks() {
+    linksUpgraded = true;
+    if (configuration != null) {
+      keepLinksOf(configuration);
+    }
+    if (mayHaveLostAGroup()) {
+      linkedGroups.forEach(this::needsBackfill);
+    }
+  }
+
+  /** Only a second index removes one. */
+  private boolean mayHaveLostAGroup() {
+    return configuration != null && configuration.index() > 0;
+  }
+
+  private void keepLinksOf(Configuration next) {
+    Set<Integer> known = linkedGroups.stream().map(GroupSpec::id).collect(Collectors.toSet());
+    adopt(next);
+    linkedGroups.stream()
+        .filter(group -> sequence() > 0 && !known.contains(group.id()))
+        .forEach(this::needsBackfill);
+  }
+
+  void needsBackfill(GroupSpec linked) {
+    links.needsBackfill(linked.id(), linksUpgraded ? Longs.toByteArray(sequence()) : new byte[0]);
   }
 
   /** Takes a sequence that changes no item. */
@@ -297,10 +353,13 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private void adopt(Configuration next) {
     configuration = next;
-    linkedGroups = next.groups().stream().filter(group -> group.link() != null).toList();
+    linkedGroups =
+        linksUpgraded
+            ? Parents.linkedGroups(next)
+            : next.groups().stream().filter(group -> group.link() != null).toList();
   }
 
-  private Decision apply(Change change, Batch batch, Edition edition, long now) {
+  private Decision apply(Change change, Batch batch, Edition edition, Rewrites rewrites, long now) {
     boolean bulk = batch.getBulk();
     Configuration current =
         requireNonNull(configuration, "a leader logs the configuration before any change");
@@ -341,6 +400,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
         new WriteRules(current, seen, held, bulk, sequence() + 1, edition)
             .sentWith(SenderFields.of(batch, change.group()));
     Decision decision = rules.decide(change);
+    if (!rewrites.hasRoomFor(held, decision)) {
+      return Rewrites.CUT;
+    }
     if (once != null && edition.keepsMarks() && change instanceof Change.Expect expect) {
       int attempt = Fingerprints.ofTry(fingerprint, expect);
       if (decision.outcome() == Outcome.APPLIED && writers.hasConflicted(once, attempt)) {
@@ -349,6 +411,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
       if (decision.outcome() == Outcome.CONFLICT && rules.mayComeTrue(expect)) {
         writers.markConflicted(once, attempt);
       }
+    }
+    if (edition.isSince04() && change instanceof Change.Rederive) {
+      indexLink(held, change.group());
     }
     Row changed = decision.row();
     if (changed != null) {
@@ -394,6 +459,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
     return row.isDeleted() ? row.cell(group).withOwed(null) : row.cell(group);
   }
 
+  /** A backfill indexes a link before it reads the parent, even if the row need not change. */
+  private void indexLink(Rows.Held held, int group) {
+    GroupSpec linked = linkedGroup(group);
+    if (linked != null) {
+      links.move(held.id, null, Parents.of(held.row, linked, held));
+    }
+  }
+
   private void indexLinks(Rows.Held before, Row after) {
     if (Parents.isParent(before.id)) {
       links.parentChanged(before.id, after.sequence());
@@ -411,10 +484,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private void index(ItemId id, Cell was, Cell is, long now) {
     Configuration current = requireNonNull(configuration);
     int group = is.group();
-    if ((was.owed() != null || is.owed() != null) && !Parents.isParent(id)) {
-      GroupSpec spec = current.group(group);
-      debts.update(
-          id, was, is, spec != null && (spec.derive() != null || spec.link() != null), now);
+    if (was.owed() != null || is.owed() != null) {
+      if (Parents.isParent(id)) {
+        debts.updateParent(id, is, now);
+      } else {
+        debts.update(id, was, is, specOf(group), now);
+      }
     }
     if (isLarge(was) && !isLarge(is)) {
       sideKeys.remove(RowKeys.largeValue(id, group));
@@ -422,6 +497,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (group == current.owner()) {
       items += (makesAnItem(is) ? 1 : 0) - (makesAnItem(was) ? 1 : 0);
     }
+  }
+
+  /** Null if the group is in neither index, and no rollback can bring it back. */
+  private @Nullable GroupSpec specOf(int group) {
+    Configuration current = requireNonNull(configuration);
+    GroupSpec spec = current.group(group) != null ? current.group(group) : linkedGroup(group);
+    Configuration previous = current.transition().previous();
+    return spec != null || previous == null ? spec : previous.group(group);
   }
 
   private static boolean makesAnItem(Cell owner) {
@@ -448,6 +531,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
             .setFormat(ShardFormat.VERSION)
             .setSequence(sequence())
             .setItems(items)
+            .setLinksUpgraded(linksUpgraded)
             .setLogHash(logHash.state())
             .putAllDebts(debts.counts());
     if (configuration != null) {
@@ -462,7 +546,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
-    long bytes = changedBytes();
+    // Values that were spilled, or rewritten many times, must not reserve as much outside the heap.
+    long bytes = Math.min(changedBytes(), cacheBytes.getAsLong());
     letters.markTaken();
     OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(
@@ -472,6 +557,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         () -> {
           rows.markStored();
           sideKeys.markStored();
+          rows.shrinkLogTo(cacheBytes.getAsLong());
         });
   }
 }

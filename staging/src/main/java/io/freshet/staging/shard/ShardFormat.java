@@ -13,6 +13,9 @@ public final class ShardFormat {
   /** The version of the log's entries and of the store's keys. */
   public static final int VERSION = 4;
 
+  /** The store of an earlier one may list debts that no row has. */
+  static final int FIRST_WITH_SOUND_DEBTS = 4;
+
   static final byte[] STATE_KEY = {'s'};
 
   private ShardFormat() {}

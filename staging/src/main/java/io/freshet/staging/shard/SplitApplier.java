@@ -43,6 +43,7 @@ final class SplitApplier {
       case FILL -> fill(step.getFill());
       case SEAL -> seal(step.getSeal());
       case DROP -> drop(step.getDrop());
+      case DISOWN -> disown(step.getDisown());
       case KIND_NOT_SET ->
           throw new IllegalStateException("a step of a split is of a kind that this release lacks");
     }
@@ -105,7 +106,7 @@ final class SplitApplier {
       if (fill.getIndexedLinksList().contains(linked.id())) {
         shard.links.finish(LinkIndex.backfillKey(linked.id()));
       } else {
-        shard.links.needsBackfill(linked.id());
+        shard.needsBackfill(linked);
       }
     }
     shard.skipSequence(nowNanos);
@@ -127,8 +128,19 @@ final class SplitApplier {
     }
   }
 
+  /** A shard that has been split has handed its strays on with the rest. */
+  private void disown(int firstHash) {
+    if (splits.bound() == null) {
+      splits.set(
+          splits.lineage().toBuilder()
+              .setStrays(
+                  Handover.newBuilder().setFirstHash(firstHash).setSealedAt(shard.sequence()))
+              .setLeftoverItems(0));
+    }
+  }
+
   private void drop(Drop drop) {
-    if (drop.getChild() != requireNonNull(splits.last()).getChild()
+    if (drop.getChild() != requireNonNull(splits.bound()).getChild()
         || !splits.lineage().hasLeftoverItems()) {
       return;
     }

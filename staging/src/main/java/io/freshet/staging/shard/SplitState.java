@@ -7,8 +7,8 @@ import io.freshet.model.RowKeys;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.wire.Handover;
 import io.freshet.staging.wire.Lineage;
-import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,14 +52,19 @@ public final class SplitState {
     return handovers() == 0 ? null : lineage.getHandoversList().getLast();
   }
 
+  /** From where on rows are not its own: the newest handover, or else the strays. */
+  public @Nullable Handover bound() {
+    return handovers() == 0 && lineage.hasStrays() ? lineage.getStrays() : last();
+  }
+
   public boolean owns(ItemId id) {
-    Handover last = last();
+    Handover last = bound();
     return last == null || Integer.compareUnsigned(id.hash(), last.getFirstHash()) < 0;
   }
 
   /** Above the key of each row that it owns, and below those that it handed over. */
   byte[] pastOwnRows() {
-    Handover last = last();
+    Handover last = bound();
     return last == null
         ? RowKeys.pastLastRow()
         : RowKeys.firstWithHash(RowKeys.firstRow(), last.getFirstHash());
@@ -71,16 +76,16 @@ public final class SplitState {
   }
 
   /** The same piece of a write-back, but that it removes each dropped row. */
-  @Nullable Supplier<List<KeyValueStore.Write>> withoutDropped(
-      @Nullable Supplier<List<KeyValueStore.Write>> piece) {
+  @Nullable Supplier<Stream<KeyValueStore.Write>> withoutDropped(
+      @Nullable Supplier<Stream<KeyValueStore.Write>> piece) {
     Lineage now = lineage;
-    return piece == null || handovers() == 0
+    return piece == null || bound() == null
         ? piece
         : () ->
-            piece.get().stream()
+            piece
+                .get()
                 .map(write ->
-                    isDropped(now, write) ? new KeyValueStore.Write(write.key(), null) : write)
-                .toList();
+                    isDropped(now, write) ? new KeyValueStore.Write(write.key(), null) : write);
   }
 
   private static boolean isDropped(Lineage lineage, KeyValueStore.Write write) {
@@ -91,6 +96,10 @@ public final class SplitState {
   }
 
   private static boolean isDrop(Lineage lineage, int hash, long sequence) {
+    Handover strays = lineage.getStrays();
+    if (lineage.hasStrays() && Integer.compareUnsigned(hash, strays.getFirstHash()) >= 0) {
+      return sequence > strays.getSealedAt();
+    }
     for (Handover handover : lineage.getHandoversList()) {
       if (Integer.compareUnsigned(hash, handover.getFirstHash()) >= 0) {
         return sequence > handover.getSealedAt();

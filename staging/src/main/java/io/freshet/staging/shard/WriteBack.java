@@ -34,7 +34,7 @@ final class WriteBack {
    */
   record Changes(
       List<KeyValueStore.Write> first,
-      Supplier<@Nullable Supplier<List<KeyValueStore.Write>>> nextPiece,
+      Supplier<@Nullable Supplier<Stream<KeyValueStore.Write>>> nextPiece,
       long bytes,
       Runnable stored) {}
 
@@ -99,22 +99,25 @@ final class WriteBack {
       next = null;
       Changes changes = source.get();
       batch = store.newBatch(changes.bytes());
-      add(changes, changes::first);
+      add(changes, changes.first()::stream);
     }
   }
 
-  /** The loop and the worker take turns, so only one piece is on the heap at a time. */
-  private void add(Changes changes, Supplier<List<KeyValueStore.Write>> piece) {
+  /**
+   * The loop and the worker take turns, so only one piece is on the heap at a time, and of its
+   * large values only one.
+   */
+  private void add(Changes changes, Supplier<Stream<KeyValueStore.Write>> piece) {
     KeyValueStore.Batch filling = requireNonNull(batch);
     worker.execute(() -> {
-      filling.add(piece.get());
+      piece.get().forEach(write -> filling.add(List.of(write)));
       loop.execute(() -> goOn(changes));
     });
   }
 
   private void goOn(Changes changes) {
     if (!closed) {
-      Supplier<List<KeyValueStore.Write>> piece = changes.nextPiece().get();
+      Supplier<Stream<KeyValueStore.Write>> piece = changes.nextPiece().get();
       if (piece == null) {
         write(changes);
       } else {

@@ -15,6 +15,7 @@ import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Fill;
 import io.freshet.staging.wire.Filling;
+import io.freshet.staging.wire.MovedKey;
 import io.freshet.staging.wire.MovedRows;
 import io.freshet.staging.wire.Pull;
 import io.freshet.staging.wire.Seal;
@@ -123,8 +124,10 @@ final class ChildWork {
     return rows;
   }
 
-  /** One row may be larger than an entry can be, so a large fill goes cell by cell. */
-  private static List<Fill> pieces(Fill fill) {
+  /**
+   * One row may be larger than an entry can be, so a large fill goes cell by cell, and key by key.
+   */
+  static List<Fill> pieces(Fill fill) {
     if (fill.getSerializedSize() <= 2 * MOST_ENTRY_BYTES) {
       return List.of(fill);
     }
@@ -138,7 +141,7 @@ final class ChildWork {
             row.cells().isEmpty()
                 ? List.of(row)
                 : row.cellsChangedAfter(moved.getAfter()).stream().map(row.bare()::with).toList()) {
-          if (out.size() > MOST_ENTRY_BYTES) {
+          if (out.size() > 0 && out.size() + part.bytes().length > MOST_ENTRY_BYTES) {
             pieces.add(partOf(fill, moved, out));
             out = new ByteWriter(1024);
           }
@@ -148,16 +151,28 @@ final class ChildWork {
       pieces.add(partOf(fill, moved, out));
     }
 
-    pieces.add(fill.toBuilder().clearRows().build());
+    // The range is emptied once, ahead of all the keys.
+    Fill.Builder keys = partOf(fill).setKeysFrom(fill.getKeysFrom()).setKeysTo(fill.getKeysTo());
+    long bytes = 0;
+    for (MovedKey key : fill.getKeysList()) {
+      if (bytes > MOST_ENTRY_BYTES) {
+        pieces.add(keys.build());
+        keys = partOf(fill);
+        bytes = 0;
+      }
+      keys.addKeys(key);
+      bytes += key.getSerializedSize();
+    }
+    pieces.add(keys.build());
+    pieces.add(fill.toBuilder().clearRows().clearKeys().clearKeysFrom().clearKeysTo().build());
     return pieces;
   }
 
   private static Fill partOf(Fill whole, MovedRows moved, ByteWriter rows) {
-    return Fill.newBuilder()
-        .setPartial(true)
-        .setNext(whole.getNext())
-        .setAsOf(whole.getAsOf())
-        .addRows(moved.toBuilder().setRows(rows.toByteString()))
-        .build();
+    return partOf(whole).addRows(moved.toBuilder().setRows(rows.toByteString())).build();
+  }
+
+  private static Fill.Builder partOf(Fill whole) {
+    return Fill.newBuilder().setPartial(true).setNext(whole.getNext()).setAsOf(whole.getAsOf());
   }
 }

@@ -49,7 +49,7 @@ final class Leftovers {
   /** Call it only once the child serves. Says whether the next step should follow at once. */
   CompletableFuture<Boolean> step() {
     // A parent's change from before the seal is spread from here, and that reads the parent's row.
-    if (shard.links().unspread(1).stream()
+    if (shard.links().unspread(0, 1).stream()
         .anyMatch(oldest -> oldest.sequence() <= handover.getSealedAt())) {
       return completedFuture(false);
     }

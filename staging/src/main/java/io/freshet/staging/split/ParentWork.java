@@ -141,7 +141,7 @@ final class ParentWork {
       fill.setSealedAt(requireNonNull(shard.splits().last()).getSealedAt());
       shard.linkedGroups().stream()
           .map(GroupSpec::id)
-          .filter(group -> !shard.links().awaitsBackfill(group))
+          .filter(group -> shard.links().backfill(group) == null)
           .forEach(fill::addIndexedLinks);
     }
     return fill;

@@ -45,6 +45,7 @@ public final class Splits {
   private static final long ITEMS_ON_ANY_MACHINE = 1_000_000;
 
   private static final long LEAST_SEQUENCE_BOUND = 64;
+  private static final int LAST_HASH = -1;
 
   /** The work of one leadership. One step runs at a time. */
   private final class Term {
@@ -52,6 +53,7 @@ public final class Splits {
     final ShardLeader leader;
     final ParentWork parent;
     final ChildWork child;
+    final Strays strays;
     @Nullable Leftovers leftovers;
     boolean busy;
 
@@ -60,6 +62,7 @@ public final class Splits {
       this.leader = leader;
       parent = new ParentWork(leader, fetcher, env.loop().random());
       child = new ChildWork(env.loop(), cluster, staging, number, leader);
+      strays = new Strays(leader);
     }
   }
 
@@ -178,10 +181,11 @@ public final class Splits {
               == Split.Stage.STAGE_COPYING;
       return mayWait && !room.describe(term.number).isEmpty() ? null : term.child.step();
     }
-    Handover handover = splits.last();
-    if (handover == null
-        || !splits.lineage().hasLeftoverItems()
-        || handover.getChild() >= map().shards().size()) {
+    Handover handover = splits.bound();
+    if (handover == null) {
+      return mayHaveStrays(term) ? term.strays.disownAbove(map().lastHash(term.number)) : null;
+    }
+    if (!splits.lineage().hasLeftoverItems() || handover.getChild() >= map().shards().size()) {
       return null;
     }
     term.parent.stop();
@@ -189,6 +193,16 @@ public final class Splits {
       term.leftovers = new Leftovers(env.loop(), worker, term.leader, handover);
     }
     return term.leftovers.step();
+  }
+
+  /** The map narrows a shard's range only after its seal, so it is right for one with no child. */
+  private boolean mayHaveStrays(Term term) {
+    Placement placement = map().placement(term.number);
+    return !term.strays.hasNone()
+        && placement.split() != null
+        && placement.serves()
+        && map().sharding().splitsOf(term.number) == 0
+        && map().lastHash(term.number) != LAST_HASH;
   }
 
   private void report(Term term) {

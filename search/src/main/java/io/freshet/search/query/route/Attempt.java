@@ -22,6 +22,11 @@ public record Attempt(
   /** What a replica of the shard is asked for. */
   public ShardCut cutOf(int shard) {
     ShardCut.Builder at = ShardCut.newBuilder().setShard(shard).setSequence(cut.sequence(shard));
-    return (map.sharding().splitsOf(shard) > 0 ? at.setLastHash(map.lastHash(shard)) : at).build();
+    return (mayHoldOthersItems(shard) ? at.setLastHash(map.lastHash(shard)) : at).build();
+  }
+
+  /** A parent does until it has dropped them, and so may a child that release 0.2.0 made. */
+  private boolean mayHoldOthersItems(int shard) {
+    return map.sharding().splitsOf(shard) > 0 || map.placement(shard).split() != null;
   }
 }

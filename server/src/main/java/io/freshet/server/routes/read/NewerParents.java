@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.freshet.model.Cell;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
@@ -73,18 +74,18 @@ final class NewerParents {
       Cell cell =
           parent == null
               ? null
-              : new LinkRules(Edition.CURRENT).spread(row, group, parent, row.sequence());
+              : new LinkRules(Edition.CURRENT)
+                  .spread(row, NewerParents::leftOut, group, parent, row.sequence());
       reached = cell == null ? reached : reached.with(cell);
     }
     return reached;
   }
 
   private static @Nullable ItemId parentOf(Row whole, GroupSpec group) {
-    return Parents.of(
-        whole,
-        group,
-        _ -> {
-          throw new IllegalStateException("the feed reads whole rows");
-        });
+    return Parents.of(whole, group, NewerParents::leftOut);
+  }
+
+  private static Fields leftOut(int group) {
+    throw new IllegalStateException("the feed reads whole rows, but one lacks group " + group);
   }
 }
