@@ -12,22 +12,21 @@ import org.apache.lucene.store.DataOutput;
  * 1, and the more dimensions the data really has, the closer it stays to 0.
  *
  * @param origin the mean of all the vectors
- * @param leeway the largest shortfall that a true neighbour is taken to have
  */
 record Clusters(
-    Centre origin, Centre[] centres, float leeway, CentreTable table, CentreFinder finder) {
-  Clusters(Centre origin, Centre[] centres, float leeway) {
+    Centre origin, Centre[] centres, Leeways leeways, CentreTable table, CentreFinder finder) {
+  Clusters(Centre origin, Centre[] centres, Leeways leeways) {
     this(
         origin,
         centres,
-        leeway,
+        leeways,
         CentreTable.of(origin, centres),
         new CentreFinder(origin, centres));
   }
 
   /** One cluster, around this origin. */
   static Clusters only(Centre origin) {
-    return new Clusters(origin, new Centre[] {origin}, 1);
+    return new Clusters(origin, new Centre[] {origin}, Leeways.UNKNOWN);
   }
 
   int count() {
@@ -43,18 +42,15 @@ record Clusters(
    *
    * @param centre the cosine of the target with the centre
    * @param closeness the lowest cosine of a member with the centre
+   * @param slack as {@link Probe#slack} gives it
    */
-  boolean mayHold(float centre, float closeness, float wanted) {
-    return mayHold(centre, closeness, sine(closeness), wanted, slack(wanted));
+  static boolean mayHold(float centre, float closeness, float wanted, float slack) {
+    return mayHold(centre, closeness, sine(closeness), wanted, slack);
   }
 
-  /** The same without square roots, given the closeness's sine and the {@link #slack}. */
+  /** The same without square roots, given the closeness's sine. */
   static boolean mayHold(float centre, float closeness, float sine, float wanted, float slack) {
     return wanted <= 0 || closeness <= 0 || wanted * closeness - centre <= slack * sine;
-  }
-
-  float slack(float wanted) {
-    return leeway * sine(wanted);
   }
 
   /** The arguments are those of {@link #mayHold}, for one vector. */
@@ -73,7 +69,7 @@ record Clusters(
     for (Centre centre : centres) {
       centre.writeTo(out);
     }
-    out.writeInt(Float.floatToIntBits(leeway));
+    leeways.writeTo(out);
   }
 
   static Clusters readFrom(DataInput in, int width) throws IOException {
@@ -82,6 +78,6 @@ record Clusters(
     for (int i = 0; i < centres.length; i++) {
       centres[i] = Centre.readFrom(in, width);
     }
-    return new Clusters(origin, centres, Float.intBitsToFloat(in.readInt()));
+    return new Clusters(origin, centres, Leeways.readFrom(in));
   }
 }

@@ -53,7 +53,7 @@ final class Part {
     float[] highest = probe.highestCosines();
     float[] loosest = extents.loosest();
     float[] sines = extents.sines();
-    float slack = all.slack(wanted);
+    float slack = probe.slack(wanted);
     long cost = 0;
     for (int cluster = 0; cluster < highest.length; cluster++) {
       if (Clusters.mayHold(highest[cluster], loosest[cluster], sines[cluster], wanted, slack)
@@ -70,7 +70,7 @@ final class Part {
   }
 
   private boolean mayHold(int cluster, float closeness, float wanted) {
-    return slots.clusters().mayHold(probe.cosine(cluster), closeness, wanted);
+    return Clusters.mayHold(probe.cosine(cluster), closeness, wanted, probe.slack(wanted));
   }
 
   /**

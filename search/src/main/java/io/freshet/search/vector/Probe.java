@@ -16,6 +16,7 @@ final class Probe {
 
   private final Code target;
   private final CentreTable centres;
+  private final Leeways leeways;
   private final int count;
   private final byte[] scratch;
 
@@ -56,6 +57,22 @@ final class Probe {
     bases = new float[count];
     agreeing = new float[count];
     cosines = highestOf(clusters.origin());
+    leeways = isWithin(clusters.leeways().usualCloseness()) ? clusters.leeways() : Leeways.UNKNOWN;
+  }
+
+  /** Whether the target has at least this cosine with some centre. */
+  private boolean isWithin(float closeness) {
+    for (int cluster = 0; cluster < count; cluster++) {
+      if (cosines[cluster] >= closeness && cosine(cluster) >= closeness) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The leeway for a vector of this cosine, times the cosine's sine. */
+  float slack(float wanted) {
+    return leeways.at(wanted) * Clusters.sine(wanted);
   }
 
   private float[] highestOf(Centre origin) {

@@ -26,7 +26,7 @@ import org.apache.lucene.util.IOUtils;
  */
 final class Run implements Slots, Retired.Stored {
   static final String CODEC = "FreshetVectorRun";
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);

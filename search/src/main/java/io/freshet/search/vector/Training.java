@@ -3,16 +3,12 @@ package io.freshet.search.vector;
 import io.freshet.search.vector.CentreFinder.Place;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds clusters in a sample of vectors, by k-means. Each round adds centres among the vectors that
@@ -37,17 +33,8 @@ final class Training {
   /** A vector fits nowhere if it would be among the one in so many that fit worst. */
   private static final int WORST_FITS = 100;
 
-  private static final int MOST_TRIAL_TARGETS = 96;
-  private static final int NEIGHBOURS_PER_TRIAL = 8;
-  private static final double SHARE_OF_NEIGHBOURS_TO_REACH = 0.95;
-
-  /**
-   * Targets may be unlike the stored vectors, so the leeway is at least so many deviations of the
-   * shortfall that a random target gives.
-   */
-  private static final double LEAST_DEVIATIONS = 2;
-
   private final IntFunction<Code> codes;
+  private final int count;
   private final int width;
   private final int wanted;
   private final int[] sample;
@@ -56,6 +43,7 @@ final class Training {
 
   private Training(IntFunction<Code> codes, int count, int width) {
     this.codes = codes;
+    this.count = count;
     this.width = width;
     double bySize =
         Math.min(CLUSTERS_PER_SQUARE_ROOT * Math.sqrt(count), (double) count / LEAST_MEAN_SIZE);
@@ -82,13 +70,11 @@ final class Training {
       centres = means(centres.size());
     }
     Centre[] found = withoutLoners(origin, centres);
-    double[] shortfalls = trials(new CentreFinder(origin, found), found).sorted().toArray();
-    double seen =
-        shortfalls.length == 0
-            ? 1
-            : shortfalls[(int) (SHARE_OF_NEIGHBOURS_TO_REACH * shortfalls.length)];
     return new Clusters(
-        origin, found, (float) Math.clamp(seen, LEAST_DEVIATIONS / Math.sqrt(width), 1));
+        origin,
+        found,
+        Leeways.measure(
+            origin, found, this::code, sample.length, () -> codes.apply(random.nextInt(count))));
   }
 
   /**
@@ -155,45 +141,6 @@ final class Training {
         .filter(cluster -> counts[cluster] > 0)
         .mapToObj(cluster -> Centre.of(sums[cluster], counts[cluster]))
         .collect(Collectors.toCollection(ArrayList::new));
-  }
-
-  private record Neighbour(int index, float cosine) {}
-
-  /** The shortfalls of the true neighbours of some vectors, by brute force within the sample. */
-  private DoubleStream trials(CentreFinder finder, Centre[] centres) {
-    DoubleStream.Builder shortfalls = DoubleStream.builder();
-    Code[] targets = new Code[Math.min(MOST_TRIAL_TARGETS, wanted)];
-    int step = sample.length / targets.length;
-    Arrays.setAll(targets, target -> code(target * step));
-    List<PriorityQueue<Neighbour>> nearest =
-        Stream.generate(() -> new PriorityQueue<>(Comparator.comparingDouble(Neighbour::cosine)))
-            .limit(targets.length)
-            .toList();
-    for (int i = 0; i < sample.length; i++) {
-      Code code = code(i);
-      for (int target = 0; target < targets.length; target++) {
-        if (i != target * step) {
-          keepNearest(nearest.get(target), i, targets[target].cosine(code));
-        }
-      }
-    }
-    for (int target = 0; target < targets.length; target++) {
-      for (Neighbour neighbour : nearest.get(target)) {
-        Place place = finder.place(code(neighbour.index()));
-        float centre = targets[target].cosine(centres[place.cluster()].direction());
-        shortfalls.add(Clusters.shortfall(centre, place.closeness(), neighbour.cosine()));
-      }
-    }
-    return shortfalls.build();
-  }
-
-  private static void keepNearest(PriorityQueue<Neighbour> worstFirst, int index, float cosine) {
-    if (worstFirst.size() < NEIGHBOURS_PER_TRIAL || cosine > worstFirst.element().cosine()) {
-      worstFirst.add(new Neighbour(index, cosine));
-      if (worstFirst.size() > NEIGHBOURS_PER_TRIAL) {
-        worstFirst.remove();
-      }
-    }
   }
 
   private Code code(int inSample) {

@@ -205,6 +205,41 @@ class VectorIndexTest {
         .hasMessageContaining("checksum failed");
   }
 
+  /** The clusters follow the makers, and say nothing of the subjects. */
+  @Test
+  void neighboursByWhatTheClustersDoNotCaptureAreFound() throws IOException {
+    int makers = 100;
+    List<float[]> factors = Stream.generate(() -> noise(1)).limit(makers + 400L).toList();
+    for (int ordinal = 0; ordinal < 16_000; ordinal++) {
+      float[] vector = noise(0.3f);
+      float[] subject = factors.get(makers + random.nextInt(400));
+      for (int i = 0; i < vector.length; i++) {
+        vector[i] += factors.get(ordinal % makers)[i] + 0.7f * subject[i];
+      }
+      index.put(FIELD, ordinal, vector);
+      model.put(ordinal, vector);
+      if (ordinal % WRITES_PER_UPKEEP == 0) {
+        index.upkeep(0);
+      }
+    }
+    int fromOtherMakers = 0;
+    int bySubjectAlone = 0;
+    for (int query = 0; query < 20; query++) {
+      int maker = query;
+      fromOtherMakers += recalled(model.get(query), ordinal -> ordinal % makers != maker);
+      bySubjectAlone += recalled(factors.get(makers + query), _ -> true);
+    }
+    assertThat(List.of(fromOtherMakers, bySubjectAlone)).allMatch(recalled -> recalled >= 380);
+  }
+
+  private float[] noise(float size) {
+    float[] vector = new float[256];
+    for (int i = 0; i < vector.length; i++) {
+      vector[i] = size * (float) random.nextGaussian();
+    }
+    return vector;
+  }
+
   private void churn(Shape shape, int items, int writes) throws IOException {
     for (int i = 1; i <= writes; i++) {
       int ordinal = random.nextInt(items);
