@@ -87,6 +87,7 @@ public final class VectorScan {
   private long size;
   private long mostAccepted;
   private int round = FIRST_ROUND;
+  private boolean missesNone;
 
   /**
    * @param vector not all zeros; it is compared only with vectors of its own length
@@ -121,6 +122,14 @@ public final class VectorScan {
     return size;
   }
 
+  /**
+   * Has it compare every code, so that its result depends neither on the clusters nor on how many
+   * are wanted.
+   */
+  public void missNone() {
+    missesNone = true;
+  }
+
   /** Lets it ignore all but so many of the nearest slots, whether or not they are accepted. */
   public void stayWithin(double slots) {
     if (slots <= MOST_REACH && !isExhaustive()) {
@@ -135,7 +144,7 @@ public final class VectorScan {
 
   /** Whether it has so few vectors to choose from that it compares every code, and misses none. */
   private boolean isExhaustive() {
-    return size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
+    return missesNone || size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
   }
 
   /** Ends the search. */

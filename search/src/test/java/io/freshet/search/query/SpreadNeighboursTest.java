@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.freshet.model.ItemId;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,6 +49,34 @@ class SpreadNeighboursTest {
                   .mapToLong(_ -> recalled(cluster, near(new float[32], 1)))
                   .sum())
           .isGreaterThanOrEqualTo(380);
+    }
+  }
+
+  @Test
+  void pagesOfWordsWithAVectorFitTogether(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(3, folder, 1, 1, 1, 64 << 20)) {
+      cluster.commit(
+          IntStream.range(0, ITEMS)
+              .mapToObj(item ->
+                  cluster.record(
+                      "i" + item,
+                      Map.of(
+                          "embedding.vector",
+                          near(new float[64], 1),
+                          "catalog.title",
+                          "word" + item % 50)))
+              .toList());
+      for (int query = 0; query < 10; query++) {
+        String request =
+            "{'q':'word7','fields':[],'vector':{'field':'embedding.vector','values':"
+                + Arrays.toString(near(new float[64], 1))
+                + "},'offset':%d,'limit':%d}";
+        List<String> pages = new ArrayList<>();
+        for (int offset = 0; offset < 400; offset += 100) {
+          pages.addAll(TestCluster.ids(cluster.search(request.formatted(offset, 100))));
+        }
+        assertThat(pages).isEqualTo(TestCluster.ids(cluster.search(request.formatted(0, 400))));
+      }
     }
   }
 

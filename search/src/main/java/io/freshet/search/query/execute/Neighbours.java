@@ -31,6 +31,7 @@ final class Neighbours {
 
   private final NearVector near;
   private final int wanted;
+  private final boolean isFused;
 
   Neighbours(Search search, ShardSet shards, Matcher filter) {
     this.filter = filter;
@@ -43,6 +44,7 @@ final class Neighbours {
       target[i] = near.getValues(i);
     }
     this.wanted = search.getDepth();
+    this.isFused = search.getWords().getWantedCount() > 0;
   }
 
   void addTo(QueryReply.Builder reply) throws IOException {
@@ -53,6 +55,10 @@ final class Neighbours {
           deadline.check();
           scan.add(shard, view.vectors(), new Passing(filter, view, shards.segmentsOf(shard)));
         });
+    if (isFused) {
+      // One missed neighbour would shift every later rank, so that pages repeat and skip items.
+      scan.missNone();
+    }
     if (near.getShown() > 0 && filter.isListed(shards.segments())) {
       scan.stayWithin(reach(filter.estimate(shards.segments()) / scan.size()));
     }
