@@ -45,6 +45,7 @@ The kept rule turns the question round. If a vector has cosine t with the target
 with that centre. Training measures by how much true neighbours fall short of this, in a sample, and takes the 95th percentile, or
 two deviations of a random target if that is more. In three dimensions the rule becomes the triangle inequality, and on noise it skips
 almost nothing. On the real embeddings it reads 65%, at a recall of 0.99. A bolder rule would be faster there; recall was put first.
+This one leeway [failed under some filters](bugs/filter-cuts-vector-recall.md), and was replaced.
 
 Members are sorted with the farthest from the centre first. So a stray vector makes a search read eight slots, not its whole
 cluster, and a poor clustering costs time only. That allows a cheap assignment: 128 signs against each centre, and 12 exact comparisons.

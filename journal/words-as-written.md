@@ -30,8 +30,5 @@ before the two were composed. Composition now comes before the tokenizer.
 
 Fusion summed ranks down to the end of the page asked for, so a deeper page reordered the earlier ones: 200 hits held 146 items. Now only the first
 100 ranks are summed, and later hits follow by their better rank. That order is a prefix of every deeper one, as long as both rankings are. The
-vector's ranking is approximate, so a neighbour that a deeper search alone finds can still shift a page.
-
-## Still missed
-
-The phrase `"wifi setup"` does not find `Wi-Fi setup`, since the joined form has one position and its parts two. The words without quotes do.
+vector's ranking is approximate, so a neighbour that a deeper search alone found could still shift a page. [That](bugs/hybrid-offset-pages.md) and
+[a phrase over a joined word](bugs/phrase-misses-joined-word.md) were mended later.
