@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,12 @@ public interface Staging {
   CompletableFuture<List<Item>> firstRows(int shard, List<ItemId> ids, int bytes);
 
   /** As {@link #read}, for items of any shards. */
-  CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids);
+  default CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
+    return rows(ids, UnaryOperator.identity());
+  }
+
+  /** The same a page at a time, keeping only a part of each row. */
+  CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids, UnaryOperator<Row> part);
 
   /** Where dead letters are kept. */
   LetterStore letters();

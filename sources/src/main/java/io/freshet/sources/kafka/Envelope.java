@@ -116,6 +116,24 @@ final class Envelope {
     return text(payload.path("source").path("snapshot")).equals("incremental");
   }
 
+  /** For an update, the event that deletes its old row. */
+  static byte[] asDelete(byte[] update) {
+    JsonNode event = Json.readExactTree(update);
+    JsonNode payload = event.has("schema") ? event.path("payload") : event;
+    payload.asObject().put("op", "d").putNull("after");
+    return Json.MAPPER.writeValueAsBytes(event);
+  }
+
+  /** Whether it is an update whose old row shows another value in this column. */
+  boolean changes(JsonPath path) {
+    String column = column(JsonPath.of("."), path);
+    JsonNode before = payload.at("/before/" + column);
+    return is("u")
+        && (before.isString() || before.isNumber())
+        && !before.equals(path.find(payload))
+        && !mayBeMadeUp(before, column);
+  }
+
   boolean leavesOutValues() {
     return payload.path("after").valueStream().anyMatch(Columns::isPlaceholder);
   }
@@ -123,10 +141,13 @@ final class Envelope {
   /** Whether a column of a delete's old row has what Debezium puts there if it does not know it. */
   boolean mayBeMadeUp(JsonPath path) {
     JsonNode value = path.find(payload);
-    JsonNode schema = columnSchemas.get(column(JsonPath.of("."), path));
-    return value != null
-        && (MADE_UP.contains(value.asString())
-            || (schema != null && value.equals(schema.path("default"))));
+    return value != null && mayBeMadeUp(value, column(JsonPath.of("."), path));
+  }
+
+  private boolean mayBeMadeUp(JsonNode value, String column) {
+    JsonNode schema = columnSchemas.get(column);
+    return MADE_UP.contains(value.asString())
+        || (schema != null && value.equals(schema.path("default")));
   }
 
   /** The group's fields, with {@code KEEP} for each value that was left out as unchanged. */

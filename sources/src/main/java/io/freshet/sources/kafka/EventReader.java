@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -49,6 +51,13 @@ final class EventReader {
   /** The event's change, or why it has none with as much as can be read of it. */
   Reading read(KafkaEvent event) {
     Decoding decoding = new Decoding(event);
+    Reading reading = read(decoding);
+    return decoding.changesId
+        ? reading.after(read(event.withValue(Envelope.asDelete(requireNonNull(event.value())))))
+        : reading;
+  }
+
+  private static Reading read(Decoding decoding) {
     try {
       Change change = decoding.change();
       return Reading.of(decoding.event(), change);
@@ -81,6 +90,7 @@ final class EventReader {
     private UnsureNulls unsure = UnsureNulls.NONE;
     private long snapshot;
     private boolean namesNoItem;
+    private boolean changesId;
 
     Decoding(KafkaEvent event) {
       this.event = event;
@@ -93,6 +103,9 @@ final class EventReader {
 
     Rejection rejection(String reason) {
       ItemId id = namesNoItem ? null : orNull(this::id);
+      if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
+        id = orNull(() -> mapping.idOf(keyAsRow()));
+      }
       Version version =
           id == null || traits.contains(Trait.PRECEDES_TOMBSTONE) ? null : orNull(this::version);
       return new Rejection(id, group, version, reason);
@@ -152,7 +165,7 @@ final class EventReader {
       Fields fields = envelope.fields(mapping);
       unsure = envelope.unsureNulls(mapping, event.keyChanged());
       if (Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)) {
-        return new Change.Amend(id, group, required(version), fields);
+        return amendment(id, required(version), fields);
       }
       if (version == null && envelope.isOfIncrementalSnapshot() && isVersionedByLog()) {
         traits.add(Trait.VERSIONLESS);
@@ -161,13 +174,31 @@ final class EventReader {
       return value(id, version, fields);
     }
 
+    private Change amendment(ItemId id, Version version, Fields fields) {
+      if (!traits.contains(Trait.CREATION)) {
+        return new Change.Amend(id, group, version, fields);
+      }
+      if (event.canBeReadAgain()) {
+        return new Change.AnnounceCreation(id, group, version, null);
+      }
+      throw new InvalidInputException(
+          "it leaves out unchanged values, which the row had under another key; give the table"
+              + " REPLICA IDENTITY FULL, and update the row again");
+    }
+
     private void note(Envelope envelope) {
       traits.add(Trait.ORDERED);
+      // An id that is not the table's key changes in an update, which ends one item and makes
+      // another.
+      changesId = envelope.changes(mapping.id());
+      noteIf(Trait.CREATION, changesId);
       long lsn = place.sourcePosition();
       noteIf(Trait.TRUNCATION, envelope.is("t"));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
       noteIf(Trait.CREATION, envelope.is("c") || (owns && mapping.isCreation(document)));
-      noteIf(Trait.LEAVES_OUT_VALUES, !envelope.is("d") && envelope.leavesOutValues());
+      noteIf(
+          Trait.LEAVES_OUT_VALUES,
+          !envelope.is("d") && !traits.contains(Trait.CREATION) && envelope.leavesOutValues());
       noteIf(Trait.STRADDLES_SNAPSHOT, lsn != 0 && lsn <= event.past().snapshot());
     }
 
@@ -207,11 +238,10 @@ final class EventReader {
       // It stands for its delete, which an earlier reading may have staged, and which came first.
       place = new Change.Place(place.stream(), Math.max(0, place.offset() - 1));
       if (keys.idInKey() == null) {
-        JsonNode columns = RecordKeys.columns(event.key());
-        if (!columns.isObject() || columns.size() != 1) {
+        document = keyAsRow();
+        if (document.path("after").size() != 1) {
           throw new InvalidInputException("its key is not just the id; name the id with paths.key");
         }
-        document = Json.MAPPER.createObjectNode().set("after", columns);
       }
       ItemId id = id();
       Version version = headerVersion();
@@ -220,6 +250,10 @@ final class EventReader {
       }
       traits.add(Trait.VERSIONLESS);
       return removal(id, Version.of(0));
+    }
+
+    private JsonNode keyAsRow() {
+      return Json.MAPPER.createObjectNode().set("after", RecordKeys.columns(event.key()));
     }
 
     private Change value(ItemId id, @Nullable Version version, Fields fields) {

@@ -49,10 +49,11 @@ record KafkaEvent(
    * @param stream names the partition in this life of the topic; 0 if that is not known
    * @param snapshot the database's log position in the last snapshot row before it; 0 if none
    * @param holeAt where compaction took unread events that may have been of its item
+   * @param mayOvertake whether other partitions may have older events that are still unread
    */
-  record Past(long stream, long snapshot, long holeAt) {
+  record Past(long stream, long snapshot, long holeAt, boolean mayOvertake) {
     static final long NO_HOLE = -1;
-    static final Past UNKNOWN = new Past(0, 0, NO_HOLE);
+    static final Past UNKNOWN = new Past(0, 0, NO_HOLE, false);
   }
 
   static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, Past past, boolean canBeReadAgain) {
@@ -93,12 +94,18 @@ record KafkaEvent(
         new Past(
             stream,
             content.path("snapshot_lsn").asLong(0),
-            content.path("compacted_from").asLong(Past.NO_HOLE)),
+            content.path("compacted_from").asLong(Past.NO_HOLE),
+            false),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
         content.has("key_changed"),
         canBeReadAgain);
+  }
+
+  KafkaEvent withValue(byte[] other) {
+    return new KafkaEvent(
+        topic, partition, offset, past, key, versionHeader, other, keyChanged, canBeReadAgain);
   }
 
   static String position(String topic, int partition, long offset) {

@@ -70,10 +70,10 @@ final class NullCheck {
       return readings;
     }
     Map<ItemId, Known> items = new HashMap<>();
-    Target.read(context, targets)
+    Target.read(context, targets, NullCheck::outline)
         .forEach((target, row) -> {
           Cell cell = row.cell(group.id());
-          if (!row.isDeleted()) {
+          if (!row.isDeleted() || group.id() != context.configuration().owner()) {
             items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), cell.latest()));
           }
         });
@@ -84,12 +84,31 @@ final class NullCheck {
     return passed;
   }
 
+  /** Only whether a value is null, and whether it is an array, counts here. */
+  private static Cell outline(Cell cell) {
+    Fields value = cell.fields();
+    if (value == null) {
+      return cell;
+    }
+    @Nullable Object[] values = value.toArray(0);
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] != null) {
+        values[i] = values[i] instanceof String text && text.startsWith("[") ? "[" : "";
+      }
+    }
+    return cell.withFields(Fields.of(values));
+  }
+
   private static Reading judge(Reading reading, GroupSpec group, Map<ItemId, Known> items) {
     Change change = reading.change();
     Rejection rejection = reading.rejection();
     if (rejection != null) {
       items.computeIfPresent(
           rejection.id(), (_, known) -> new Known(known.value(), known.held(), null));
+    }
+    if (change instanceof Change.Create) {
+      // Nothing that was stored is of this row.
+      items.put(change.id(), new Known(null, null, null));
     }
     Known known = change == null ? null : items.get(change.id());
     if (change != null && change.deletes()) {

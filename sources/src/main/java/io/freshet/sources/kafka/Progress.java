@@ -110,11 +110,13 @@ final class Progress {
     deletedKey = 0;
   }
 
-  KafkaEvent eventOf(ConsumerRecord<byte[], byte[]> record, boolean canBeReadAgain) {
+  KafkaEvent eventOf(
+      ConsumerRecord<byte[], byte[]> record, boolean mayOvertake, boolean canBeReadAgain) {
     boolean followsAHole = record.offset() > holeAt && record.offset() < holeUntil;
     return KafkaEvent.of(
         record,
-        new KafkaEvent.Past(stream, snapshot, followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE),
+        new KafkaEvent.Past(
+            stream, snapshot, followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE, mayOvertake),
         canBeReadAgain);
   }
 

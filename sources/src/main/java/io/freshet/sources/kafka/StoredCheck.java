@@ -15,6 +15,7 @@ import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,12 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
     return isVersionless(reading)
         || (reading.event() instanceof ReadEvent read
             && read.leavesOutValues()
-            && read.event().past().holeAt() != KafkaEvent.Past.NO_HOLE
+            && (followsAHole(read) || read.event().past().mayOvertake())
             && reading.target() != null);
+  }
+
+  private static boolean followsAHole(ReadEvent event) {
+    return event.event().past().holeAt() != KafkaEvent.Past.NO_HOLE;
   }
 
   private static boolean isVersionless(Reading reading) {
@@ -47,13 +52,15 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
 
   /** How many of the readings can be judged at once: the next needs one of them to be staged. */
   static int together(List<Reading> readings) {
-    if (readings.stream().noneMatch(StoredCheck::isVersionless)) {
+    if (readings.stream().noneMatch(StoredCheck::needsCell)) {
       return readings.size();
     }
-    Set<Target> seen = new HashSet<>();
+    Map<Target, Long> streams = new HashMap<>();
     for (int i = 0; i < readings.size(); i++) {
-      Target target = readings.get(i).target();
-      if (target != null && !seen.add(target) && isVersionless(readings.get(i))) {
+      Reading reading = readings.get(i);
+      long stream = requireNonNull(reading.event().inStream()).stream();
+      Long before = streams.put(reading.target(), stream);
+      if (before != null && needsCell(reading) && (isVersionless(reading) || before != stream)) {
         return i;
       }
     }
@@ -88,7 +95,7 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
     ReadEvent event = (ReadEvent) reading.event();
     Cell cell = row.cell(group.id());
     if (!isVersionless(reading)) {
-      return row.isDeleted() ? reading : afterHole(reading, event, cell);
+      return row.isDeleted() ? reading : withBase(reading, event, cell);
     }
     Change.Place valueAt = cell.marks().valueAt();
     if (event.inStream().liesBefore(valueAt)) {
@@ -116,8 +123,8 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
         event, Context.removal(context.configuration(), change.id(), group.id(), above));
   }
 
-  /** The stored value is the base only if compaction cannot have taken an event between the two. */
-  private Reading afterHole(Reading reading, ReadEvent event, Cell cell) {
+  /** The stored value is the base only if no event can be missing between the two. */
+  private Reading withBase(Reading reading, ReadEvent event, Cell cell) {
     Target target = requireNonNull(reading.target());
     Version version =
         reading.change() instanceof Change.Amend amend
@@ -126,21 +133,32 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
     // A letter that is replayed finds its own version owed, and its own place.
     boolean isOwed = version != null && cell.owed() != null && !version.isAfter(cell.owed());
     Version latest = isOwed ? cell.sourceVersion() : cell.latest();
-    Change.Place hole = new Change.Place(event.inStream().stream(), event.event().past().holeAt());
     if (version == null
         || latest == null
         || !version.isAfter(latest)
-        || version.isNextAfter(latest)
-        || (!isOwed && hole.liesBefore(cell.marks().valueAt()))) {
+        || version.isNextAfter(latest)) {
+      return reading;
+    }
+    Change.Place base = cell.marks().valueAt();
+    Change.Place hole = new Change.Place(event.inStream().stream(), event.event().past().holeAt());
+    boolean mayBeCompacted = followsAHole(event) && (isOwed || !hole.liesBefore(base));
+    boolean mayBeUnread =
+        event.event().past().mayOvertake() && base != null && base.stream() != hole.stream();
+    if (!mayBeCompacted && (!mayBeUnread || reading.change() == null)) {
       return reading;
     }
     if (event.canBeReadAgain() && reading.change() != null) {
       return Reading.of(event, new Change.Announce(target.id(), group.id(), version));
     }
     String reason =
-        "it leaves out unchanged values, and compaction may have taken the event that had them;"
-            + " give the table REPLICA IDENTITY FULL, and update the row again";
+        mayBeCompacted
+            ? "compaction may have taken the event that had them; give the table REPLICA IDENTITY"
+                + " FULL, and update the row again"
+            : "the event that has them may be unread in another partition; replay it once the source"
+                + " is running";
     return Reading.refused(
-        event.with(Trait.LACKS_ITS_BASE), new Rejection(target.id(), group.id(), version, reason));
+        mayBeCompacted ? event.with(Trait.LACKS_ITS_BASE) : event,
+        new Rejection(
+            target.id(), group.id(), version, "it leaves out unchanged values, and " + reason));
   }
 }

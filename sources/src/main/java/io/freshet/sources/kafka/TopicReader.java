@@ -36,11 +36,13 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class TopicReader {
   private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration CURRENT = Duration.ofSeconds(5);
 
   /** The brokers' limits count compressed bytes, so what is unpacked at once is counted here. */
   private static final int MAX_READ_BYTES = 2 << 20;
 
   private final Hurry hurry = new Hurry();
+  private final long beganAt = System.nanoTime();
   private final KafkaSource source;
   private final Context context;
   private final Activity activity;
@@ -139,6 +141,9 @@ final class TopicReader {
       long atTheEnd = System.currentTimeMillis() - lag.toMillis();
       progress.values().forEach(partition -> partition.hasReadAllUpTo(atTheEnd));
     }
+    boolean isCurrent =
+        lag != null && lag.compareTo(CURRENT) < 0 && lag.toNanos() < System.nanoTime() - beganAt;
+    boolean mayOvertake = progress.size() > 1 && !isCurrent;
     long bytes = 0;
     for (Duration patience = POLL; bytes < MAX_READ_BYTES; patience = Duration.ZERO) {
       ConsumerRecords<byte[], byte[]> records = fetch(patience, topics);
@@ -148,7 +153,7 @@ final class TopicReader {
         long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
         at.pass(records.records(partition), next.getValue(), end);
         for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-          KafkaEvent event = at.eventOf(record, source.group.lookup() != null);
+          KafkaEvent event = at.eventOf(record, mayOvertake, source.group.lookup() != null);
           bytes += event.bytes();
           read(event, at, readings);
         }
@@ -218,7 +223,7 @@ final class TopicReader {
       // Compaction has taken the delete, and its tombstone alone does not say enough.
       sweep.callFor();
     } else {
-      readings.add(reading);
+      readings.addAll(reading.parts());
     }
   }
 

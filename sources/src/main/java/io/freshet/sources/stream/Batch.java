@@ -199,8 +199,9 @@ final class Batch {
     if (!event.comesInOrder() && takesValuesFrom(earlier, change)) {
       return false;
     }
-    // A creation keeps its own place, and an amendment that nothing can make up for its letter.
-    if ((earlier instanceof Change.Create && event.inStream() != null)
+    // A creation is judged by its own version and place. An amendment that nothing can make up for
+    // needs its letter.
+    if (earlier instanceof Change.Create
         || (earlier instanceof Change.Announce
             && event.leavesOutValues()
             && !event.canBeReadAgain())) {
@@ -279,9 +280,6 @@ final class Batch {
     Fields fields = ((Change.Valued) next).fields();
     boolean amends = next instanceof Change.Amend;
     return switch (first) {
-      case Change.Create create ->
-          new Change.Create(
-              id, group, next.version(), amends ? fill(fields, create.fields()) : fields);
       case Change.Put put when amends ->
           new Change.Put(id, group, next.version(), fill(fields, put.fields()));
       case Change.Amend amend when amends ->

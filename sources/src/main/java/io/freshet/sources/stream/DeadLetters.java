@@ -1,5 +1,7 @@
 package io.freshet.sources.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -180,7 +182,11 @@ public final class DeadLetters {
       withheld = placeholders.above(cell, null);
     }
     boolean isNext = event.leavesOutValues() && version != null && version.isAfter(cell.latest());
-    return Letter.of(event, rejection, withheld, isNext ? cell.latest() : null);
+    return Letter.of(
+        event,
+        rejection,
+        withheld,
+        isNext ? requireNonNullElse(cell.latest(), Version.of(0)) : null);
   }
 
   /** A row that was made anew starts its versions again, so its event is not just an old one. */

@@ -2,6 +2,9 @@ package io.freshet.sources.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -42,7 +45,9 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
   Result run(List<Letter> page) throws InterruptedException {
     List<List<Attempt>> rounds = new ArrayList<>();
     Map<Target, Integer> counts = new HashMap<>();
+    Multiset<Letter> open = HashMultiset.create();
     for (Attempt attempt : read(page)) {
+      open.add(attempt.letter());
       Target target = attempt.reading().target();
       int round = target == null ? 0 : counts.merge(target, 1, Integer::sum) - 1;
       if (round == rounds.size()) {
@@ -54,7 +59,13 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     for (List<Attempt> round : rounds) {
       send(round, result);
     }
-    return result;
+    // An event that is about two items has been tried for each.
+    Multisets.removeOccurrences(open, result.done());
+    Multisets.removeOccurrences(open, result.keptAnew());
+    List<Letter> keptAnew = result.keptAnew().stream().filter(one -> !open.contains(one)).toList();
+    return new Result(
+        page.stream().filter(one -> !open.contains(one) && !keptAnew.contains(one)).toList(),
+        keptAnew);
   }
 
   /** In the order of the events. */
@@ -69,7 +80,9 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     for (Letter letter : page) {
       Reading reading = readings.next();
       Change now = isDeclaredNew(letter) ? recreated.next() : null;
-      attempts.add(new Attempt(letter, now == null ? reading : Reading.of(reading.event(), now)));
+      for (Reading part : (now == null ? reading : Reading.of(reading.event(), now)).parts()) {
+        attempts.add(new Attempt(letter, part));
+      }
     }
     attempts.sort(Comparator.comparing(attempt -> attempt.letter().eventPosition()));
     return attempts;
@@ -93,7 +106,7 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
       Change change = attempt.reading().change();
       if (attempt.reading().rejection() != null) {
         failed.add(attempt);
-      } else if (change == null || (attempt.letter().isRefusedRow() && change.deletes())) {
+      } else if (change == null || isOfARowThatIsGone(attempt, change)) {
         result.done().add(attempt.letter());
       } else {
         sent.add(attempt);
@@ -124,6 +137,12 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     }
     var _ = letters.keep(refused);
     withhold(failed, rows, result);
+  }
+
+  private static boolean isOfARowThatIsGone(Attempt attempt, Change change) {
+    return attempt.letter().isRefusedRow()
+        && change.deletes()
+        && attempt.reading().event().inStream() == null;
   }
 
   /** Whether the letter stays if a tombstone refuses its change. */
@@ -218,13 +237,14 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     var _ = context.writeOrFail(origin, announcements);
   }
 
-  private static boolean isOvertaken(Attempt attempt, Target target, Row row) {
+  private boolean isOvertaken(Attempt attempt, Target target, Row row) {
     Letter letter = attempt.letter();
     Event event = attempt.reading().event();
     Cell cell = row.cell(target.group());
     Change.Place place = event.inStream();
     Change.Place lastDelete = cell.marks().lastDelete();
-    Version held = row.isDeleted() ? row.deletedAt() : cell.sourceVersion();
+    boolean isDeleted = row.isDeleted() && target.group() == context.configuration().owner();
+    Version held = isDeleted ? row.deletedAt() : cell.sourceVersion();
     Rejection rejection = attempt.reading().rejection();
     Version named =
         letter.withheld() != null
@@ -235,9 +255,8 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     }
     if (place != null && lastDelete != null && event.mayBeOfANewItem()) {
       // Its versions may have started again, so only its place tells it from the deleted row's.
-      return place.isBefore(lastDelete)
-          || (!row.isDeleted() && held != null && held.isAfter(named));
+      return place.isBefore(lastDelete) || (!isDeleted && held != null && held.isAfter(named));
     }
-    return held != null && held.isAfter(named) && !(row.isDeleted() && letter.isRefusedRow());
+    return held != null && held.isAfter(named) && !(isDeleted && letter.isRefusedRow());
   }
 }

@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
 
@@ -32,8 +35,8 @@ import tools.jackson.databind.node.BooleanNode;
 public record JsonMapping(
     JsonPath id,
     JsonPath version,
-    JsonPath deleted,
-    JsonPath create,
+    @Nullable JsonPath deleted,
+    @Nullable JsonPath create,
     JsonPath container,
     Map<FieldSpec, JsonPath> places,
     GroupSpec group,
@@ -63,15 +66,26 @@ public record JsonMapping(
     }
     JsonPath id = JsonPath.read(paths.get("id"), usualId);
     JsonPath version = JsonPath.read(paths.get("version"), "version");
-    JsonPath deleted = JsonPath.read(paths.get("deleted"), "deleted");
-    JsonPath create = JsonPath.read(paths.get("create"), "create");
     JsonPath container = byField ? JsonPath.of(".") : JsonPath.read(fields, usualContainer);
-    List<JsonPath> others = new ArrayList<>(List.of(id, version, deleted, create));
+    List<JsonPointer> ofFields =
+        places.values().stream().map(place -> container.pointer().append(place.pointer())).toList();
+    JsonPath deleted = flag(paths, "deleted", ofFields);
+    JsonPath create = flag(paths, "create", ofFields);
+    List<JsonPath> others = new ArrayList<>(List.of(id, version));
+    Stream.of(deleted, create).filter(Objects::nonNull).forEach(others::add);
     if (paths.get("ignore").isGiven()) {
       paths.get("ignore").values().forEach(path -> others.add(JsonPath.read(path, ".")));
     }
     KeyDrift drift = new KeyDrift(group, container, places, others);
     return new JsonMapping(id, version, deleted, create, container, places, group, drift);
+  }
+
+  /**
+   * A flag has no default place where that is a field's, whose value it would take for an order.
+   */
+  private static @Nullable JsonPath flag(Setting paths, String name, List<JsonPointer> ofFields) {
+    JsonPath path = JsonPath.read(paths.get(name), name);
+    return paths.get(name).isGiven() || !ofFields.contains(path.pointer()) ? path : null;
   }
 
   public static ItemId toId(JsonNode value) {
@@ -95,6 +109,9 @@ public record JsonMapping(
   }
 
   public boolean isDeleted(JsonNode document) {
+    if (deleted == null) {
+      return false;
+    }
     JsonNode flag = deleted.find(document);
     if (flag != null && !flag.isBoolean()) {
       throw new InvalidInputException("expected true or false at " + Names.quote(deleted.text()));
@@ -103,7 +120,7 @@ public record JsonMapping(
   }
 
   public boolean isCreation(JsonNode document) {
-    return BooleanNode.TRUE.equals(create.find(document));
+    return create != null && BooleanNode.TRUE.equals(create.find(document));
   }
 
   public Fields fieldsOf(JsonNode document) {

@@ -29,8 +29,8 @@ class BatchTest {
         .containsExactly(
             List.of(put(A, 1, 1), put(B, 0, 2)),
             List.of(delete),
-            List.of(create(5)),
-            List.of(put(A, 1, 4)));
+            List.of(create(3)),
+            List.of(put(A, 1, 4), put(A, 0, 5)));
   }
 
   @Test

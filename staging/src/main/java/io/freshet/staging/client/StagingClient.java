@@ -47,6 +47,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +55,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reaches every shard's leader from one node. Changes are encoded on the caller's thread. */
 public final class StagingClient implements Staging {
+  private static final int PAGE_BYTES = 1 << 20;
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
 
@@ -243,7 +246,7 @@ public final class StagingClient implements Staging {
   }
 
   @Override
-  public CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
+  public CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids, UnaryOperator<Row> part) {
     ClusterMap map = requireNonNull(cluster.map());
     Map<ItemId, Row> rows = new HashMap<>();
     return CompletableFuture.allOf(
@@ -251,12 +254,21 @@ public final class StagingClient implements Staging {
                 .collect(Collectors.groupingBy(map::shardOf, TreeMap::new, Collectors.toList()))
                 .entrySet()
                 .stream()
-                .map(home ->
-                    rows(home.getKey(), home.getValue())
-                        .thenAccept(
-                            items -> items.forEach(item -> rows.put(item.id(), item.row()))))
+                .map(home -> readInto(rows, home.getKey(), home.getValue(), part))
                 .toArray(CompletableFuture[]::new))
         .thenApply(_ -> rows);
+  }
+
+  private CompletableFuture<?> readInto(
+      Map<ItemId, Row> rows, int shard, List<ItemId> ids, UnaryOperator<Row> part) {
+    return firstRows(shard, ids, PAGE_BYTES)
+        .thenCompose(page -> {
+          page.forEach(item -> rows.put(item.id(), part.apply(item.row())));
+          return page.size() == ids.size()
+              ? completedFuture(true)
+              : readInto(rows, shard, ids.subList(page.size(), ids.size()), part)
+                  .thenApply(_ -> true);
+        });
   }
 
   /**

@@ -35,6 +35,8 @@ record Places(Step step, Change.Place place) {
               cell, "the item has been written since this delete, which names no version");
       case Change.DeleteLatest _ -> new WriteRules(step).decideByVersions(stated);
       case Change.Delete delete -> delete(delete, cell);
+      case Change.Amend amend when cell.marks().gone() && amend.version().isAfter(cell.latest()) ->
+          step.conflict(cell, "the row was deleted, so it has no unchanged fields");
       case Change.Valued value when startsAgain(value, cell) -> startAgain(change, value);
       default -> remembering(stated, new WriteRules(step).decide(change));
     };

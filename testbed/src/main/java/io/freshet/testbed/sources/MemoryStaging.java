@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +96,9 @@ public class MemoryStaging implements Staging {
   }
 
   @Override
-  public CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids) {
-    return completedFuture(ids.stream().distinct().collect(Collectors.toMap(id -> id, this::row)));
+  public CompletableFuture<Map<ItemId, Row>> rows(List<ItemId> ids, UnaryOperator<Row> part) {
+    return completedFuture(
+        ids.stream().distinct().collect(Collectors.toMap(id -> id, id -> part.apply(row(id)))));
   }
 
   @Override

@@ -57,6 +57,106 @@ class EventsTest extends KafkaFixture {
   }
 
   @Test
+  void lateCopyOfACreationRevivesNothingWithTheUpdateBehindIt() {
+    send(0, "a", "{'version':2,'deleted':true}");
+    send(0, "a", "{'version':1,'create':true,'fields':{}}");
+    send(0, "a", "{'version':3,'fields':{}}");
+    producer.flush();
+    start("group: catalog");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void fieldThatIsNamedDeletedIsAField() {
+    start("group: catalog, paths: {fields: .}", "deleted: boolean");
+    send(0, "a", "{'version':1,'deleted':true}");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'deleted':true}");
+  }
+
+  @Test
+  void updateOfTheIdEndsTheOldItemAlsoInAReplay() {
+    start(BY_REVISION);
+    String moved =
+        "{'op':'u','before':{'%1$s':'old %1$s','rev':4},'after':{'%1$s':'new %1$s','rev':5}}";
+    put("old id", Fields.EMPTY);
+    put("old slug", Fields.EMPTY);
+    send(0, null, moved.formatted("id"));
+    send(0, null, moved.formatted("slug"));
+    settle();
+    restart(yaml(BY_REVISION.replace("{", "{id: after.slug, ")));
+
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isOne();
+    for (String column : List.of("id", "slug")) {
+      assertThat(rig.shown("old " + column, "catalog")).isEqualTo("deleted");
+      assertThat(rig.shown("new " + column, "catalog")).isEqualTo("{}");
+    }
+  }
+
+  @Test
+  void garbledEnvelopeWithholdsTheItemThatItsKeyNames() {
+    start(BY_REVISION);
+    change(0, "c", 1, "a", "'rev':1");
+    send(0, "{'id':'a'}", "{cut");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+  }
+
+  @Test
+  void announcedCreationStartsANewItem() {
+    Object item = Map.of("version", 3, "fields", Map.of("title", "new"));
+    try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(200, item))) {
+      String lookup = "catalog: {lookup: {url: '" + service.url() + "/{id}'}, ";
+      String yaml = yaml("group: catalog, format: announcements");
+      rig = new Rig(yaml.replace("catalog: {", lookup), folder).start();
+      send(0, "a", "{'version':2,'deleted':true}");
+      send(0, "a", "{'version':3,'create':true}");
+      rig.expect("a", "catalog", "{'title':'new'}");
+    }
+  }
+
+  @Test
+  void placeholderTakesNothingFromAFormerRowOrFromAPartitionThatMayBeBehind() {
+    String settings = BY_LSN.replace("catalog", "tags");
+    String same = "'tags':['__debezium_unavailable_value']";
+    start(settings);
+    change(0, "c", 10, "moved", "'tags':['former']");
+    change(0, "d", 20, "moved", "'tags':null");
+    change(0, "c", 30, "moved", same);
+    change(0, "c", 40, "split", "'tags':['first']");
+    settle();
+    rig.stop();
+    change(1, "u", 60, "split", same);
+    producer.flush();
+    rig.start();
+    settle();
+    change(0, "u", 50, "split", "'tags':['second']");
+    settle();
+    assertThat(rig.shown("split", "tags")).isEqualTo("pending");
+
+    rig.sources.replay("events", DeadLetter.Selection.ALL).join();
+
+    assertThat(rig.shown("split", "tags")).isEqualTo("{'tags':['second']}");
+    assertThat(rig.shown("moved", "tags")).isEqualTo("pending");
+  }
+
+  @Test
+  void doubtfulNullIsCheckedUnderAReusedId() {
+    change(0, "d", 1, "a", "'rev':0");
+    change(0, "c", 2, "a", "'rev':1,'v':[1]");
+    change(0, "u", 3, "a", "'rev':2,'v':null");
+    producer.flush();
+    start(BY_REVISION, "v: {type: vector, dimensions: 1}");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+  }
+
+  @Test
   void truncationWithdrawsWhatCameBeforeItAndAsksAboutOtherValues() {
     start(BY_REVISION);
     put("by hand", Fields.EMPTY);

@@ -3,6 +3,9 @@ package io.freshet.testbed.sources;
 import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import org.junit.jupiter.api.Test;
 
@@ -154,5 +157,28 @@ class ReplayTest extends KafkaFixture {
     settle();
 
     assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+  }
+
+  @Test
+  void updateWithAPlaceholderBehindAnUnfitEventIsALetterToo() {
+    change(0, "c", 1, "a", "'rev':1,'body':'old'");
+    change(0, "u", 2, "a", "'rev':2,'price':2.5,'body':'new'");
+    change(0, "u", 3, "a", "'rev':3," + SAME_BODY);
+    producer.flush();
+    startWithWholePrices();
+    allowFractions();
+
+    assertThat(replay(false).replayed()).isEqualTo(2);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'body':'new'}");
+  }
+
+  @Test
+  void ownersTombstoneOvertakesNoLetterOfAnotherGroup() {
+    start("group: verdict");
+    send(0, "a", "{'version':7,'fields':{'state':7}}");
+    settle();
+    rig.write(new Change.Delete(ItemId.of("a"), rig.group("catalog"), Version.of(102)));
+
+    assertThat(replay(false).remaining()).isOne();
   }
 }
