@@ -206,6 +206,9 @@ final class Intake implements Context.Writer {
       if (change instanceof Change.Announce || change instanceof Change.AnnounceCreation) {
         wake(change.group(), Staging.shardOf(results.get(i)));
       }
+      if (change instanceof Change.AnnounceCreation creation && creation.over() != null) {
+        wakeConnectors(change.group(), Staging.shardOf(results.get(i)));
+      }
       for (GroupSpec group : derived) {
         if (requireNonNull(group.derive()).inputGroup() == change.group()) {
           wake(group.id(), results.get(i).shard());
@@ -225,8 +228,22 @@ final class Intake implements Context.Writer {
     // A connector that reads rows again has its resolvers on its own node.
     wakeUps.ring(group, shard);
     NodeId resolver = Assignment.resolverOf(map, shard);
-    if (resolver != null && !resolver.equals(rpc.self())) {
-      rpc.send(resolver, OWED, Owed.newBuilder().setGroup(group).setShard(shard).build());
+    if (resolver != null) {
+      signal(resolver, group, shard);
+    }
+  }
+
+  /** An operator's creation is the one debt of a connector that another node may make. */
+  private void wakeConnectors(int group, int shard) {
+    ClusterMap map = view.map();
+    if (map != null) {
+      map.connectors().values().stream().distinct().forEach(node -> signal(node, group, shard));
+    }
+  }
+
+  private void signal(NodeId node, int group, int shard) {
+    if (!node.equals(rpc.self())) {
+      rpc.send(node, OWED, Owed.newBuilder().setGroup(group).setShard(shard).build());
     }
   }
 }

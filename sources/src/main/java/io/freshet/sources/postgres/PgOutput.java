@@ -67,10 +67,15 @@ final class PgOutput {
   }
 
   /** The next message; null if none has come and the caller does not wait. */
-  @Nullable Message next(boolean wait) throws IOException, SQLException {
-    if (!in.next(wait)) {
-      return null;
+  @Nullable Message next(boolean wait) throws SQLException {
+    try {
+      return in.next(wait) ? message() : null;
+    } catch (IOException e) {
+      throw new SQLException("the connection to the server has ended", e);
     }
+  }
+
+  private Message message() throws IOException {
     int kind = in.readByte();
     return switch (kind) {
       case 'B' -> new Begin(in.readLong(), in.readLong(), in.readUnsigned());

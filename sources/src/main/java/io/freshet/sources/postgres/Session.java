@@ -126,13 +126,15 @@ final class Session {
     helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
     try (LogReader log = new LogReader(this, continuity)) {
       log.run(stream, catalog.text());
-    } catch (SQLException | IOException e) {
+    } catch (SQLException e) {
       if (!outdated) {
         throw e;
       }
     } finally {
       watermark.end();
       connector.stop(helpers);
+      // Every other state says that live changes flow, and a pause would hide why they do not.
+      activity.enter("starting", "");
       seal();
     }
   }

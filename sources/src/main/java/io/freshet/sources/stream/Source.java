@@ -72,9 +72,6 @@ public interface Source {
     throw new InvalidInputException("a " + kind() + " source never pauses");
   }
 
-  /** Frees what the source holds on its server, once it has left the configuration. */
-  default void retire(Context context, Secrets secrets) throws Exception {}
-
   /** Something wrong on a server, and how to put it right. */
   record Problem(String what, String fix) {}
 }

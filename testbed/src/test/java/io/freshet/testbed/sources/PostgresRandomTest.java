@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,11 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random statements and migrations under hostile settings. Staging must end equal to the tables.
+ * Random statements and migrations under hostile settings. Staging must come to equal the tables.
  */
 class PostgresRandomTest extends PostgresFixture {
   private static final int IDS = 12;
-  private static final int STEPS = 400;
+  private static final int STEPS = 200;
 
   /** In each, 1 and 2 stand for ids, and 3 for a number. */
   private static final List<String> WRITES =
@@ -71,14 +72,32 @@ class PostgresRandomTest extends PostgresFixture {
       } else {
         sql(transaction(random, step));
       }
+      // Often, since the next snapshot would repair what the stream has lost.
+      if (step % 10 == 0) {
+        expectEqual();
+      }
     }
     awaitSlot();
+    expectEqual();
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  private void expectEqual() throws SQLException {
+    Map<String, String> videos = rows("'title', name, 'body', body, 'slug', slug", "videos");
+    Map<String, String> offers = rows("'price', price", "offers");
+    Map<String, String> verdicts = rows("'state', state", "verdicts");
     Rig.eventually(() -> {
-      for (int id = 0; id < IDS; id++) {
-        compare("v" + id);
+      for (int n = 0; n < IDS; n++) {
+        String id = "v" + n;
+        if (videos.containsKey(id)) {
+          assertThat(rig.shown(id, "catalog")).as(id).isEqualTo(videos.get(id));
+          assertThat(valueOf(id, "offer")).as(id).isEqualTo(offers.getOrDefault(id, "{}"));
+          assertThat(valueOf(id, "verdict")).as(id).isEqualTo(verdicts.getOrDefault(id, "{}"));
+        } else {
+          assertThat(rig.shown(id, "catalog")).as(id).isIn("absent", "deleted");
+        }
       }
     });
-    assertThat(rig.letters("db")).isEmpty();
   }
 
   private static String transaction(Random random, int step) {
@@ -93,24 +112,16 @@ class PostgresRandomTest extends PostgresFixture {
         .formatted("v" + random.nextInt(IDS), "v" + random.nextInt(IDS), step);
   }
 
-  private void compare(String id) throws SQLException {
-    String video = fields("'title', name, 'body', body, 'slug', slug", "videos", id);
-    if (video.isEmpty()) {
-      assertThat(rig.shown(id, "catalog")).as(id).isIn("absent", "deleted");
-      return;
-    }
-    assertThat(rig.shown(id, "catalog")).as(id).isEqualTo(video);
-    assertThat(valueOf(id, "offer")).as(id).isEqualTo(fields("'price', price", "offers", id));
-    assertThat(valueOf(id, "verdict")).as(id).isEqualTo(fields("'state', state", "verdicts", id));
-  }
-
   private String valueOf(String id, String group) {
-    return rig.shown(id, group).replaceFirst("^(absent|\\{})$", "");
+    return rig.shown(id, group).replace("absent", "{}");
   }
 
-  /** As the rig shows them; empty if there is no row. */
-  private String fields(String pairs, String table, String id) throws SQLException {
-    String sql = "select json_strip_nulls(json_build_object(" + pairs + ")) from " + table;
-    return String.join("", query(sql + " where id = '" + id + "'")).replace('"', '\'');
+  /** By id, as the rig shows them. */
+  private Map<String, String> rows(String pairs, String table) throws SQLException {
+    return query(
+            "select id || '=' || json_strip_nulls(json_build_object(" + pairs + ")) from " + table)
+        .stream()
+        .map(row -> row.replace('"', '\'').split("=", 2))
+        .collect(Collectors.toMap(row -> row[0], row -> row[1]));
   }
 }

@@ -282,4 +282,17 @@ class PostgresUpkeepTest extends PostgresFixture {
       catchUp();
     }
   }
+
+  @Test
+  void pausedSourceThatHasStoppedSaysWhy() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml);
+    sql("truncate verdicts");
+    rig.expectState("db", "paused", "1 takedowns");
+    sql("alter table videos rename name to title");
+    rig.expectState("db", "retrying", "name");
+    sql("alter table videos rename title to name");
+    rig.expectState("db", "paused", "1 takedowns");
+  }
 }
