@@ -97,7 +97,7 @@ final class IndexLinks {
     if (configuration == null || !isKnownTo(reply)) {
       return null;
     }
-    Misfits found = isBeingBuilt() ? new Misfits(configuration) : null;
+    Misfits found = isBeingBuilt() ? new Misfits(configuration(), configuration) : null;
     RecordBuilder builder = new RecordBuilder(configuration);
     RecordBuilder serving =
         isBeingBuilt() && configuration().transition().mustNotReveal()

@@ -15,10 +15,12 @@ import java.util.stream.Collectors;
 final class Misfits {
   private static final int MAX_EXAMPLES = 5;
 
+  private final Configuration present;
   private final List<GroupSpec> reshaped;
   private final List<String> examples = new ArrayList<>();
 
-  Misfits(Configuration target) {
+  Misfits(Configuration present, Configuration target) {
+    this.present = present;
     reshaped = target.groups().stream().filter(target::isReshaped).toList();
   }
 
@@ -27,6 +29,10 @@ final class Misfits {
     for (GroupSpec group : reshaped) {
       Fields value = row.cell(group.id()).fields();
       String misfit = value == null ? null : Conversions.misfit(group, value);
+      GroupSpec was = present.group(group.id());
+      if (misfit == null && value != null && was != null && present.isRetyped(was)) {
+        misfit = Conversions.detour(was, group, value);
+      }
       if (misfit != null && examples.size() < MAX_EXAMPLES) {
         examples.add("in item " + Names.quote(id.toString()) + ", " + misfit);
       }

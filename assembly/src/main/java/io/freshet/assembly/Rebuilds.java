@@ -198,7 +198,7 @@ public final class Rebuilds {
                 .map(placement -> staging.scan(placement.shard(), 0, null, SAMPLED_ROWS))
                 .toList())
         .thenApply(pages -> {
-          Misfits misfits = new Misfits(target);
+          Misfits misfits = new Misfits(plan.next(), target);
           pages.forEach(page -> page.items().forEach(item -> misfits.check(item.id(), item.row())));
           if (!misfits.examples().isEmpty()) {
             throw new InvalidInputException(

@@ -10,6 +10,7 @@ import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
 import java.util.List;
@@ -20,10 +21,13 @@ public final class RecordBuilder {
   private final Configuration configuration;
   private final List<GroupSpec> deciding;
   private final List<GroupSpec> retyped;
+  private final List<GroupSpec> dependents;
 
   public RecordBuilder(Configuration configuration) {
     this.configuration = configuration;
     this.retyped = configuration.groups().stream().filter(configuration::isRetyped).toList();
+    this.dependents =
+        configuration.groups().stream().filter(group -> !group.inputs().isEmpty()).toList();
     this.deciding =
         configuration.groups().stream()
             .filter(group -> isNeeded(group) || group.canHide())
@@ -39,20 +43,51 @@ public final class RecordBuilder {
     }
     Row converted = converted(row);
     Row served = converted;
+    for (GroupSpec group : dependents) {
+      served = followingInput(served, converted, group);
+    }
     for (Cell cell : row.owedCells()) {
-      // A value older than the one announced never leaves the assembler.
-      GroupSpec group = configuration.group(cell.group());
-      Version pending = cell.highestShown();
-      served =
-          served.with(
-              group != null && group.serveStale()
-                  ? converted.cell(cell.group()).withOwed(pending)
-                  : new Cell(cell.group(), cell.changedAt(), null, pending, false, 0, null));
+      served = served.with(asPending(served.cell(cell.group())));
     }
     return new ItemRecord(
         id,
         whyConvertedIsHidden(converted) == null ? Visibility.VISIBLE : Visibility.HIDDEN,
         served);
+  }
+
+  /** A value older than the one announced never leaves the assembler. */
+  private Cell asPending(Cell cell) {
+    GroupSpec group = configuration.group(cell.group());
+    Version pending = cell.highestShown();
+    return group != null && group.serveStale()
+        ? cell.withOwed(pending)
+        : new Cell(cell.group(), cell.changedAt(), null, pending, false, 0, null);
+  }
+
+  /**
+   * What is derived from, or linked by, a value that is not served is not served either. A
+   * withdrawal keeps such inputs only to keep the item hidden.
+   */
+  private Row followingInput(Row served, Row stored, GroupSpec group) {
+    GroupSpec source = requireNonNull(configuration.group(group.inputs().getFirst().group()));
+    Cell input = stored.cell(source.id());
+    Cell cell = stored.cell(group.id());
+    Row result = served;
+    if (isKeptToHide(source, input)) {
+      result = result.with(input.withFields(Fields.EMPTY));
+      cell = cell.version() == null ? cell : cell.withFields(Fields.EMPTY);
+      result = cell.version() == null ? result : result.with(cell);
+    }
+    boolean isOutdated = input.owed() != null && !source.serveStale();
+    return (isOutdated && cell.version() != null && cell.owed() == null)
+        ? result.with(asPending(cell))
+        : result;
+  }
+
+  private boolean isKeptToHide(GroupSpec group, Cell cell) {
+    return cell.isWithdrawn()
+        && group.id() != configuration.owner()
+        && !Fields.EMPTY.equals(cell.fields());
   }
 
   /** Why queries do not see an item that is not deleted, or null if they do. */
@@ -81,7 +116,7 @@ public final class RecordBuilder {
       if (cell.version() == null && isNeeded(group)) {
         return "it has no value for " + group.name() + " yet";
       }
-      if (group.required() && lacksRow(group, cell)) {
+      if (group.required() && lacksRow(group, row)) {
         return "it needs " + group.name() + ", whose source has no row for it";
       }
       if (group.canHide() && cell.owed() != null && !group.serveStale()) {
@@ -101,9 +136,12 @@ public final class RecordBuilder {
   }
 
   /** Up to release 0.3.0, a linked cell with no parent had no mark, but had heard of no value. */
-  private static boolean lacksRow(GroupSpec group, Cell cell) {
+  private static boolean lacksRow(GroupSpec group, Row row) {
+    Cell cell = row.cell(group.id());
+    FieldRef link = group.link();
     return !cell.hasRow()
-        || (group.link() != null && cell.precedence() == 0 && Fields.EMPTY.equals(cell.fields()));
+        || (link != null && row.cell(link.group()).isWithdrawn())
+        || (link != null && cell.precedence() == 0 && Fields.EMPTY.equals(cell.fields()));
   }
 
   private boolean isNeeded(GroupSpec group) {

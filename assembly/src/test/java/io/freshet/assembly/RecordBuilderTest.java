@@ -83,4 +83,38 @@ class RecordBuilderTest {
     assertThat(linked.whyHidden(orphan)).contains("no row");
     assertThat(linked.whyHidden(orphan.with(cell(1, null, null).withPrecedence(3)))).isNull();
   }
+
+  private static final RecordBuilder WITH_DEPENDENTS =
+      new RecordBuilder(
+          Configuration.parse(
+              """
+              owner: catalog
+              groups:
+                catalog: {fields: {title: text}}
+                ownership: {fields: {creator_id: keyword}}
+                creator: {link: ownership.creator_id, fields: {name: text}}
+                tokens: {derive: {from: [catalog.title], builtin: tokens}, fields: {tokens: keyword}}
+              """));
+  private static final Row WHOLE =
+      Row.EMPTY
+          .with(cell(0, "Rye", null))
+          .with(cell(1, "c", null))
+          .with(cell(2, "Ann", null))
+          .with(cell(3, "rye", null));
+
+  @Test
+  void whatFollowsFromAnOwedInputIsPendingToo() {
+    Row row = WHOLE.with(cell(0, "Rye", Version.of(9))).with(cell(1, "c", Version.of(9)));
+    assertThat(WITH_DEPENDENTS.build(ID, row).row().cells())
+        .hasSize(4)
+        .allMatch(cell -> cell.fields() == null && cell.owed() != null);
+  }
+
+  @Test
+  void linkThatAWithdrawalKeptForABanIsNotServedAfterIt() {
+    Row row = WHOLE.with(cell(1, "c", null).withMarks(Marks.NONE.withdrawn(1, null)));
+    Row served = WITH_DEPENDENTS.build(ID, row).row();
+    assertThat(List.of(served.cell(1).fields(), served.cell(2).fields()))
+        .containsOnly(Fields.EMPTY);
+  }
 }

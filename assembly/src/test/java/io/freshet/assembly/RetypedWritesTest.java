@@ -65,4 +65,25 @@ class RetypedWritesTest {
         .cell(1)
         .fields();
   }
+
+  @Test
+  void aSlowSendersAmountThatNoLongerFitsIsRefused() {
+    Configuration reals = Configuration.parse(YAML.replace("long", "double"));
+    Configuration whole = Transition.retire(Transition.switchOver(reals.next(YAML).next()));
+    assertThat(decide(whole, Row.EMPTY, add(7.5)).outcome()).isEqualTo(Outcome.INVALID);
+  }
+
+  @Test
+  void aSecondChangeOfTypeIsRefusedIfEqualValuesWouldPart() {
+    Configuration reals = Configuration.parse(YAML.replace("long", "double"));
+    Configuration whole = Transition.retire(Transition.switchOver(reals.next(YAML).next()));
+    Row row = requireNonNull(decide(reals, Row.EMPTY, add(42.0)).row());
+
+    Misfits toKeyword = new Misfits(whole, whole.next(YAML.replace("long", "keyword")).target());
+    toKeyword.check(ID, row);
+    assertThat(toKeyword.examples()).singleElement().asString().contains("'42'", "'42.0'");
+    Misfits back = new Misfits(whole, whole.rollback().target());
+    back.check(ID, row);
+    assertThat(back.examples()).isEmpty();
+  }
 }

@@ -126,8 +126,14 @@ public sealed interface Change {
   /**
    * The source states that it no longer has its row of a group other than the owner. The group is
    * emptied, and has no value for {@code required}. A parent keeps a value that hides its items.
+   *
+   * @param pardons whether an operator has said that the parent's ban ends too
    */
-  record Remove(ItemId id, int group, Version version) implements Valued {
+  record Remove(ItemId id, int group, Version version, boolean pardons) implements Valued {
+    public Remove(ItemId id, int group, Version version) {
+      this(id, group, version, false);
+    }
+
     @Override
     public Fields fields() {
       return Fields.EMPTY;

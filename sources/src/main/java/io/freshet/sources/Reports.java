@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.sources.postgres.LeftSlots;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 
 /** Gathers what each node's sources are doing into one status for the cluster. */
 final class Reports {
@@ -57,6 +59,7 @@ final class Reports {
         .setState(state.name())
         .setDetail(state.detail())
         .setChanges(activity.changes())
+        .setCaughtUp(activity.isCaughtUp())
         .build();
   }
 
@@ -79,6 +82,26 @@ final class Reports {
     resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0)));
     statuses.addAll(Task.await(leftSlots));
     return statuses;
+  }
+
+  /** By name, what each connector that is not {@link Activity#isCaughtUp caught up} is doing. */
+  Map<String, String> catchingUp(ClusterMap map, Configuration configuration)
+      throws InterruptedException {
+    Map<String, String> doing = new TreeMap<>();
+    configuration.sources().keySet().forEach(name -> doing.put(name, "it has not started"));
+    for (Line line : ask(map)) {
+      Report.Entry entry = line.entry();
+      JsonNode settings = configuration.sources().get(entry.getName());
+      if (settings != null
+          && entry.getKind().equals(settings.path("type").asString(""))
+          && line.node().equals(map.connectors().get(entry.getName()))) {
+        doing.put(entry.getName(), entry.getState() + " " + entry.getDetail());
+        if (entry.getCaughtUp()) {
+          doing.remove(entry.getName());
+        }
+      }
+    }
+    return doing;
   }
 
   private List<Line> ask(ClusterMap map) throws InterruptedException {

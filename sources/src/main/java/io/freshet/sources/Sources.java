@@ -125,6 +125,12 @@ public final class Sources implements AutoCloseable {
         : inBackground(() -> reports.gather(map, current));
   }
 
+  /** By name, what each connector is doing that has yet to reach the end of its log. */
+  public CompletableFuture<Map<String, String>> catchingUp(
+      ClusterMap map, Configuration configuration) {
+    return inBackground(() -> reports.catchingUp(map, configuration));
+  }
+
   /** Compares one page of staging with its source, and repairs it. The first has no cursor. */
   public CompletableFuture<SourceAudits.Answer> audit(@Nullable String cursor) {
     return inBackground(() -> deployed().audits.page(cursor));

@@ -64,12 +64,17 @@ public final class BackupCommand extends RemoteCommand {
       if (lock.tryLock() == null) {
         throw new CommandException("another backup is writing to " + folder);
       }
-      // The checkpoints come first, so that the rows hold every event that they have passed.
-      List<Manifest.Part> state = copyState(patient);
+      Optional<Manifest> whole = lastIfWhole();
       for (int tries = 0; tries < TRIES; tries++) {
+        // The checkpoints come first, so that the rows hold every event that they have passed.
+        JsonNode configuration = patient.call(START).get("configuration");
+        List<Manifest.Part> state = copyState(patient);
         Instant takenAt = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode start = patient.call(START);
-        Optional<Manifest> base = Manifest.read(folder).filter(last -> canAddTo(last, start));
+        if (!start.get("configuration").equals(configuration)) {
+          continue;
+        }
+        Optional<Manifest> base = whole.filter(last -> canAddTo(last, start));
         Optional<Manifest> taken = take(patient, takenAt, start, base, state);
         if (taken.isPresent()) {
           return finish(taken.get(), base);
@@ -78,6 +83,19 @@ public final class BackupCommand extends RemoteCommand {
       throw new CommandException(
           "the configuration or the shards keep changing; run the backup again");
     }
+  }
+
+  /** The newest point, if a run may build on it. */
+  private Optional<Manifest> lastIfWhole() throws IOException {
+    Optional<Manifest> last = full ? Optional.empty() : Manifest.read(folder);
+    Optional<Path> damaged =
+        Manifest.firstDamaged(folder, last.map(Manifest::rowParts).orElse(List.of()));
+    damaged.ifPresent(file ->
+        err()
+            .println(
+                file
+                    + " is damaged or missing, so the points that need it cannot be restored. This run copies everything again."));
+    return damaged.isPresent() ? Optional.empty() : last;
   }
 
   private int finish(Manifest taken, Optional<Manifest> base) throws IOException {
@@ -113,8 +131,7 @@ public final class BackupCommand extends RemoteCommand {
    * shards says nothing about these.
    */
   private boolean canAddTo(Manifest last, JsonNode start) {
-    return !full
-        && last.format() == Manifest.FORMAT
+    return last.format() == Manifest.FORMAT
         && last.configuration() == start.get("configuration").asLong()
         && start.get("shards").equals(last.shards());
   }

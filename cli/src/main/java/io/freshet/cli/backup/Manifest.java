@@ -3,6 +3,8 @@ package io.freshet.cli.backup;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.disk.DurableFiles;
@@ -91,7 +93,40 @@ record Manifest(
   }
 
   String groups() {
-    return ((ObjectNode) Setting.root(yaml).json()).without("sources").toPrettyString();
+    return Setting.without(yaml, "sources");
+  }
+
+  boolean hasMarks() {
+    return format >= 3;
+  }
+
+  /** Tells this point from any other, of any cluster. */
+  String point() {
+    return cluster + " " + takenAt;
+  }
+
+  /** Those that neither a connector nor Freshet itself fills. */
+  List<String> groupsWithoutConnector() {
+    Configuration parsed = Configuration.parse(yaml);
+    return parsed.groups().stream()
+        .filter(group -> group.derive() == null)
+        .filter(group -> {
+          String connector = parsed.connectorOf(group);
+          return connector == null || connector.equals("lookup");
+        })
+        .map(GroupSpec::name)
+        .toList();
+  }
+
+  /** The first of the parts that is not as it was written. */
+  static Optional<Path> firstDamaged(Path folder, List<Part> parts) throws IOException {
+    for (Part part : parts) {
+      Path file = folder.resolve(part.file());
+      if (Files.notExists(file) || !sha256(file).equals(part.sha256())) {
+        return Optional.of(file);
+      }
+    }
+    return Optional.empty();
   }
 
   private static void replace(Path folder, String name, String text) throws IOException {
@@ -102,12 +137,16 @@ record Manifest(
     DurableFiles.sync(folder);
   }
 
+  List<Part> rowParts() {
+    return runs.stream().flatMap(List::stream).toList();
+  }
+
   List<Part> allParts() {
-    return Stream.concat(runs.stream().flatMap(List::stream), state.stream()).toList();
+    return Stream.concat(rowParts().stream(), state.stream()).toList();
   }
 
   long lines() {
-    return runs.stream().flatMap(List::stream).mapToLong(Part::lines).sum();
+    return rowParts().stream().mapToLong(Part::lines).sum();
   }
 
   static String sha256(Path file) throws IOException {

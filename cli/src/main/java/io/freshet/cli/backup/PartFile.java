@@ -28,7 +28,7 @@ final class PartFile implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int BATCH_LINES = 8000;
 
-  /** With the line that passes it, a batch of state still fits in one request. */
+  /** With the line that passes it, a batch still fits in one request. */
   private static final int BATCH_BYTES = 512 << 10;
 
   private final Path file;

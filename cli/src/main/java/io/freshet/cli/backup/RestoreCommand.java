@@ -4,14 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.cli.remote.TextTable;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
-import io.freshet.client.Tokens;
-import io.freshet.client.WriteResult;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
@@ -21,12 +20,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,16 +35,18 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "restore",
-    header = "Loads a backup into a new, empty cluster, and then starts its connectors.",
+    header =
+        "Loads a backup into a new, empty cluster, and opens it once its sources have caught up.",
     description = {
       "Example: freshet restore /backups/freshet",
-      "Keep clients away until it returns. If it is interrupted, run it again.",
+      "The cluster answers no query meanwhile. If the command is interrupted, run it again.",
       ""
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class RestoreCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final int KEYS_AT_ONCE = 100;
+  private static final Duration POLL = Duration.ofMillis(100);
 
   @Parameters(paramLabel = "DIR")
   private Path folder;
@@ -64,7 +65,20 @@ public final class RestoreCommand extends RemoteCommand {
       description = "Restores the API keys too, even those that were revoked since the backup.")
   private boolean keys;
 
-  private final Tokens tokens = new Tokens();
+  @ArgGroup private Opening opening = new Opening();
+
+  private static final class Opening {
+    @Option(
+        names = "--open-early",
+        description =
+            "Opens the cluster without waiting for its sources, such as one that is gone.")
+    boolean early;
+
+    @Option(
+        names = "--keep-closed",
+        description = "Leaves it closed, for HTTP writers to send again. A later run opens it.")
+    boolean never;
+  }
 
   @Override
   protected int run(FreshetClient client) throws IOException {
@@ -75,48 +89,53 @@ public final class RestoreCommand extends RemoteCommand {
       return listPoints();
     }
     Manifest backup = at == null ? newest : pointAt(at.toInstant());
-    for (Manifest.Part part : backup.allParts()) {
-      if (!Manifest.sha256(folder.resolve(part.file())).equals(part.sha256())) {
-        throw new CommandException(
-            folder.resolve(part.file()) + " is damaged; nothing was restored");
-      }
+    Optional<Path> damaged = Manifest.firstDamaged(folder, backup.allParts());
+    if (damaged.isPresent()) {
+      throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
     }
-    String interim = withoutConnectors(backup);
-    requireEmptyOrResumed(client, interim);
+    JsonNode progress = requireEmptyOrResumed(client, backup);
     try (FreshetClient patient = connect(PATIENCE)) {
-      prepare(patient, interim, backup);
-      // The first copy of a cell stays, so the newest run goes first and ends before the next.
-      for (List<Manifest.Part> run : backup.runs().reversed()) {
-        InParallel.run(
-            run.stream()
-                .<Callable<Path>>map(part -> () -> load(patient, folder.resolve(part.file())))
-                .toList());
+      BackupLoader loader = new BackupLoader(patient, folder, backup);
+      boolean isLoaded = progress.path("loaded").asBoolean(false);
+      if (!isLoaded) {
+        prepare(patient, backup);
+        load(patient, loader);
       }
-      List<JsonNode> savedKeys = loadState(patient, backup);
-      String token = tokens.merged();
-      if (token != null) {
-        patient.awaitSearchable(token);
+      Map<Boolean, List<JsonNode>> keysByFirstAdmin =
+          loader.savedKeys().stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      key -> key.get("name").asString().equals(Keys.FIRST_ADMIN)));
+      if (!isLoaded || progress.get("closed").asBoolean()) {
+        restoreKeys(loader, requireNonNull(keysByFirstAdmin.get(false)));
+        catchUpAndOpen(patient, backup);
       }
-      configure(patient, backup.yaml());
-      if (keys) {
-        restoreKeys(patient, savedKeys);
-      } else if (!savedKeys.isEmpty()) {
-        err()
-            .println(
-                "No API key was restored, since a backup cannot know which were revoked after it. Only the first admin key works here; make others with `freshet keys create`.");
-      }
+      // This goes last, since the command may be running with that key.
+      revokeFirstAdmin(patient, loader, requireNonNull(keysByFirstAdmin.get(true)));
     }
+    List<String> unsourced = backup.groupsWithoutConnector();
     JsonNode summary =
         Json.MAPPER
             .createObjectNode()
             .put("lines", backup.lines())
-            .put("taken_at", backup.takenAt().toString());
+            .put("taken_at", backup.takenAt().toString())
+            .putPOJO("groups_to_send_again", unsourced);
     return print(
         summary,
-        _ ->
+        _ -> {
+          say(
+              "Restored %,d changes: everything acknowledged before %s."
+                  .formatted(backup.lines(), backup.takenAt()));
+          if (!unsourced.isEmpty()) {
             say(
-                "Restored %,d changes: everything acknowledged before %s."
-                    .formatted(backup.lines(), backup.takenAt())));
+                "Only their writers can bring these groups up to date: "
+                    + String.join(", ", unsourced)
+                    + ".");
+          }
+          if (opening.never) {
+            say("To open the cluster, run this again without --keep-closed.");
+          }
+        });
   }
 
   private int listPoints() throws IOException {
@@ -143,31 +162,32 @@ public final class RestoreCommand extends RemoteCommand {
                     folder + " has no restore point from " + time + " or earlier; see --list"));
   }
 
-  /**
-   * A connector that ran first would sweep too early, and miss the rows deleted since the backup.
-   */
-  private static String withoutConnectors(Manifest backup) {
-    return "# While the backup of " + backup.takenAt() + " is restored.\n" + backup.groups();
-  }
-
-  private static void requireEmptyOrResumed(FreshetClient client, String interim) {
+  /** Gives how far an earlier run of the same point came; a missing node if there was none. */
+  private static JsonNode requireEmptyOrResumed(FreshetClient client, Manifest backup) {
     JsonNode status = client.call(Request.of("GET", "/v1/status"));
     if (status.get("partial").asBoolean()) {
       throw new CommandException("the cluster is not whole yet; see `freshet status`");
     }
     if (status.get("configuration").asLong() == 0) {
-      return;
+      return Json.MAPPER.missingNode();
     }
-    String yaml = client.call(Request.of("GET", "/v1/backup")).get("yaml").asString();
-    if (!yaml.equals(interim)
-        && (status.get("items").asLong() > 0 || Setting.root(yaml).get("sources").isGiven())) {
-      throw new InvalidInputException("this cluster has items or sources; restore into a new one");
+    JsonNode progress = client.call(Request.of("GET", "/v1/backup/restore"));
+    if (backup.point().equals(progress.path("point").asString(""))) {
+      return progress;
     }
+    if (!progress.get("empty").asBoolean()
+        || Setting.root(yamlOf(client)).get("sources").isGiven()) {
+      throw new InvalidInputException(
+          "this cluster has sources, or has been written to; restore into a new one");
+    }
+    return Json.MAPPER.missingNode();
   }
 
-  private void prepare(FreshetClient client, String interim, Manifest backup) {
+  /** A connector that ran first would sweep too early, and miss the rows deleted since. */
+  private void prepare(FreshetClient client, Manifest backup) {
     try {
-      configure(client, interim);
+      awaitSettled(client);
+      configure(client, backup.groups());
     } catch (FreshetException e) {
       if (!e.code().equals("invalid")) {
         throw e;
@@ -179,68 +199,102 @@ public final class RestoreCommand extends RemoteCommand {
               + e.getMessage()
               + ")");
     }
-    // Also a backup without any state must tell the connectors that this is a restore.
-    restoreState(client, List.of());
-    client.call(Request.of("PUT", "/v1/backup/epoch").withJson(Map.of("epoch", backup.epoch())));
+    client.call(
+        Request.of("PUT", "/v1/backup/epoch")
+            .withJson(Map.of("epoch", backup.epoch(), "point", backup.point())));
+    awaitInForce(client);
+  }
+
+  private void load(FreshetClient client, BackupLoader loader) throws IOException {
+    String refused = loader.load();
+    if (refused != null && !opening.early) {
+      throw new CommandException(
+          refused
+              + ". The cluster stays closed; to open it without them, run this again with --open-early");
+    }
+    if (refused != null) {
+      err().println(TextTable.printable(refused));
+    }
+    client.call(Request.of("PUT", "/v1/backup/restore/loaded"));
+    awaitInForce(client);
+  }
+
+  private void catchUpAndOpen(FreshetClient client, Manifest backup) {
+    // An operator may have changed the sources since an earlier run.
+    if (yamlOf(client).equals(backup.groups())) {
+      configure(client, backup.yaml());
+    }
+    Reopening reopening = new Reopening(client, err());
+    if (!opening.early) {
+      reopening.awaitCatchUp();
+    }
+    if (!opening.never) {
+      awaitSettled(client);
+      reopening.open();
+    }
+  }
+
+  private static String yamlOf(FreshetClient client) {
+    return client.call(Request.of("GET", "/v1/backup")).get("yaml").asString();
+  }
+
+  /** Applying the present text changes nothing, but waits until every shard has the last change. */
+  private static void awaitInForce(FreshetClient client) {
+    configure(client, yamlOf(client));
   }
 
   private static void configure(FreshetClient client, String yaml) {
     client.call(Request.of("PUT", "/v1/config").withBody(yaml.getBytes(UTF_8)));
+    awaitSettled(client);
   }
 
-  private Path load(FreshetClient client, Path file) throws IOException {
-    PartFile.readInBatches(
-        file,
-        lines -> {
-          for (WriteResult result : client.writeBulk("restore", null, lines)) {
-            // In an earlier release's backup, an older run's value may tie with a newer one's.
-            if (result.outcome().isFailure() && result.outcome() != WriteResult.Outcome.CONFLICT) {
-              throw new CommandException(
-                  "a change in " + file + " was not restored: " + result.reason());
-            }
-            tokens.add(result.token());
-          }
-        });
-    return file;
-  }
-
-  /** Restores all but the API keys, and gives those. */
-  private List<JsonNode> loadState(FreshetClient client, Manifest backup) throws IOException {
-    List<JsonNode> savedKeys = new ArrayList<>();
-    for (Manifest.Part part : backup.state()) {
-      PartFile.readInBatches(
-          folder.resolve(part.file()),
-          lines -> {
-            List<JsonNode> entries = new ArrayList<>();
-            for (byte[] line : lines) {
-              JsonNode entry = Json.MAPPER.readTree(line);
-              (entry.get("kind").asString().equals("key") ? savedKeys : entries).add(entry);
-            }
-            restoreState(client, entries);
-          });
-    }
-    return savedKeys;
-  }
-
-  /** A revocation of the first admin key goes last, since this restore may be running with it. */
-  private void restoreKeys(FreshetClient client, List<JsonNode> savedKeys) {
-    Map<Boolean, List<JsonNode>> byFirstAdmin =
-        savedKeys.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    key -> key.get("name").asString().equals(Keys.FIRST_ADMIN)));
-    for (List<JsonNode> batch :
-        Lists.partition(requireNonNull(byFirstAdmin.get(false)), KEYS_AT_ONCE)) {
-      restoreState(client, batch);
-    }
-    List<JsonNode> revocation = requireNonNull(byFirstAdmin.get(true));
-    if (!revocation.isEmpty()) {
-      restoreState(client, revocation);
-      err().println("The key admin was revoked in the backup, so it is revoked here too.");
+  /** A change may need a second index, and no other can begin until that has been switched to. */
+  private static void awaitSettled(FreshetClient client) {
+    while (client.call(Request.of("GET", "/v1/status")).get("configuration").asLong() > 0
+        && !client
+            .call(Request.of("GET", "/v1/config/change"))
+            .get("state")
+            .asString()
+            .equals("settled")) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
     }
   }
 
-  private static void restoreState(FreshetClient client, List<JsonNode> entries) {
-    client.call(Request.of("PUT", "/v1/backup/state").withJson(Map.of("state", entries)));
+  private void restoreKeys(BackupLoader loader, List<JsonNode> savedKeys) {
+    if (keys) {
+      Lists.partition(savedKeys, KEYS_AT_ONCE).forEach(loader::send);
+    } else if (!savedKeys.isEmpty()) {
+      err()
+          .println(
+              "No API key was restored, since a backup cannot know which were revoked after it. Only the first admin key works here; make others with `freshet keys create`.");
+    }
+  }
+
+  /** A revocation names a key's digest, and a cluster with new credentials has another key. */
+  private void revokeFirstAdmin(
+      FreshetClient client, BackupLoader loader, List<JsonNode> revocation) {
+    if (keys && !revocation.isEmpty()) {
+      loader.send(revocation);
+      err()
+          .println(
+              hasFirstAdmin(client)
+                  ? "The key admin was revoked in the backup. This cluster's own first admin key is another, and still works; end it with `freshet keys revoke admin`."
+                  : "The key admin was revoked in the backup, so it is revoked here too.");
+    }
+  }
+
+  private static boolean hasFirstAdmin(FreshetClient client) {
+    try {
+      return client
+          .call(Request.of("GET", "/v1/keys"))
+          .findValuesAsString("name")
+          .contains(Keys.FIRST_ADMIN);
+    } catch (FreshetException e) {
+      // The key that this command runs with is gone, or the cluster has no keys at all.
+      if (e.code().equals("unauthenticated") || e.code().equals("conflict")) {
+        return false;
+      }
+      throw e;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.server.routes.Backend;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +20,8 @@ final class Readiness implements AutoCloseable {
     return refusal(request(url + "/health/ready"))
         .or(() ->
             refusal(request(url + "/v1/search").POST(BodyPublishers.ofString("{\"limit\":1}"))))
+        // Only `freshet restore` can open it, and that needs the cluster started.
+        .filter(why -> !why.contains(Backend.CLOSED))
         .or(() -> refusal(request(url + "/v1/fence")));
   }
 

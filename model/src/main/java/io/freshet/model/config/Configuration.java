@@ -29,9 +29,12 @@ public record Configuration(
     List<Integer> fieldIdsUsed,
     Indexing indexing,
     Transition transition,
-    long epoch) {
+    long epoch,
+    Restoring restoring) {
   private static final int FORMAT = 2;
   private static final int FORMAT_WITH_EPOCH = 3;
+  private static final int FORMAT_RESTORING = 4;
+  private static final List<Restoring> STEPS = List.of(Restoring.values());
 
   public @Nullable GroupSpec group(String name) {
     for (GroupSpec group : groups) {
@@ -58,7 +61,7 @@ public record Configuration(
    * @throws InvalidInputException naming the cause and the place
    */
   public static Configuration parse(String yaml) {
-    return ConfigurationReader.read(1, yaml, new Ids(), 0);
+    return ConfigurationReader.read(1, yaml, new Ids());
   }
 
   /** The type of the source that fills a group, {@code lookup}, or null if it has neither. */
@@ -144,13 +147,24 @@ public record Configuration(
   }
 
   /**
-   * The next configuration, under which no fence of another epoch is taken.
+   * The next configuration, with which a restore begins, and under which no fence of another epoch
+   * is taken.
    *
    * @throws InvalidInputException while an index is being built or retired
    */
   public Configuration inEpoch(long newEpoch) {
     requireSettled();
-    return at(version + 1, indexing, Transition.NONE, newEpoch);
+    return at(version + 1, indexing, Transition.NONE, newEpoch, Restoring.LOADING);
+  }
+
+  /**
+   * The next configuration, at another step of a restore. No rollback leads back to an earlier one.
+   *
+   * @throws InvalidInputException while an index is being built or retired
+   */
+  public Configuration restoring(Restoring step) {
+    requireSettled();
+    return at(version + 1, indexing, Transition.NONE, epoch, step);
   }
 
   private void requireSettled() {
@@ -169,7 +183,8 @@ public record Configuration(
       return new Plan(this, List.of());
     }
     requireSettled();
-    Configuration target = ConfigurationReader.read(version + 1, nextYaml, ids, epoch);
+    Configuration target =
+        ConfigurationReader.read(version + 1, nextYaml, ids).inEraOf(epoch, restoring);
     List<Plan.Step> steps = Differences.between(this, target);
     return new Plan(
         steps.stream().anyMatch(Plan.Step::needsRebuild)
@@ -180,11 +195,19 @@ public record Configuration(
 
   /** The same groups and sources at another point of the cluster's history. */
   Configuration at(long newVersion, Indexing newIndexing, Transition newTransition) {
-    return at(newVersion, newIndexing, newTransition, epoch);
+    return at(newVersion, newIndexing, newTransition, epoch, restoring);
+  }
+
+  private Configuration inEraOf(long newEpoch, Restoring step) {
+    return at(version, indexing, transition, newEpoch, step);
   }
 
   private Configuration at(
-      long newVersion, Indexing newIndexing, Transition newTransition, long newEpoch) {
+      long newVersion,
+      Indexing newIndexing,
+      Transition newTransition,
+      long newEpoch,
+      Restoring step) {
     return new Configuration(
         newVersion,
         owner,
@@ -194,35 +217,47 @@ public record Configuration(
         fieldIdsUsed,
         newIndexing,
         newTransition,
-        newEpoch);
+        newEpoch,
+        step);
   }
 
   /** Reads what {@link #encode} wrote. */
   public static Configuration decode(ByteString encoded) {
     ByteReader in = new ByteReader(encoded);
     long format = in.varint();
-    if (format != FORMAT && format != FORMAT_WITH_EPOCH) {
+    if (format < FORMAT || format > FORMAT_RESTORING) {
       throw new IllegalStateException(
           "the stored configuration has format "
               + format
               + ", but this release reads "
               + FORMAT
-              + " and "
-              + FORMAT_WITH_EPOCH);
+              + " to "
+              + FORMAT_RESTORING);
     }
-    return readFrom(in, format == FORMAT ? 0 : in.varint());
+    long epoch = format == FORMAT ? 0 : in.varint();
+    return readFrom(
+        in, epoch, format == FORMAT_RESTORING ? STEPS.get(in.varint32()) : Restoring.NO);
   }
 
   /** The configuration with its version and ids, for logs and the network. */
   public ByteString encode() {
     ByteWriter out = new ByteWriter(2 * yaml.length());
-    writeTo(epoch == 0 ? out.varint(FORMAT) : out.varint(FORMAT_WITH_EPOCH).varint(epoch));
+    if (restoring != Restoring.NO) {
+      out.varint(FORMAT_RESTORING).varint(epoch).varint(STEPS.indexOf(restoring));
+    } else if (epoch != 0) {
+      out.varint(FORMAT_WITH_EPOCH).varint(epoch);
+    } else {
+      out.varint(FORMAT);
+    }
+    writeTo(out);
     return out.toByteString();
   }
 
-  static Configuration readFrom(ByteReader in, long epoch) {
-    Configuration read = ConfigurationReader.read(in.varint(), in.string(), new Ids(in), epoch);
-    return read.at(read.version, Indexing.readFrom(in), Transition.readFrom(in, epoch));
+  static Configuration readFrom(ByteReader in, long epoch, Restoring restoring) {
+    Configuration read = ConfigurationReader.read(in.varint(), in.string(), new Ids(in));
+    Indexing indexing = Indexing.readFrom(in);
+    Transition transition = Transition.readFrom(in, nested -> readFrom(nested, epoch, restoring));
+    return read.at(read.version, indexing, transition, epoch, restoring);
   }
 
   void writeTo(ByteWriter out) {

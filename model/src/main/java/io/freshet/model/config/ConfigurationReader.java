@@ -62,7 +62,7 @@ final class ConfigurationReader {
     }
   }
 
-  static Configuration read(long version, String yaml, Ids ids, long epoch) {
+  static Configuration read(long version, String yaml, Ids ids) {
     Setting root = Setting.root(yaml);
     root.allowOnly("owner", "groups", "sources");
     ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids);
@@ -81,7 +81,8 @@ final class ConfigurationReader {
         ids.fieldIdsUsed(),
         Indexing.FIRST,
         Transition.NONE,
-        epoch);
+        0,
+        Restoring.NO);
   }
 
   private static SortedMap<String, JsonNode> sources(Setting sources) {

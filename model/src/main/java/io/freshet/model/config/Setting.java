@@ -5,7 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.core.JsonToken;
@@ -61,6 +68,29 @@ public final class Setting {
       throw notYaml(
           e.getLocation() == null ? 1 : e.getLocation().getLineNr(), e.getOriginalMessage());
     }
+  }
+
+  /** The text without one top-level key. It is cut out, so that the rest gets no longer. */
+  public static String without(String yaml, String key) {
+    MappingNode root =
+        (MappingNode) new Compose(LoadSettings.builder().build()).composeString(yaml).orElseThrow();
+    List<NodeTuple> entries = root.getValue();
+    for (int at = 0; at < entries.size(); at++) {
+      if (((ScalarNode) entries.get(at).getKeyNode()).getValue().equals(key)) {
+        Optional<Mark> end =
+            at + 1 < entries.size()
+                ? entries.get(at + 1).getKeyNode().getStartMark()
+                : entries.get(at).getValueNode().getEndMark();
+        String rest = yaml.substring(offset(yaml, end));
+        return yaml.substring(0, offset(yaml, entries.get(at).getKeyNode().getStartMark()))
+            + rest.replaceFirst("^\\s*,", "");
+      }
+    }
+    return yaml;
+  }
+
+  private static int offset(String yaml, Optional<Mark> mark) {
+    return yaml.offsetByCodePoints(0, mark.orElseThrow().getIndex());
   }
 
   private static Map<JsonPointer, Integer> linesOfKeys(String yaml) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,11 +84,11 @@ public record Transition(
     return configuration.at(configuration.version(), configuration.indexing(), NONE);
   }
 
-  static Transition readFrom(ByteReader in, long epoch) {
+  static Transition readFrom(ByteReader in, Function<ByteReader, Configuration> reader) {
     long second = in.varint();
     return new Transition(
-        readOptional(second, in, epoch),
-        readOptional(in.varint(), in, epoch),
+        readOptional(second, in, reader),
+        readOptional(in.varint(), in, reader),
         in.string(),
         second == PRESENT_AND_MUST_NOT_REVEAL);
   }
@@ -98,8 +99,9 @@ public record Transition(
     out.string(abandoned);
   }
 
-  private static @Nullable Configuration readOptional(long mark, ByteReader in, long epoch) {
-    return mark == ABSENT ? null : Configuration.readFrom(in, epoch);
+  private static @Nullable Configuration readOptional(
+      long mark, ByteReader in, Function<ByteReader, Configuration> reader) {
+    return mark == ABSENT ? null : reader.apply(in);
   }
 
   private static void writeOptional(

@@ -42,17 +42,17 @@ public final class ChangeReader {
     this.fromBackup = fromBackup;
   }
 
-  /** Reads a backup's lines, whose versions may be ones that no source could give. */
+  /** Reads a backup's lines, whose versions and sizes may be ones that no source could give. */
   public static ChangeReader forBackup(Configuration configuration) {
     return new ChangeReader(configuration, null, true);
   }
 
   public Change read(byte[] utf8, int offset, int length) {
-    if (length > MAX_LINE_BYTES) {
+    if (length > MAX_LINE_BYTES && !fromBackup) {
       throw new InvalidInputException(
           "a line may have at most " + MAX_LINE_BYTES + " bytes, but this one has " + length);
     }
-    try (JsonParser in = Json.parser(utf8, offset, length)) {
+    try (JsonParser in = parser(utf8, offset, length)) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw Json.expected("a JSON object", in);
       }
@@ -83,6 +83,10 @@ public final class ChangeReader {
     }
   }
 
+  private JsonParser parser(byte[] utf8, int offset, int length) {
+    return fromBackup ? Json.backupParser(utf8, offset, length) : Json.parser(utf8, offset, length);
+  }
+
   /** The group of this name, or a refusal that suggests the nearest. */
   public static GroupSpec group(Configuration configuration, String name) {
     GroupSpec group = configuration.group(name);
@@ -93,11 +97,11 @@ public final class ChangeReader {
     return group;
   }
 
-  private static Fields readFields(JsonParser in, ChangeLine.Key key, GroupSpec group) {
+  private Fields readFields(JsonParser in, ChangeLine.Key key, GroupSpec group) {
     return switch (key) {
       case ADD -> FieldsReader.readAmounts(in, group);
       case PATCH -> FieldsReader.readPatch(in, group);
-      default -> FieldsReader.read(in, group);
+      default -> fromBackup ? FieldsReader.readStored(in, group) : FieldsReader.read(in, group);
     };
   }
 
@@ -138,7 +142,7 @@ public final class ChangeReader {
 
   /** Looks ahead for the group, when a line gives its fields first. */
   private GroupSpec findGroup(byte[] utf8, int offset, int length) {
-    try (JsonParser in = Json.parser(utf8, offset, length)) {
+    try (JsonParser in = parser(utf8, offset, length)) {
       in.nextToken();
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         in.nextToken();

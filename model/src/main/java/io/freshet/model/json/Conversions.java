@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,32 @@ public final class Conversions {
             ? "%s has %d numbers, not %d".formatted(place, vector.length, field.dimensions())
             : "%s is %s, which is no %s"
                 .formatted(place, Names.quote(value.toString()), field.type().label());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Names the first field whose type changes a second time, and which would come out otherwise from
+   * the value as it was written than from the value as it is served; null if none does. Equal
+   * values would then part. A return to the written type gives the written value.
+   */
+  public static @Nullable String detour(GroupSpec present, GroupSpec target, Fields stored) {
+    Fields served = convert(present, stored);
+    for (FieldSpec field : target.fields()) {
+      FieldSpec was = present.field(field.name());
+      Object written = stored.get(field.id());
+      Object shown = served.get(field.id());
+      if (was != null && was.type() != field.type() && written != null && shown != null) {
+        Object direct = convert(field, written);
+        if (!written.equals(direct) && !Objects.equals(direct, convert(field, shown))) {
+          return "%s.%s is served as %s, but was written as %s under an earlier type, and must be written again"
+              .formatted(
+                  target.name(),
+                  field.name(),
+                  Names.quote(shown.toString()),
+                  Names.quote(written.toString()));
+        }
       }
     }
     return null;

@@ -18,13 +18,18 @@ public final class FieldsReader {
 
   /** Reads the object whose first token the parser stands on. A null is an absent field. */
   public static Fields read(JsonParser in, GroupSpec group) {
+    return withinLimit(readStored(in, group));
+  }
+
+  /** The same for a value that staging has held. Up to release 0.3.0 that could have any size. */
+  static Fields readStored(JsonParser in, GroupSpec group) {
     @Nullable Object[] values = values(in, group);
     for (int field = 0; field < values.length; field++) {
       if (values[field] == Fields.Marker.CLEAR) {
         values[field] = null;
       }
     }
-    return encode(values);
+    return Fields.of(values);
   }
 
   /** Encodes values from {@link ValueReader}, indexed by field id, unless they are too large. */

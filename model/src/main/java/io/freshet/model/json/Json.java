@@ -17,6 +17,7 @@ import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +41,15 @@ public final class Json {
                   .maxNestingDepth(MAX_NESTING)
                   .maxNumberLength(400)
                   .build())
+          .build();
+
+  /** A stored value lies two levels down in a backup's line, and 0.3.0 could store Infinity. */
+  private static final JsonFactory BACKUPS =
+      FACTORY
+          .rebuild()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .streamReadConstraints(
+              FACTORY.streamReadConstraints().rebuild().maxNestingDepth(MAX_NESTING + 2).build())
           .build();
 
   /** Refuses duplicate keys, trailing text and deep nesting. */
@@ -87,6 +97,11 @@ public final class Json {
   static JsonParser parser(byte[] utf8, int offset, int length) {
     requireUtf8(utf8, offset, length);
     return FACTORY.createParser(ObjectReadContext.empty(), utf8, offset, length);
+  }
+
+  static JsonParser backupParser(byte[] utf8, int offset, int length) {
+    requireUtf8(utf8, offset, length);
+    return BACKUPS.createParser(ObjectReadContext.empty(), utf8, offset, length);
   }
 
   /** A parser that stands on the tree's first token. */

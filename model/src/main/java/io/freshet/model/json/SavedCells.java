@@ -107,7 +107,7 @@ public final class SavedCells {
       in.nextToken();
       switch (name) {
         case "id" -> id = ItemId.of(text(in));
-        case "fields" -> fields = FieldsReader.read(in, group);
+        case "fields" -> fields = FieldsReader.readStored(in, group);
         case "deleted", "version", "owed", "given", "shown", "streamed", "absent_at" ->
             versions.put(name, VersionJson.read(in));
         case "unknown" -> known = readUnknownFields(in, group);

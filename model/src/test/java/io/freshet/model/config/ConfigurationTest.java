@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigurationTest {
   private static final String YAML =
@@ -239,5 +240,30 @@ class ConfigurationTest {
   void anUnknownEncodingIsRefused() {
     assertThatThrownBy(() -> Configuration.decode(ByteString.copyFrom(new byte[] {9})))
         .hasMessageContaining("format 9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# \uD83D\uDE00\nsources:\n  s: {type: kafka}\nowner: g\ngroups: {g: {fields: {f: text}}}",
+        "owner: g\ngroups:\n  g: {fields: {f: text}}\nsources:\n  s:\n    type: kafka # last\n",
+        "{owner: g, sources: {s: {type: kafka}}, groups: {g: {fields: {f: text}}}}",
+        "{\"owner\":\"g\",\"groups\":{\"g\":{\"fields\":{\"f\":\"text\"}}},\"sources\":{\"s\":{\"type\":\"kafka\"}}}",
+        "\uFEFF---\r\n  owner: g\r\n  sources:\r\n    s: {type: kafka}\r\n  groups: {g: {fields: {f: text}}}\r\n"
+      })
+  void textWithoutItsSourcesIsNoLongerAndHasTheSameGroups(String yaml) {
+    String rest = Setting.without(yaml, "sources");
+    assertThat(rest).hasSizeLessThan(yaml.length()).doesNotContain("kafka");
+    assertThat(Configuration.parse(rest).groups()).isEqualTo(Configuration.parse(yaml).groups());
+  }
+
+  @Test
+  void restoredClusterStaysClosedThroughChangesUntilItIsOpened() {
+    Configuration building = FIRST.inEpoch(77).next(edited(", raw: json", "")).next();
+    Configuration changed =
+        Transition.retire(Transition.switchOver(Configuration.decode(building.encode())));
+    assertThat(changed.restoring()).isEqualTo(Restoring.LOADING);
+    assertThat(Configuration.decode(changed.restoring(Restoring.NO).encode()).restoring())
+        .isEqualTo(Restoring.NO);
   }
 }

@@ -158,9 +158,13 @@ public final class Call {
 
   /** The whole body. The future completes on the event loop. */
   public CompletableFuture<byte[]> body() {
+    return body(MAX_JSON_BYTES);
+  }
+
+  public CompletableFuture<byte[]> body(int maxBytes) {
     ByteArrayOutputStream body = new ByteArrayOutputStream(256);
     return stream(
-            MAX_JSON_BYTES,
+            maxBytes,
             chunk -> {
               if (!memory.tryTake(HeapShare.REQUESTS, chunk.length)) {
                 throw new OverloadedException(

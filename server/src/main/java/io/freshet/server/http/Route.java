@@ -64,8 +64,14 @@ public record Route(
     return new Route(method, path, permissions, List.of(names), precondition, endpoint);
   }
 
+  /** The check comes before any that the route has already. */
   public Route provided(Runnable check) {
-    return new Route(method, path, permissions, parameters, check, endpoint);
+    Runnable both =
+        () -> {
+          check.run();
+          precondition.run();
+        };
+    return new Route(method, path, permissions, parameters, both, endpoint);
   }
 
   private static Route of(HttpMethod method, String path, Endpoint endpoint) {

@@ -7,6 +7,7 @@ import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.routes.admin.ClusterRoutes;
 import io.freshet.server.routes.admin.ConfigRoutes;
 import io.freshet.server.routes.admin.KeyRoutes;
+import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.routes.admin.SourceRoutes;
 import io.freshet.server.routes.read.ExplainRoutes;
 import io.freshet.server.routes.read.FeedRoutes;
@@ -50,13 +51,16 @@ public final class Api {
       gateway.addAll(new QueryRoutes(backend).routes());
       gateway.addAll(new StagingRoutes(backend, reads).routes());
       gateway.addAll(new ExplainRoutes(backend, reads).routes());
-      gateway.addAll(new FeedRoutes(backend, reads).routes());
+      new FeedRoutes(backend, reads)
+          .routes()
+          .forEach(route -> gateway.add(route.provided(backend::requireOpen)));
       gateway.addAll(new JobRoutes(backend).routes());
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
       gateway.addAll(new SourceRoutes(backend.sources()).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
+      gateway.addAll(new RestoreRoutes(backend).routes());
       gateway.addAll(new KeyRoutes(keys).routes());
       gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));
       routes.addAll(BundledFiles.routes());

@@ -9,6 +9,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -37,6 +38,9 @@ public record Backend(
     QueryCoordinator queries,
     Sources sources) {
 
+  public static final String CLOSED =
+      "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";
+
   /** The node's newest map. */
   public ClusterMap map() {
     ClusterMap map = view.map();
@@ -54,6 +58,19 @@ public record Backend(
           "the cluster has no configuration yet; run `freshet config apply`");
     }
     return configuration;
+  }
+
+  public boolean isClosed() {
+    ClusterMap map = view.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    return configuration != null && configuration.restoring() != Restoring.NO;
+  }
+
+  /** A cluster that is being restored may hold an item without its takedown. */
+  public void requireOpen() {
+    if (isClosed()) {
+      throw new UnavailableException(CLOSED);
+    }
   }
 
   public Audits audits() {

@@ -534,13 +534,49 @@ paths:
   /v1/backup/epoch:
     put:
       operationId: restoreEpoch
-      summary: Starts a restored cluster's epoch of fences, and makes its connectors count on from a backup's.
+      summary: Closes a cluster for a restore, starts its epoch of fences, and makes its connectors count on from a backup's.
       x-roles: [admin]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [epoch], properties: {epoch: {type: string}}}
+            schema: {type: object, required: [epoch, point], properties: {epoch: {type: string}, point: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/restore:
+    get:
+      operationId: readRestore
+      summary: The point that this cluster is restored from, whether all of it is loaded, whether the cluster is closed, and whether it is empty.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/restore/loaded:
+    put:
+      operationId: markLoaded
+      summary: Notes that all rows and state are in, so that the cluster takes other writes again.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/restore/catch-up:
+    get:
+      operationId: readCatchUp
+      summary: The sources and groups that a restored cluster still waits for, and a token of every write so far.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/restore/open:
+    put:
+      operationId: openRestored
+      summary: Lets a restored cluster answer queries.
+      x-roles: [admin]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

@@ -70,7 +70,7 @@ final class Sweep {
       if ((leftBehind || wasKept) && hides) {
         if (epoch.phase() == Epoch.Phase.SWEEP_APPROVED) {
           Version held = leftBehind ? floor : requireNonNull(cell.latest());
-          changes.add(new Change.Put(id, group, held.append(Version.of(1)), Fields.EMPTY));
+          changes.add(new Change.Remove(id, group, held.append(Version.of(1)), true));
           continue;
         }
         takedowns++;

@@ -39,7 +39,8 @@ final class StandingBans {
       Change.Remove removal = (Change.Remove) entry.change().unplaced();
       GroupSpec group = groupOf(context, entry);
       Cell cell = requireNonNull(rows.get(Target.of(removal))).cell(group.id());
-      if (removal.version().equals(cell.sourceVersion()) && !Fields.EMPTY.equals(cell.fields())) {
+      if (removal.version().equals(cell.sourceVersion())
+          && (cell.owed() != null || !Fields.EMPTY.equals(cell.fields()))) {
         letters.put(
             entry.event(),
             new Rejection(null, group.id(), null, Context.banStands(group, removal.id())));

@@ -107,6 +107,17 @@ public final class Activity {
         : state;
   }
 
+  /**
+   * Whether a connector is at the end of its log, with its snapshot and sweeps done. Single items
+   * may still be in trouble, and a question may wait for an operator.
+   */
+  public synchronized boolean isCaughtUp() {
+    Duration lag = provenLag();
+    return (state.name().equals("running") || state.name().equals("paused"))
+        && lag != null
+        && lag.compareTo(PROMISED_FRESHNESS) <= 0;
+  }
+
   /** From now on it shows as running only while a {@link Lag} proves it current. */
   synchronized void requireProof() {
     needsProof = true;

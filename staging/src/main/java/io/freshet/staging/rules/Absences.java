@@ -12,6 +12,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for a row that its source no longer has. Nothing that was inferred reveals an item, and
@@ -64,7 +65,7 @@ record Absences(Step step, Cell cell) {
   private Fields kept() {
     GroupSpec group = step.groupOf(cell);
     Fields value = step.valueOf(cell);
-    if (group.hides(value)) {
+    if (group.hides(value) || step.hidAtLastChange(cell)) {
       return value;
     }
     return step.isSince04()
@@ -76,11 +77,16 @@ record Absences(Step step, Cell cell) {
   /**
    * @param winsTie whether an operator has said that it comes after a value of its own version
    */
-  Decision remove(Version version, boolean winsTie) {
+  Decision remove(Change.Remove removal, boolean winsTie) {
     SourceRules source = new SourceRules(step, cell);
     GroupSpec group = step.groupOf(cell);
+    Version version = removal.version();
+    boolean keepsBan = group.keepsBans() && !removal.pardons();
     Fields stored = step.valueOf(cell);
-    Fields left = group.keepsBans() && group.hides(stored) ? stored : Fields.EMPTY;
+    Fields left = keepsBan && group.hides(stored) ? stored : Fields.EMPTY;
+    if (!winsTie && source.revealsAtStoredVersion(version, left)) {
+      return source.conflictWithTakedown(version);
+    }
     Decision removed =
         (winsTie || amendsItself(version, stored, left))
             ? source.replace(version, left)
@@ -90,10 +96,48 @@ record Absences(Step step, Cell cell) {
       return removed;
     }
     Cell after = row.cell(cell.group());
+    Marks marks = after.marks().withGone(true);
+    if (group.keepsBans()) {
+      marks = marks.withStreamed(keepsBan ? lastValue() : version, false);
+    }
+    if (keepsBan && after.owed() == null && mayBeOwedABan(group)) {
+      after =
+          after.withOwed(
+              Version.max(
+                  Holds.stamped(version, Holds.stampOf(cell)), Tombstones.justAbove(version)));
+    }
     return step.changed(
-        Outcome.APPLIED,
-        requireNonNull(removed.version()),
-        row.with(after.withMarks(after.marks().withGone(true))));
+        Outcome.APPLIED, requireNonNull(removed.version()), row.with(after.withMarks(marks)));
+  }
+
+  /** Only a lookup can say of an announced version that it was no ban. */
+  private boolean mayBeOwedABan(GroupSpec group) {
+    return cell.owed() != null && (group.lookup() == null || Holds.stampOf(cell) != 0);
+  }
+
+  private @Nullable Version lastValue() {
+    return cell.marks().gone() ? cell.marks().streamed() : cell.sourceVersion();
+  }
+
+  /** Whether a value that lost to a parent's removal is the last that the parent had before it. */
+  boolean isLastValue(Version version) {
+    return cell.marks().gone()
+        && step.groupOf(cell).keepsBans()
+        && version.isAfter(lastValue())
+        && requireNonNull(cell.sourceVersion()).isAfter(version);
+  }
+
+  /** Leaves what the removal would have left, had this value come before it. */
+  Decision keepLastValue(Version version, Fields fields) {
+    SourceRules source = new SourceRules(step, cell);
+    Version removedAt = requireNonNull(cell.sourceVersion());
+    Fields left = step.groupOf(cell).hides(fields) ? fields : Fields.EMPTY;
+    Marks marks = cell.marks().withStreamed(version, false);
+    Cell after =
+        left.equals(step.valueOf(cell))
+            ? source.touched().withMarks(marks)
+            : source.valued(removedAt, left, cell.owed(), false, 0, marks);
+    return step.set(Outcome.SUPERSEDED, removedAt, after);
   }
 
   /**

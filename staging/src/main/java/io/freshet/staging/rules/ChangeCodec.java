@@ -78,7 +78,8 @@ public final class ChangeCodec {
         placed.place().writeTo(out.varint(PLACED));
         write(out, placed.change());
       }
-      case Change.Remove remove -> remove.version().writeTo(out.varint(REMOVE));
+      case Change.Remove remove ->
+          remove.version().writeTo(out.varint(REMOVE).varint(remove.pardons() ? 1 : 0));
       case Change.Release release -> out.varint(RELEASE).varint(release.stamp());
       case Change.Announce announce -> announce.version().writeTo(out.varint(ANNOUNCE));
       case Change.Delete delete -> delete.version().writeTo(out.varint(DELETE));
@@ -134,7 +135,10 @@ public final class ChangeCodec {
         Change.Place place = Change.Place.readFrom(in);
         yield new Change.Placed(read(in), place);
       }
-      case REMOVE -> new Change.Remove(id, group, Version.readFrom(in));
+      case REMOVE -> {
+        boolean pardons = in.varint() == 1;
+        yield new Change.Remove(id, group, Version.readFrom(in), pardons);
+      }
       case RELEASE -> new Change.Release(id, group, in.varint());
       case ANNOUNCE -> new Change.Announce(id, group, Version.readFrom(in));
       case DELETE -> new Change.Delete(id, group, Version.readFrom(in));

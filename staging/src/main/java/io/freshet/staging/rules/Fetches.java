@@ -8,9 +8,7 @@ import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for a lookup's reply, which may be ahead of its stream. Until the stream has caught up,
@@ -20,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 record Fetches(Step step, Cell cell) {
   Decision store(Change.Fetched reply) {
     SourceRules source = new SourceRules(step, cell);
-    GroupSpec group = step.groupOf(cell);
-    if (reply.version().equals(source.bar())
-        && !cell.isWithdrawn()
-        && group.hides(step.valueOf(cell))
-        && !group.hides(reply.fields())) {
-      return step.conflict(cell, "version " + reply.version() + " is stored as a takedown");
+    if (source.revealsAtStoredVersion(reply.version(), reply.fields())) {
+      return source.conflictWithTakedown(reply.version());
     }
-    Version streamed = Version.max(reply.announced(), Version.max(streamedSoFar(), cell.owed()));
+    Version before = cell.marks().fetched() ? cell.marks().streamed() : source.bar();
+    // Without an earlier value there is no sign that the other groups are an earlier item's.
+    boolean isFirst = before == null && cell.group() == step.configuration().owner();
+    Version streamed =
+        isFirst
+            ? reply.version()
+            : Version.max(reply.announced(), Version.max(before, cell.owed()));
     Decision decision = source.put(reply.version(), reply.fields());
     Row row = decision.row();
     if (row == null || decision.outcome() != Outcome.APPLIED) {
@@ -38,7 +38,7 @@ record Fetches(Step step, Cell cell) {
 
   /** Notes how far the stream has come, by a change of its that left the value standing. */
   Decision noting(Version streamed, Decision decision) {
-    if (!cell.marks().fetched() || decision.outcome().isFailure()) {
+    if (!cell.marks().fetched() || cell.version() == null || decision.outcome().isFailure()) {
       return decision;
     }
     Row row =
@@ -58,11 +58,9 @@ record Fetches(Step step, Cell cell) {
         && requireNonNull(cell.sourceVersion()).isAfter(delete);
   }
 
-  /** The highest version that the stream itself has given a value; null if none. */
-  private @Nullable Version streamedSoFar() {
-    return (cell.marks().fetched() || cell.bulk())
-        ? cell.marks().streamed()
-        : new SourceRules(step, cell).bar();
+  /** Whether a deleted item's floor is a fetched version, which may be the next item's first. */
+  boolean hasOpenFloor() {
+    return cell.version() == null && cell.marks().fetched() && !step.bulk();
   }
 
   Decision marked(Decision decision, Row row, Version streamed) {

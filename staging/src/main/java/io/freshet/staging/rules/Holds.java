@@ -93,8 +93,8 @@ public final class Holds {
   /** A value that conflicted with the stored one is, by the operator's word, its correction. */
   private static Decision winningTie(Step lifted, Change.Valued value) {
     Version version = value.version();
-    return value instanceof Change.Remove
-        ? new Absences(lifted, lifted.row().cell(value.group())).remove(version, true)
+    return value instanceof Change.Remove remove
+        ? new Absences(lifted, lifted.row().cell(value.group())).remove(remove, true)
         : new WriteRules(lifted)
             .decide(
                 new Change.Correct(
@@ -118,7 +118,7 @@ public final class Holds {
         : touched.withOwed(owed).withMarks(marks.withVersions(marks.given(), cell.highestShown()));
   }
 
-  private static Version stamped(Version base, long stamp) {
+  static Version stamped(Version base, long stamp) {
     return Version.of(
         IntStream.rangeClosed(0, STAMP)
             .mapToLong(part -> part == STAMP ? stamp : base.part(part))

@@ -108,7 +108,8 @@ public final class Parents {
       case Change.Replay replay ->
           new Change.Replay((Change.Versioned) address(replay.change()), replay.stamp());
       case Change.Placed placed -> new Change.Placed(address(placed.change()), placed.place());
-      case Change.Remove remove -> new Change.Remove(parent, remove.group(), remove.version());
+      case Change.Remove remove ->
+          new Change.Remove(parent, remove.group(), remove.version(), remove.pardons());
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
       case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
       default -> change;

@@ -10,9 +10,11 @@ import io.freshet.model.KnownFields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +40,11 @@ record SourceRules(Step step, Cell cell) {
 
   Decision put(Version version, Fields fields) {
     Version bar = bar();
-    if (version.isAfter(bar)) {
+    if (version.isAfter(bar) || (version.equals(bar) && new Fetches(step, cell).hasOpenFloor())) {
       return replace(version, fields);
+    }
+    if (new Absences(step, cell).isLastValue(version)) {
+      return new Absences(step, cell).keepLastValue(version, fields);
     }
     if (!version.equals(bar) || cell.version() == null || cell.isWithdrawn()) {
       return lose(version, bar);
@@ -49,10 +54,31 @@ record SourceRules(Step step, Cell cell) {
         : tie(version, fields, knownToValue());
   }
 
+  /** Whether a value of the stored version would lift what the stored one keeps hidden. */
+  boolean revealsAtStoredVersion(Version version, Fields fields) {
+    if (!version.equals(cell.sourceVersion()) || cell.isWithdrawn() || cell.marks().gone()) {
+      return false;
+    }
+    GroupSpec group = step.groupOf(cell);
+    Fields stored = step.valueOf(cell);
+    Set<Integer> inputs = Hiding.inputs(step.configuration(), step.row(), group, step::valueOf);
+    return !group.hides(fields)
+        && (group.hides(stored)
+            || !FieldEdits.onlyAdds(
+                FieldEdits.only(stored, inputs),
+                FieldEdits.only(fields, inputs),
+                knownToValue()::lacks));
+  }
+
+  Decision conflictWithTakedown(Version version) {
+    return step.conflict(
+        cell, "version " + version + " is stored with a value that hides its item");
+  }
+
   /** The stream wins a tie with a bulk row. The same content keeps its served version. */
   private Decision takeOver(Version version, Fields fields) {
     boolean differs =
-        step.isSince04() && !step.asConfigured(cell.group(), fields).equals(step.valueOf(cell));
+        step.isSince04() && !step.asSent(cell.group(), fields).equals(step.valueOf(cell));
     return (differs || cell.marks().given() != null || cell.marks().shown() != null)
         ? replace(version, fields)
         : step.store(
@@ -79,7 +105,7 @@ record SourceRules(Step step, Cell cell) {
   /** Two values at one version may differ only in fields that the sender of one did not know. */
   private Decision tie(Version version, Fields fields, KnownFields settled) {
     Fields stored = step.valueOf(cell);
-    Fields sent = step.asConfigured(cell.group(), fields);
+    Fields sent = step.asSent(cell.group(), fields);
     KnownFields sender = step.isSince04() ? step.knownToSender(cell) : settled;
     if (sent.equals(stored)
         || FieldEdits.onlyAdds(sent, stored, id -> settled.lacks(id) || sender.lacks(id))) {
@@ -222,7 +248,8 @@ record SourceRules(Step step, Cell cell) {
   }
 
   Decision announce(Version version) {
-    Version known = Version.max(bar(), cell.owed());
+    Version stated = new Fetches(step, cell).hasOpenFloor() ? cell.marks().streamed() : bar();
+    Version known = Version.max(stated, cell.owed());
     return version.isAfter(known) ? step.owe(touched().withOwed(version)) : lose(version, known);
   }
 
@@ -263,7 +290,7 @@ record SourceRules(Step step, Cell cell) {
     if (version.equals(cell.latest())
         && onlyAValue
         && cell.bulk() == step.bulk()
-        && step.asConfigured(cell.group(), correct.fields()).equals(step.valueOf(cell))) {
+        && step.asSent(cell.group(), correct.fields()).equals(step.valueOf(cell))) {
       return Decision.unchanged(Outcome.DUPLICATE, version);
     }
     Version deleted = lostDelete();

@@ -153,8 +153,38 @@ record Step(
     return asConfigured(cell.group(), cell.valueOrEmpty(largeValues));
   }
 
-  /** A stored value, or a slow sender's, may have been checked under an earlier configuration. */
-  Fields asConfigured(int groupId, Fields value) {
+  /**
+   * A slow sender's value, which may have been checked under an earlier configuration.
+   *
+   * @throws InvalidInputException if it does not fit this one
+   */
+  Fields asSent(int groupId, Fields value) {
+    GroupSpec group = requireNonNull(configuration.group(groupId));
+    String misfit =
+        isSince04() && configuration.isReshaped(group) ? Conversions.misfit(group, value) : null;
+    if (misfit != null) {
+      throw new InvalidInputException(misfit);
+    }
+    return asConfigured(groupId, value);
+  }
+
+  /** The group as a rollback would bring it back, if it could then hide an item; else null. */
+  @Nullable GroupSpec hidingAtLastChange(int groupId) {
+    Configuration previous = configuration.transition().previous();
+    GroupSpec group = previous == null ? null : previous.group(groupId);
+    return (group != null && group.canHide()) ? group : null;
+  }
+
+  /** Whether the cell would hide its item after a rollback. */
+  boolean hidAtLastChange(Cell cell) {
+    GroupSpec was = isSince04() ? hidingAtLastChange(cell.group()) : null;
+    return was != null
+        && (cell.owed() != null
+            || was.hides(Conversions.convert(was, cell.valueOrEmpty(largeValues))));
+  }
+
+  /** A stored value may have been checked under an earlier configuration. */
+  private Fields asConfigured(int groupId, Fields value) {
     return configuration.indexing().reshaped().contains(groupId)
         ? Conversions.convert(requireNonNull(configuration.group(groupId)), value)
         : value;

@@ -9,7 +9,6 @@ import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
 import io.freshet.staging.rules.WriteRules.Decision;
@@ -31,15 +30,26 @@ record Tombstones(Step step) {
         && isStated(group);
   }
 
-  /** A rollback may bring back a removed group, and with it a takedown, but no other value. */
+  /** Whether a tombstone takes the group's writes, for the sake of a takedown. */
+  boolean takesWrites(@Nullable GroupSpec group) {
+    return outlives(group)
+        || (step.isSince04()
+            && group != null
+            && isStated(group)
+            && step.hidingAtLastChange(group.id()) != null);
+  }
+
+  /**
+   * A rollback may bring back a group or its {@code hide_when}, and with it a takedown, but no
+   * other value.
+   */
   private boolean isKept(Cell cell) {
     GroupSpec group = step.configuration().group(cell.group());
     if (group != null) {
-      return outlives(group);
+      return outlives(group) || (isStated(group) && step.hidAtLastChange(cell));
     }
-    Configuration previous = step.configuration().transition().previous();
-    GroupSpec removed = previous == null ? null : previous.group(cell.group());
-    return removed != null && removed.canHide() && isStated(removed);
+    GroupSpec removed = step.hidingAtLastChange(cell.group());
+    return removed != null && isStated(removed);
   }
 
   private boolean isStated(GroupSpec group) {
@@ -62,12 +72,21 @@ record Tombstones(Step step) {
         : Decision.unchanged(Outcome.SUPERSEDED, stored);
   }
 
-  /** A lookup has already fetched the next item's owner group. All else is the deleted item's. */
+  /**
+   * A lookup has already fetched the next item's owner group. What was stored before that is the
+   * deleted item's.
+   */
   private Decision endEarlierItem(Cell owner, Version version) {
     Cell fetched = new SourceRules(step, owner).touched().withFields(step.valueOf(owner));
     Step onTombstone = step.on(requireNonNull(bury(owner, version).row()));
     Row fresh = new Tombstones(onTombstone).newItem();
     Row row = step.on(fresh).withDependentsOwed(fresh.with(fetched), fetched);
+    for (Cell later : step.row().cellsChangedAfter(fetched.precedence())) {
+      GroupSpec group = step.configuration().group(later.group());
+      if (group != null && isStated(group) && later.version() != null) {
+        row = step.on(row).withDependentsOwed(row.with(later.at(step.sequence())), later);
+      }
+    }
     return new Fetches(step, owner)
         .marked(Decision.unchanged(Outcome.APPLIED, version), row, version);
   }
@@ -188,10 +207,11 @@ record Tombstones(Step step) {
 
   /** An export from before this step is of the old item, so the cell takes precedence over it. */
   private Cell floor(Cell cell) {
-    Version stated =
-        cell.marks().fetched() ? cell.marks().streamed() : new SourceRules(step, cell).bar();
-    Version source = Version.max(stated, cell.owed());
+    Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
     Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
+    if (cell.marks().fetched() && cell.group() != step.configuration().owner()) {
+      floor = floor.withFetched(true).withStreamed(cell.marks().streamed(), false);
+    }
     return new Cell(cell.group(), step.sequence(), null, null, false, step.sequence(), null, floor);
   }
 }

@@ -86,7 +86,7 @@ public final class WriteRules {
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     try {
-      return decideInPlace(change);
+      return Dependents.following(step, change.group(), decideInPlace(change));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));
@@ -148,7 +148,7 @@ public final class WriteRules {
     if (toOwner && change instanceof Change.Replay replay) {
       return decideForTombstone(replay.change(), deletedAt);
     }
-    if (step.keepsMarks() && tombstones.outlives(step.configuration().group(change.group()))) {
+    if (step.keepsMarks() && tombstones.takesWrites(step.configuration().group(change.group()))) {
       Decision kept = new WriteRules(step.on(tombstones.withFloors())).decideForGroup(change);
       if (kept.row() != null) {
         return step.changed(Outcome.DELETED, deletedAt, kept.row());
@@ -189,7 +189,7 @@ public final class WriteRules {
       case Change.Put put when group.derive() != null -> answerDerived(cell, put);
       case Change.Put put -> source.put(put.version(), put.fields());
       case Change.Create create -> source.put(create.version(), create.fields());
-      case Change.Remove remove -> new Absences(step, cell).remove(remove.version(), false);
+      case Change.Remove remove -> new Absences(step, cell).remove(remove, false);
       case Change.Fetched reply -> new Fetches(step, cell).store(reply);
       case Change.Placed _ -> decide(change);
       case Change.Found found -> source.found(found);
@@ -205,9 +205,7 @@ public final class WriteRules {
       case Change.Delete delete -> new Tombstones(step).delete(cell, delete.version());
       case Change.Expect expect -> expect(cell, expect);
       case Change.Add add ->
-          merge(
-              cell,
-              FieldEdits.add(step.valueOf(cell), step.asConfigured(cell.group(), add.amounts())));
+          merge(cell, FieldEdits.add(step.valueOf(cell), step.asSent(cell.group(), add.amounts())));
       case Change.Patch patch -> merge(cell, FieldEdits.patch(step.valueOf(cell), patch.fields()));
       case Change.AsOf asOf -> asOf(cell, asOf);
       case Change.Restore restore ->
@@ -268,7 +266,7 @@ public final class WriteRules {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
     }
     boolean sharesFence = cell.bulk() && asOf.fence() == cell.precedence();
-    if (sharesFence && step.asConfigured(cell.group(), asOf.fields()).equals(step.valueOf(cell))) {
+    if (sharesFence && step.asSent(cell.group(), asOf.fields()).equals(step.valueOf(cell))) {
       return Decision.unchanged(Outcome.DUPLICATE, cell.version());
     }
     // Nothing orders two rows under one fence, so a resend of the first would undo the second.

@@ -13,6 +13,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Transition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -134,5 +135,67 @@ class AbsencesTest {
     item.live(new Change.Replay(new Change.Remove(A, VERDICT, Version.of(2)), 7));
     assertThat(item.cell(VERDICT).hasRow()).isFalse();
     assertThat(item.cell(VERDICT).owed()).isNull();
+  }
+
+  @Test
+  void banThatIsOwedOrComesLateOutlastsItsParentToo() {
+    item.live(put(CREATOR, 1, "ok"));
+    item.live(new Change.Announce(A, CREATOR, Version.of(3)));
+    remove(CREATOR, 5);
+    assertThat(item.cell(CREATOR).owed()).isGreaterThan(Version.of(5));
+
+    assertThat(item.live(put(CREATOR, 3, "banned"))).isEqualTo(SUPERSEDED);
+    item.live(put(CREATOR, 2, "ok"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.of("banned"));
+    item.live(put(CREATOR, 4, "ok"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void operatorsPardonLeavesNoRow() {
+    item.live(put(CREATOR, 1, "banned"));
+    item.bulk(new Change.Remove(A, CREATOR, Version.of(3), true));
+    item.live(put(CREATOR, 2, "banned"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.EMPTY);
+    assertThat(item.cell(CREATOR).hasRow()).isFalse();
+  }
+
+  @Test
+  void nothingAtAnImportsOwnVersionRevealsItsItem() {
+    item.bulk(put(VERDICT, 7, "taken_down"));
+    assertThat(remove(VERDICT, 7)).isEqualTo(Outcome.CONFLICT);
+    item.bulk(put(OWNERSHIP, 7, "c"));
+    settle(CREATOR, "banned");
+    Version seven = Version.of(7);
+    assertThat(item.live(new Change.Fetched(A, OWNERSHIP, seven, Fields.EMPTY, seven)))
+        .isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void takedownOutlastsADeleteWhileItsRuleIsAway() {
+    item.live(put(VERDICT, 1, "taken_down"));
+    String loosened = YAML.replace(", hide_when: {state: [taken_down]}", "");
+    item.configuration =
+        Transition.retire(Transition.switchOver(item.configuration.next(loosened).next()));
+    withdraw(VERDICT);
+    item.live(new Change.Delete(A, 0, Version.of(1)));
+    item.live(new Change.Create(A, 0, Version.of(2), Fields.of("new")));
+    assertThat(item.cell(VERDICT).fields()).isEqualTo(Fields.of("taken_down"));
+
+    item.live(new Change.Delete(A, 0, Version.of(3)));
+    item.live(put(VERDICT, 10, "ok"));
+    item.live(new Change.Create(A, 0, Version.of(4), Fields.of("newer")));
+    assertThat(item.cell(VERDICT).version()).isNull();
+  }
+
+  @Test
+  void dependentsChangeWithAnInputThatIsOwed() {
+    item.live(put(OWNERSHIP, 1, "c", "blurb"));
+    settle(CREATOR, "ok");
+    item.live(new Change.Announce(A, OWNERSHIP, Version.of(2)));
+    assertThat(item.cell(CREATOR).changedAt()).isEqualTo(item.sequence);
+    item.live(put(OWNERSHIP, 2, "c", "blurb"));
+    assertThat(item.cell(CREATOR).changedAt()).isEqualTo(item.sequence);
+    assertThat(item.cell(CREATOR).owed()).isNull();
   }
 }

@@ -58,6 +58,7 @@ class FetchesTest {
   @Test
   void deleteThatItsStreamHasPassedEndsNothing() {
     item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)));
+    item.live(put(CATALOG, 4, "old"));
     fetched(CATALOG, 5, 9, "new");
     fetched(CATALOG, 7, 9, "new");
     assertThat(delete(6)).isEqualTo(SUPERSEDED);
@@ -72,6 +73,9 @@ class FetchesTest {
     delete(1);
     create(2);
     assertThat(item.live(put(1, 3, "of the deleted item"))).isEqualTo(SUPERSEDED);
+    assertThat(item.bulk(put(1, 4, "of an export"))).isEqualTo(SUPERSEDED);
+    assertThat(item.live(new Change.Announce(A, 1, Version.of(3)))).isEqualTo(SUPERSEDED);
+    assertThat(item.live(new Change.Announce(A, 1, Version.of(4)))).isEqualTo(APPLIED);
     assertThat(fetched(1, 4, 4, "of the next item")).isEqualTo(APPLIED);
     assertThat(item.cell(1).version()).isEqualTo(Version.of(4, 1));
   }
@@ -81,5 +85,18 @@ class FetchesTest {
     item.bulk(put(MODERATION, 7, "taken_down"));
     assertThat(fetched(MODERATION, 7, 7, "ok")).isEqualTo(CONFLICT);
     assertThat(fetched(MODERATION, 7, 8, "ok")).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void oldDeleteErasesNothingThatMayBeTheLivingItems() {
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)));
+    fetched(CATALOG, 1, 3, "a first value");
+    assertThat(delete(2)).isEqualTo(SUPERSEDED);
+    item.bulk(put(CATALOG, 8, "imported"));
+    fetched(CATALOG, 3, 20, "ahead");
+    assertThat(delete(4)).isEqualTo(SUPERSEDED);
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(2)));
+    assertThat(delete(10)).isEqualTo(APPLIED);
+    assertThat(item.cell(ENGAGEMENT).fields()).isEqualTo(Fields.of(2L));
   }
 }

@@ -221,6 +221,18 @@ class BackupTest {
   }
 
   @Test
+  void olderRunOfTheSecondReleasePutsNoTakedownOnATombstone() throws Exception {
+    Path backup = Path.of("src/test/resources/backups/0.2.0-lifted");
+    try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 1)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      String token =
+          node.write("{'id':'a','group':'catalog','version':9,'create':true,'fields':{}}").token();
+      assertThat(node.get("/v1/items/a?wait_for=" + token).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void connectorsBringARestoredClusterUpToTheirSources() throws Exception {
     Path backup = dir.resolve("backup");
     try (PostgresServer postgres = PostgresServer.start();

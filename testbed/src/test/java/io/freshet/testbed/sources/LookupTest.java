@@ -58,7 +58,7 @@ class LookupTest {
     Rig.eventually(() -> {
       String id = "item" + next.incrementAndGet();
       assertThat(announce(id, 7).outcome()).isEqualTo(Outcome.APPLIED);
-      assertThat(rig.appliedTo(id)).singleElement().isInstanceOf(Change.Put.class);
+      assertThat(rig.appliedTo(id)).singleElement().isInstanceOf(Change.Fetched.class);
     });
     assertThat(announce("item" + next.get(), 7).outcome()).isEqualTo(Outcome.SUPERSEDED);
   }

@@ -140,12 +140,15 @@ class PostgresWithdrawalTest extends PostgresFixture {
     rig.expect("a", "verdict", "pending");
     rig.sources.resume("db").join();
     rig.expect("a", "verdict", "{}");
+    assertThat(rig.cell("a", "verdict").hasRow()).isFalse();
   }
 
   @Test
   void requiredGroupHasNoRowAfterADeleteOrATruncation() {
     String yaml = yamlWithVerdicts().replace("verdict: {", "verdict: {required: true, ");
     sql(ROWS + "; insert into verdicts values ('a', 'fine'), ('b', null)");
+    rig.close();
+    rig = new Rig(yaml, folder);
     startWithoutAudit(yaml);
     assertThat(rig.cell("b", "verdict").hasRow()).isTrue();
     sql("delete from verdicts where id = 'a'");

@@ -2,7 +2,6 @@ package io.freshet.server.routes.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -28,7 +27,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +38,15 @@ public final class BackupRoutes {
   public static final String RESTORE_JOB = "restore";
 
   private static final Map<String, String> NO_STORE = Map.of("Cache-Control", "no-store");
-  private static final String HEX = "(?:[0-9a-f]{2}){1,1024}";
+
+  /** A dead letter may have 3 MiB, and each of its bytes may take seven in a backup's JSON. */
+  private static final int MAX_STATE_BYTES = 32 << 20;
 
   /**
    * PostgreSQL connectors sweep only the rows of earlier epochs, so a restored cluster has to count
    * on from here.
    */
-  private static final String LAST_EPOCH = "sources/last-epoch";
+  static final String LAST_EPOCH = "sources/last-epoch";
 
   /**
    * @param fence a backup that begins now holds every write up to here
@@ -60,8 +60,6 @@ public final class BackupRoutes {
       String fence,
       String epoch,
       List<BackupState.Range> shards) {}
-
-  private record Epoch(@Nullable String epoch) {}
 
   private record Page(List<String> lines, List<BackupState.Entry> state, @Nullable String next) {}
 
@@ -78,9 +76,6 @@ public final class BackupRoutes {
   public List<Route> routes() {
     return List.of(
         Route.get("/v1/backup", _ -> start()),
-        Route.put(
-            "/v1/backup/epoch",
-            call -> call.body().thenCompose(body -> restore(Bodies.read(body, Epoch.class)))),
         Route.get(
                 "/v1/backup/state",
                 call -> {
@@ -92,7 +87,7 @@ public final class BackupRoutes {
         Route.put(
             "/v1/backup/state",
             call ->
-                call.body()
+                call.body(MAX_STATE_BYTES)
                     .thenCompose(body ->
                         Sources.inBackground(() -> restore(Bodies.read(body, State.class))))),
         Route.get("/v1/backup/rows", this::rows).taking("shard", "after", "through", "from"));
@@ -121,29 +116,6 @@ public final class BackupRoutes {
                               .toList()))
                   .withHeaders(NO_STORE);
             });
-  }
-
-  /** Starts an epoch of sequences, and takes over that of the backup's connectors. */
-  private CompletableFuture<Reply> restore(Epoch given) {
-    String connectors = given.epoch();
-    if (connectors == null
-        || !(connectors.isEmpty() || connectors.matches(HEX))
-        || !backend.configuration().sources().isEmpty()) {
-      throw new InvalidInputException(
-          "this takes a backup's epoch, on a cluster that has no sources yet");
-    }
-    // It is random, so that two clusters restored from one backup differ too.
-    long epoch = ThreadLocalRandom.current().nextLong(1L << 28, 1L << 32);
-    return backend
-        .admin()
-        .configuration()
-        .thenCompose(present -> backend.admin().install(present.inEpoch(epoch)))
-        .thenCompose(_ ->
-            connectors.isEmpty()
-                ? CompletableFuture.allOf()
-                : CompletableFuture.allOf(
-                    backend.metadata().put(LAST_EPOCH, ByteString.fromHex(connectors))))
-        .thenApply(_ -> Reply.value(given));
   }
 
   private Reply restore(State given) throws InterruptedException {

@@ -31,8 +31,13 @@ public final class QueryRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.post("/v1/search", this::search).allow(Permission.SEARCH),
-        Route.get("/v1/items/{id}", this::item).allow(Permission.SEARCH).taking("wait_for"),
+        Route.post("/v1/search", this::search)
+            .allow(Permission.SEARCH)
+            .provided(backend::requireOpen),
+        Route.get("/v1/items/{id}", this::item)
+            .allow(Permission.SEARCH)
+            .taking("wait_for")
+            .provided(backend::requireOpen),
         Route.get("/v1/cut", this::cut).allowAnyKey().taking("wait_for", "timeout_ms"));
   }
 

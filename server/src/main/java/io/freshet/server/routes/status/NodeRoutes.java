@@ -36,7 +36,7 @@ public final class NodeRoutes {
   public List<Route> routes() {
     return List.of(
         Route.get("/health/live", _ -> live()).allowEveryone(),
-        Route.get("/health/ready", _ -> ready()).allowEveryone(),
+        Route.get("/health/ready", _ -> ready()).allowEveryone().provided(backend::requireOpen),
         Route.get("/v1/node", _ -> completedFuture(Reply.value(Usage.of(backend.environment()))))
             .allow(Permission.MONITOR),
         Route.post("/v1/node/vouch", _ -> vouch()),

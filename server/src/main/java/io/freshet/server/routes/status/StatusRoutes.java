@@ -39,6 +39,7 @@ public final class StatusRoutes {
       return own.thenApply(
           problems -> Reply.value(ClusterStatus.notJoined(self, control, problems)));
     }
+    List<String> closed = backend.isClosed() ? List.of(Backend.CLOSED) : List.of();
     var shards = backend.shardStatuses(map);
     var splitting = Splitting.of(backend, map, control, shards);
     var sources = backend.attempt(backend.sources().status());
@@ -51,7 +52,9 @@ public final class StatusRoutes {
             .thenCombine(
                 backend.audits().problems(),
                 (missing, damaged) ->
-                    Stream.of(warmUp.problems(), missing, damaged).flatMap(List::stream).toList());
+                    Stream.of(closed, warmUp.problems(), missing, damaged)
+                        .flatMap(List::stream)
+                        .toList());
     return CompletableFuture.allOf(own, splitting, copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->

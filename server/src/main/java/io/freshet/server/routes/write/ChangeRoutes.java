@@ -8,6 +8,7 @@ import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.model.json.ChangeReader;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Call;
@@ -62,12 +63,16 @@ public final class ChangeRoutes {
     Fence asOf = Fences.read(backend.map(), call.parameter("as_of"));
     Fence correct = Fences.read(backend.map(), call.parameter("correct"));
     UnaryOperator<Change> meant = corrections(configuration, correct, call.parameter("replaces"));
-    ChangeReader reader =
+    boolean restores =
         BackupRoutes.RESTORE_JOB.equals(call.parameter("bulk"))
-                && call.grant().isAdmin()
-                && asOf.sequences().isEmpty()
-            ? ChangeReader.forBackup(configuration)
-            : reader(configuration, origin, asOf);
+            && call.grant().isAdmin()
+            && asOf.sequences().isEmpty();
+    if (configuration.restoring() == Restoring.LOADING && !restores) {
+      throw new UnavailableException(
+          "the cluster takes no writes while a backup is loaded into it");
+    }
+    ChangeReader reader =
+        restores ? ChangeReader.forBackup(configuration) : reader(configuration, origin, asOf);
     ChangeBatch batch = new ChangeBatch(call, configuration, reader, meant, origin.bulk());
     return batch
         .read()

@@ -25,6 +25,7 @@ final class NumberingCheck {
   private final Map<Long, Sent> sent = new HashMap<>();
   private final Map<Lane, NavigableMap<Long, Sent>> makers = new LinkedHashMap<>();
   private final Map<Long, Long> versionOfAdd = new HashMap<>();
+  private final Map<Long, Long> answeredAt = new HashMap<>();
   private final Findings findings;
 
   /**
@@ -37,6 +38,12 @@ final class NumberingCheck {
           .filter(change -> !change.hasVersion())
           .forEach(change -> sent.putIfAbsent(change.serial(), new Sent(change, write.start())));
     }
+    writes.forEach(write ->
+        write.forEach((change, answer) -> {
+          if (change.kind() == Change.Kind.AS_OF && answer.isAcknowledgement()) {
+            answeredAt.merge(change.serial(), write.end(), Math::min);
+          }
+        }));
     writes.forEach(write -> write.forEach((change, answer) -> check(change, answer, write.end())));
   }
 
@@ -52,16 +59,20 @@ final class NumberingCheck {
       if (answer.version() == change.version()) {
         findings.add(Promise.LINEARIZABLE, change + " conflicts with the version that it expected");
       }
-      Sent rival = sent.get(answer.value());
-      boolean mayShareFence =
-          rival != null
-              && rival.change().kind() == Change.Kind.AS_OF
-              && !rival.change().equals(change);
-      if (change.kind() == Change.Kind.AS_OF && !mayShareFence) {
-        findings.add(Promise.TRUE_ANSWERS, change + " conflicts, but with no other row of a file");
+      if (change.kind() == Change.Kind.AS_OF && !mayShareFence(change, answer.value())) {
+        findings.add(Promise.TRUE_ANSWERS, change + " conflicts, but with no row of its own fence");
       }
       made(change.lane(), answer.version(), answer.value(), end);
     }
+  }
+
+  /** A fence that was asked for after a row had been answered is a later one than that row's. */
+  private boolean mayShareFence(Change row, long rivalSerial) {
+    Sent rival = sent.get(rivalSerial);
+    return rival != null
+        && rival.change().kind() == Change.Kind.AS_OF
+        && rivalSerial != row.serial()
+        && answeredAt.getOrDefault(rivalSerial, Long.MAX_VALUE) >= row.fenceAskedAt();
   }
 
   void check(Event.Read read, Shown shown) {

@@ -7,6 +7,7 @@ import io.freshet.testbed.faults.history.Item;
 import io.freshet.testbed.faults.history.Lane;
 import io.freshet.testbed.faults.history.Question;
 import io.freshet.testbed.faults.history.Shown;
+import io.freshet.testbed.load.ServedVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -25,7 +26,7 @@ final class QueryCheck {
 
   private final Floors<Lane> served = new Floors<>();
   private final Floors<Tally> counts = new Floors<>();
-  private final Floors<Item> linkVersions = new Floors<>();
+  private final Floors<Lane> wholeVersions = new Floors<>();
   private final Floors<Lane> staged;
   private final Ledger ledger;
   private final Freshness freshness;
@@ -41,7 +42,7 @@ final class QueryCheck {
   void check(Event.Read read, JsonNode json, List<Shown> hits) {
     served.advanceTo(read.start());
     counts.advanceTo(read.start());
-    linkVersions.advanceTo(read.start());
+    wholeVersions.advanceTo(read.start());
     if (read.question().kind() == Question.Kind.COUNT) {
       checkCount(read, json.path("total").asLong(-1));
       return;
@@ -54,7 +55,7 @@ final class QueryCheck {
           checkShown(read, hit.lane(group), hit.position(group));
         }
       }
-      checkLinkVersion(read, hit);
+      checkWholeVersions(read, hit);
     }
     boolean cutShort = read.question().kind() == Question.Kind.TOP && !hits.isEmpty();
     long lowestShown = cutShort ? hits.getLast().version(Group.CATALOG) : 0;
@@ -71,17 +72,24 @@ final class QueryCheck {
     freshness.reflected(lane, position, read.end());
   }
 
-  /** A linked group's whole version rises too, whichever creator it comes from. */
-  private void checkLinkVersion(Event.Read read, Shown hit) {
+  /** A linked group's whole version rises too, whichever creator it comes from. So does a tie's. */
+  private void checkWholeVersions(Event.Read read, Shown hit) {
     long link = hit.cell(Group.CREATOR).path("version").path(0).asLong(0);
-    long position = (link << Integer.SIZE) + hit.version(Group.CREATOR);
-    Floors.Floor floor = linkVersions.get(hit.item());
+    checkRises(read, hit, Group.CREATOR, (link << Integer.SIZE) + hit.version(Group.CREATOR));
+    boolean tied = ServedVersion.followsATie(hit.cell(Group.CATALOG).path("version"));
+    checkRises(read, hit, Group.CATALOG, 2 * hit.version(Group.CATALOG) + (tied ? 1 : 0));
+  }
+
+  private void checkRises(Event.Read read, Shown hit, Group group, long position) {
+    Lane lane = new Lane(hit.item(), group);
+    Floors.Floor floor = wholeVersions.get(lane);
     if (position < floor.position()) {
       findings.add(
           Promise.MONOTONIC,
-          read + " shows a lower creator version than " + floor.source() + ": " + hit.json());
+          "%s shows a lower %s version than %s: %s"
+              .formatted(read, group.key(), floor.source(), hit.json()));
     }
-    linkVersions.raise(hit.item(), position, read);
+    wholeVersions.raise(lane, position, read);
   }
 
   private void checkMissing(Event.Read read, Item item, long lowestShown) {

@@ -231,8 +231,9 @@ public final class Traffic implements Client {
     Item item = any(Pool.PLAIN, random);
     Duration export = Duration.ofMillis(random.nextInt(1000));
     return () -> {
+      long askedAt = recorder.now();
       Http.Reply fence = http.get(recorder.nextNode(), "/v1/fence");
-      Change row = Change.asOf(item, serials.incrementAndGet(), recorder.now());
+      Change row = Change.asOf(item, serials.incrementAndGet(), askedAt, recorder.now());
       if (fence.isOk()) {
         Tasks.sleep(export);
         String query = "?bulk=export&as_of=" + fence.json().path("fence").asString();

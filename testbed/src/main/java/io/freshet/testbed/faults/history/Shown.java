@@ -26,9 +26,12 @@ public record Shown(Item item, JsonNode json) {
     if (group == Group.TABLE && !version.isMissingNode()) {
       return fields(group).path("rank").asLong(Group.EMPTIED);
     }
-    return (group == Group.CREATOR && version.isArray())
-        ? version.path(1).asLong(0)
-        : ServedVersion.number(version);
+    return switch (group) {
+      case Group _ when !version.isArray() -> version.asLong(0);
+      case Group _ when group.isDerived() -> version.path(0).asLong(0);
+      case CREATOR -> version.path(version.size() - 1).asLong(0);
+      default -> (group == Group.CATALOG && !isBulk(group)) ? ServedVersion.number(version) : 0;
+    };
   }
 
   /** A row of the database may be pending for a moment, at a version that tells nothing. */

@@ -54,8 +54,8 @@ class CheckerTest {
   @Test
   void findsAnAsOfRowOverALiveWriteAfterItsFence() {
     history.answered(Change.expect(A, 0, 1), "applied", 1);
-    history.answered(Change.asOf(A, 2, history.now()), "applied", 2);
-    Change late = Change.asOf(A, 3, history.now() - 1);
+    history.answered(Change.asOf(A, 2, history.now(), history.now()), "applied", 2);
+    Change late = Change.asOf(A, 3, history.now() - 1, history.now() - 1);
     history.answered(Change.expect(A, 2, 4), "applied", 3);
     history.breaks(Promise.BULK_LOSES, () -> history.answered(late, "applied", 4));
   }

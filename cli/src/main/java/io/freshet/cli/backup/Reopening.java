@@ -1,0 +1,54 @@
+package io.freshet.cli.backup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.cli.remote.TextTable;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+
+/** Opens a restored cluster, once it would serve nothing that its sources have taken down since. */
+record Reopening(FreshetClient client, PrintWriter progress) {
+  private static final Request CATCH_UP = Request.of("GET", "/v1/backup/restore/catch-up");
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final long REPORT_GAP_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** Each source must have reached the end of its log once, and not all at the same moment. */
+  void awaitCatchUp() {
+    Set<String> behind = null;
+    long reportedAt = System.nanoTime();
+    while (true) {
+      JsonNode state = client.call(CATCH_UP);
+      Map<String, String> waits = new TreeMap<>();
+      state.get("waits").forEachEntry((name, why) -> waits.put(name, why.asString()));
+      if (behind != null) {
+        Set<String> stillBehind = behind;
+        waits.keySet().removeIf(name -> name.startsWith("source ") && !stillBehind.contains(name));
+      }
+      behind = new HashSet<>(waits.keySet());
+      if (waits.isEmpty()) {
+        client.awaitSearchable(state.get("token").asString());
+        return;
+      }
+      if (System.nanoTime() - reportedAt > REPORT_GAP_NANOS) {
+        reportedAt = System.nanoTime();
+        waits.forEach((name, why) ->
+            progress.println(TextTable.printable("Waiting for " + name + ": " + why)));
+        progress.println(
+            "The cluster stays closed meanwhile. To open it as it is, run this again with --open-early.");
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+
+  /** Returns once the gateway that it asks has heard of it. */
+  void open() {
+    client.call(Request.of("PUT", "/v1/backup/restore/open"));
+    client.call(Request.of("GET", "/health/ready"));
+  }
+}

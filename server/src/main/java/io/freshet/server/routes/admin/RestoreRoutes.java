@@ -1,0 +1,182 @@
+package io.freshet.server.routes.admin;
+
+import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Restoring;
+import io.freshet.runtime.Futures;
+import io.freshet.server.http.Bodies;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
+import io.freshet.sources.Sources;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Parents;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of a restore. The cluster is closed from the first to the last, and remembers how far
+ * it has come, so that an interrupted restore can go on.
+ */
+public final class RestoreRoutes {
+  private static final String HEX = "(?:[0-9a-f]{2}){1,1024}";
+  private static final String POINT = "restore/point";
+  private static final int MAX_POINT_CHARS = 200;
+
+  /** A live debt that is younger is that of an ordinary edit. */
+  private static final Duration ORDINARY_DEBT = Duration.ofSeconds(5);
+
+  /**
+   * @param epoch that of the backup's connectors
+   * @param point names the backup and its time
+   */
+  private record Beginning(@Nullable String epoch, @Nullable String point) {}
+
+  /**
+   * @param point the one that this cluster is restored from; null if none
+   * @param loaded whether all its rows and state are in
+   * @param empty whether nothing was ever written here, not even a delete
+   */
+  private record Progress(@Nullable String point, boolean loaded, boolean closed, boolean empty) {}
+
+  /**
+   * @param waits by the name of a source or a group, why it is not up to date
+   * @param token covers every write so far, with its fan-out
+   */
+  private record CatchUp(Map<String, String> waits, String token) {}
+
+  private final Backend backend;
+
+  public RestoreRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.put("/v1/backup/epoch", this::begin),
+        Route.get("/v1/backup/restore", _ -> Sources.inBackground(this::progress)),
+        Route.put(
+            "/v1/backup/restore/loaded",
+            _ -> Sources.inBackground(() -> advance(Restoring.LOADING, Restoring.CATCHING_UP))),
+        Route.get("/v1/backup/restore/catch-up", _ -> Sources.inBackground(this::catchUp)),
+        Route.put(
+            "/v1/backup/restore/open",
+            _ -> Sources.inBackground(() -> advance(Restoring.CATCHING_UP, Restoring.NO))));
+  }
+
+  private CompletableFuture<Reply> begin(Call call) {
+    return call.body()
+        .thenCompose(body -> Sources.inBackground(() -> begin(Bodies.read(body, Beginning.class))));
+  }
+
+  /** Closes the cluster, starts an epoch of sequences, and takes over that of the connectors. */
+  private Reply begin(Beginning given) throws InterruptedException {
+    String connectors = given.epoch();
+    String point = given.point();
+    Configuration present = Task.await(backend.admin().configuration());
+    if (connectors == null
+        || !(connectors.isEmpty() || connectors.matches(HEX))
+        || point == null
+        || point.length() > MAX_POINT_CHARS
+        || !present.sources().isEmpty()) {
+      throw new InvalidInputException(
+          "this takes a backup's epoch and point, on a cluster that has no sources yet");
+    }
+    if (!point.equals(point()) && !isEmpty()) {
+      throw new InvalidInputException("this cluster has been written to; restore into a new one");
+    }
+    // It is random, so that two clusters restored from one backup differ too.
+    long epoch = ThreadLocalRandom.current().nextLong(1L << 28, 1L << 32);
+    Task.await(backend.admin().install(present.inEpoch(epoch)));
+    if (!connectors.isEmpty()) {
+      Task.await(backend.metadata().put(BackupRoutes.LAST_EPOCH, ByteString.fromHex(connectors)));
+    }
+    Task.await(backend.metadata().put(POINT, ByteString.copyFromUtf8(point)));
+    return Reply.value(given);
+  }
+
+  private Reply progress() throws InterruptedException {
+    String point = point();
+    Restoring step = Task.await(backend.admin().configuration()).restoring();
+    return Reply.value(
+        new Progress(
+            point, point != null && step != Restoring.LOADING, step != Restoring.NO, isEmpty()));
+  }
+
+  private Reply advance(Restoring from, Restoring to) throws InterruptedException {
+    Configuration present = Task.await(backend.admin().configuration());
+    if (present.restoring() == from) {
+      Task.await(backend.admin().install(present.restoring(to)));
+    }
+    return progress();
+  }
+
+  private @Nullable String point() throws InterruptedException {
+    return Task.await(backend.metadata().get(POINT))
+        .map(entry -> entry.value().toStringUtf8())
+        .orElse(null);
+  }
+
+  /** Whatever is here would keep a backup's cell out. */
+  private boolean isEmpty() throws InterruptedException {
+    for (Placement at : backend.map().shards()) {
+      Staging.Page page = Task.await(backend.staging().scanWithParents(at.shard(), 0, null, 1));
+      if (!page.items().isEmpty() || page.next() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** In this order, since a source makes debts, and a paid debt makes writes. */
+  private Reply catchUp() throws InterruptedException {
+    Configuration configuration = Task.await(backend.admin().configuration());
+    Map<String, String> waits = new TreeMap<>();
+    Task.await(backend.sources().catchingUp(backend.map(), configuration))
+        .forEach((source, why) -> waits.put("source " + source, why));
+    for (GroupSpec group : configuration.groups()) {
+      if (group.canHide() && !group.inputs().isEmpty() && isOwedFromBefore(group)) {
+        waits.put("group " + group.name(), "it can hide items, and is being made anew");
+      }
+    }
+    SortedMap<Integer, Long> token = new TreeMap<>();
+    boolean hasLinks = configuration.groups().stream().anyMatch(group -> group.link() != null);
+    Task.await(backend.staging().fence())
+        .sequences()
+        .forEach((shard, sequence) ->
+            token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
+    return Reply.value(new CatchUp(waits, Fences.write(backend.map(), new Fence(token))));
+  }
+
+  private boolean isOwedFromBefore(GroupSpec group) throws InterruptedException {
+    ClusterMap map = backend.map();
+    List<Staging.ShardStatus> shards =
+        Task.await(
+            Futures.all(
+                map.shards().stream().map(at -> backend.staging().status(at.shard())).toList()));
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Staging.ShardStatus status = shards.get(shard);
+      if (status.owed().getOrDefault(group.id(), 0L) > 0
+          && (status.owedFor().getOrDefault(group.id(), Duration.ZERO).compareTo(ORDINARY_DEBT) > 0
+              || !Task.await(backend.staging().debts(shard, group.id(), true, null, 1))
+                  .isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,37 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+
+/**
+ * How a derived or linked group is served depends on whether its input is owed or withdrawn. Search
+ * replicas follow a row by its changed cells, so it counts as changed whenever that does.
+ */
+final class Dependents {
+  private Dependents() {}
+
+  static Decision following(Step step, int input, Decision decision) {
+    Row row = decision.row();
+    if (!step.isSince04() || row == null || row.isDeleted()) {
+      return decision;
+    }
+    Cell was = step.row().cell(input);
+    Cell is = row.cell(input);
+    if ((was.owed() == null) == (is.owed() == null) && !was.isWithdrawn() && !is.isWithdrawn()) {
+      return decision;
+    }
+    for (Configuration index : step.configuration().indexes()) {
+      for (GroupSpec group : index.groups()) {
+        if (group.dependsOn(input) && row.cell(group.id()).version() != null) {
+          row = row.with(row.cell(group.id()).at(step.sequence()));
+        }
+      }
+    }
+    return step.changed(decision.outcome(), requireNonNull(decision.version()), row);
+  }
+}

@@ -1,0 +1,89 @@
+package io.freshet.testbed.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.freshet.control.ClusterSettings;
+import io.freshet.control.NodeSettings;
+import io.freshet.control.Role;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.NodeId;
+import io.freshet.server.Server;
+import io.freshet.server.ServerSettings;
+import io.freshet.server.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class RestoreKeysTest {
+  @TempDir Path dir;
+
+  @Test
+  void restoreSaysTrulyWhetherTheFirstAdminKeyStillWorks() throws IOException {
+    Path backup = dir.resolve("backup");
+    try (Secured old = start("old", "first")) {
+      String root = old.run(old.firstKey(), "keys", "create", "root", "--role", "admin").out();
+      Path key = Files.writeString(dir.resolve("root.key"), root);
+      assertThat(old.run(key, "keys", "revoke", "admin").exitCode()).isZero();
+      assertThat(old.run(key, "backup", backup).err()).isEmpty();
+    }
+    try (Secured same = start("same", "first")) {
+      assertThat(same.run(same.firstKey(), "restore", backup, "--keys").err())
+          .contains("revoked here too");
+    }
+    try (Secured other = start("other", "second")) {
+      assertThat(other.run(other.firstKey(), "restore", backup, "--keys").err())
+          .contains("still works");
+    }
+  }
+
+  private record Secured(Server server, String url, Path secrets) implements AutoCloseable {
+    Path firstKey() {
+      return secrets.resolve("admin.key");
+    }
+
+    Caller.Run run(Path key, Object... arguments) {
+      Stream<Object> flags = Stream.of("--ca", secrets.resolve("ca.pem"), "--key-file", key);
+      return new Caller(url).command(Stream.concat(Stream.of(arguments), flags).toArray());
+    }
+
+    @Override
+    public void close() {
+      server.close();
+    }
+  }
+
+  private Secured start(String name, String credentials) throws IOException {
+    Path secrets = dir.resolve(credentials);
+    Caller.freshet("credentials", "--dir", secrets.toString(), "--host", "127.0.0.1");
+    int[] ports = SecureClusterTest.freePorts(2);
+    String url = "https://127.0.0.1:" + ports[1];
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    Server server =
+        Server.start(
+            new ServerSettings(
+                dir.resolve(name),
+                new NodeId("127.0.0.1:" + ports[0]),
+                new InetSocketAddress(loopback, ports[0]),
+                new InetSocketAddress(loopback, ports[1]),
+                new NodeSettings(EnumSet.allOf(Role.class), "", url, List.of()),
+                ClusterSettings.of(1).withConfiguration(Configuration.parse(Caller.YAML)),
+                new NodeCredentials(secrets.resolve("node")),
+                Duration.ZERO));
+    Secured node = new Secured(server, url, secrets);
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .until(() -> node.run(node.firstKey(), "status", "--check").exitCode() == 0);
+    return node;
+  }
+}

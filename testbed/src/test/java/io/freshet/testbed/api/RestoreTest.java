@@ -1,0 +1,177 @@
+package io.freshet.testbed.api;
+
+import static io.freshet.testbed.api.Caller.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.json.Json;
+import io.freshet.testbed.sources.JsonServer;
+import io.freshet.testbed.sources.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup that exits 0 can be restored, and the cluster answers no query until it is whole. */
+@Timeout(300)
+class RestoreTest {
+  @TempDir Path dir;
+
+  @Test
+  void largestValuesAndLettersComeBackAndNoRowThatWasTakenDownSince() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (PostgresServer postgres = PostgresServer.start("fsync=off")) {
+      String database = PostgresServer.DATABASE;
+      postgres.execute(
+          database,
+          """
+          CREATE TABLE v (id text PRIMARY KEY, state text, body text, extra jsonb);
+          INSERT INTO v VALUES ('deep', 'ok', '', (repeat('[', 63) || repeat(']', 63))::jsonb),
+            ('escaped', 'ok', repeat(chr(1), 800000), null),
+            ('letter', 'ok', repeat('x', 1100000), null),
+            ('down', 'ok', '', null), ('gone', 'ok', '', null)\
+          """);
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog:
+              fields: {state: keyword, body: {type: text, index: false}, extra: json}
+              hide_when: {state: [taken_down]}
+            quality: {fields: {score: double}}
+          sources:
+            db: {type: postgres, url: "%s", tables: [{table: v, group: catalog}]}
+          """
+              .formatted(postgres.url(database));
+      try (LocalCluster old = start("old", yaml)) {
+        Caller node = new Caller(old.url(0));
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .untilAsserted(() -> {
+              assertThat(node.get("/v1/backup/restore/catch-up").body())
+                  .doesNotContain("source db");
+              assertThat(node.get("/v1/status").body()).contains("has 1 dead letters");
+            });
+        assertThat(node.command("backup", backup).err()).isEmpty();
+      }
+      postgres.execute(
+          database,
+          "UPDATE v SET state = 'taken_down' WHERE id = 'down'; DELETE FROM v WHERE id = 'gone'");
+      // Its groups differ in a way that needs a second index.
+      String other = Files.readString(backup.resolve("groups.yaml")).replace("double", "long");
+      try (LocalCluster fresh = start("new", other)) {
+        Caller node = new Caller(fresh.url(0));
+        Caller.Run restore = node.command("restore", backup);
+        assertThat(restore.out()).as(restore.err()).contains("up to date: quality.");
+        assertThat(node.send("POST", "/v1/search", "{'fields':[]}").json().findValuesAsString("id"))
+            .containsExactlyInAnyOrder("deep", "escaped");
+        assertThat(node.command("restore", backup).exitCode()).as("a second run").isZero();
+        assertThat(node.command("config", "rollback").err()).contains("no earlier configuration");
+      }
+    }
+  }
+
+  @Test
+  void clusterStaysClosedUntilItsVerdictsAreMadeAgainAlsoAcrossARestart() throws Exception {
+    Path backup = dir.resolve("backup");
+    AtomicBoolean works = new AtomicBoolean(true);
+    Object unsafe =
+        Map.of("items", List.of(Map.of("id", "a", "fields", Map.of("verdict", "unsafe"))));
+    try (JsonServer classifier =
+        new JsonServer(_ -> new JsonServer.Reply(works.get() ? 200 : 503, unsafe))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text}}
+            safety:
+              derive: {from: [catalog.title], url: "%s"}
+              fields: {verdict: keyword}
+              hide_when: {verdict: [unsafe]}
+              serve_stale: true
+          """
+              .formatted(classifier.url());
+      try (LocalCluster old = start("old", yaml)) {
+        Caller node = new Caller(old.url(0));
+        node.write(put("a", "catalog", 1, "{'title':'gore'}"));
+        node.command("backup", backup);
+      }
+      try (LocalCluster fresh = start("new", yaml)) {
+        Caller node = new Caller(fresh.url(0));
+        works.set(false);
+        String point =
+            Json.MAPPER.readTree(backup.resolve("manifest.json")).get("cluster").asString();
+        node.send("PUT", "/v1/backup/epoch", "{'epoch':'','point':'" + point + "'}");
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .until(() -> node.get("/health/ready").status() == 503);
+        assertThat(node.write(put("a", "catalog", 2, "{}")).body()).contains("takes no writes");
+        CompletableFuture<Caller.Run> restore =
+            CompletableFuture.supplyAsync(() -> node.command("restore", backup, "--keep-closed"));
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .until(() -> node.get("/v1/backup/restore").json().get("loaded").asBoolean());
+        assertClosed(node);
+        assertThat(node.get("/v1/backup/restore/catch-up").body()).contains("group safety");
+        works.set(true);
+        assertThat(restore.join().exitCode()).isZero();
+
+        fresh.kill(0);
+        fresh.restart(0);
+        fresh.awaitServing();
+        assertClosed(node);
+        assertThat(node.write(put("b", "catalog", 1, "{}")).outcomes()).containsExactly("applied");
+        assertThat(node.command("restore", backup, "--open-early").exitCode()).isZero();
+        await().atMost(Duration.ofSeconds(90)).until(() -> node.get("/v1/items/a").status() != 503);
+        assertThat(node.get("/v1/items/a").status()).isEqualTo(404);
+      }
+    }
+  }
+
+  private static void assertClosed(Caller node) {
+    assertThat(
+            List.of(
+                node.get("/v1/items/a"),
+                node.send("POST", "/v1/search", "{}"),
+                node.get("/v1/feed/records"),
+                node.get("/health/ready")))
+        .allMatch(
+            answer -> answer.status() == 503 && answer.body().contains("closed for a restore"));
+    assertThat(node.get("/v1/status").body()).contains("closed for a restore");
+  }
+
+  @Test
+  void runDoesNotBuildOnAFileThatIsGoneAndNoRestoreOnATombstone() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (LocalCluster cluster = start("old", Caller.YAML)) {
+      Caller node = new Caller(cluster.url(0));
+      node.write(put("a", "catalog", 1, "{'title':'rye'}"));
+      node.command("backup", backup);
+      String part =
+          Json.MAPPER.readTree(backup.resolve("manifest.json")).at("/runs/0/0/file").asString();
+      Files.delete(backup.resolve(part));
+      Caller.Run next = node.command("backup", backup);
+      assertThat(next.out()).contains("A full backup of 1 changes");
+      assertThat(next.err()).contains(part, "missing");
+
+      node.write("{'id':'a','delete':true,'version':2}");
+      assertThat(node.command("restore", backup).err()).contains("has been written to");
+    }
+  }
+
+  private LocalCluster start(String name, String yaml) throws IOException {
+    return LocalCluster.builder(dir.resolve(name))
+        .nodes(1)
+        .yaml(yaml)
+        .jvmOptions("-Xmx512m")
+        .start();
+  }
+}
