@@ -65,6 +65,19 @@ class RecordBuilderTest {
   }
 
   @Test
+  void anItemWhoseParentIsUnreadIsHiddenEvenIfItsGroupServesStale() {
+    RecordBuilder linked =
+        new RecordBuilder(
+            Configuration.parse(
+                "{owner: a, groups: {a: {fields: {p: keyword}}, b: {link: a.p, serve_stale: true, fields: {f: keyword}, hide_when: {f: [banned]}}}}"));
+    Row item = Row.EMPTY.with(cell(0, "p", null));
+
+    assertThat(linked.whyHidden(item.with(new Cell(1, 1, null, Version.of(7, 0), false, 0, null))))
+        .contains("has not been read");
+    assertThat(linked.whyHidden(item.with(cell(1, "ok", Version.of(9))))).isNull();
+  }
+
+  @Test
   void rowThatIsGoneIsNoValueForARequiredGroup() {
     Cell empty = cell(3, null, null);
     assertThat(visibility(served.with(empty))).isEqualTo(Visibility.VISIBLE);

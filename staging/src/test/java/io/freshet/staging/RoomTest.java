@@ -15,8 +15,10 @@ import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +180,33 @@ class RoomTest {
 
     assertThat(cluster.world.await(cluster.staging().status(shard)).unservedFor().values())
         .allMatch(age -> age.compareTo(Duration.ofSeconds(5)) < 0);
+  }
+
+  @Test
+  void writesInFlightTogetherTakeNoItemPastItsLimit() {
+    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+
+    List<CompletableFuture<List<WriteResult>>> sent =
+        Stream.of("catalog", "transcript")
+            .map(group ->
+                cluster
+                    .staging()
+                    .write(
+                        cluster.configuration(), Origin.live(group), List.of(text(group, 2, 6000))))
+            .toList();
+
+    assertThat(sent)
+        .map(write -> cluster.world.await(write).getFirst().outcome())
+        .containsExactlyInAnyOrder(APPLIED, THROTTLED);
+  }
+
+  @Test
+  void aPatchCountsWithTheValueThatItIsMergedInto() {
+    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(100_000));
+    write(LIVE, text("catalog", 2, 97_500), review(1, Fields.of(null, "e".repeat(1400))));
+
+    assertThat(write(LIVE, review(2, Fields.of("s".repeat(1400))))).containsExactly(THROTTLED);
+    assertThat(write(LIVE, review(3, Fields.of("down")))).containsExactly(APPLIED);
   }
 
   @Test

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Placement;
-import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.ItemId;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -19,9 +17,12 @@ import io.freshet.staging.wire.Batch;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class Allowances {
   private final Environment env;
   private final ClusterView cluster;
   private final Map<NodeId, Grant> grants = new TreeMap<>();
+  private final Set<ItemSizes> inFlight = new HashSet<>();
 
   Allowances(Environment env, ClusterView cluster) {
     this.env = env;
@@ -93,7 +95,7 @@ final class Allowances {
     if (payers.isEmpty()) {
       return null;
     }
-    Spending spending = new Spending(shard, payers);
+    Spending spending = new Spending(shard, payers, inFlight);
     long most = Growth.atMost(batch, configuration);
     // The rough bound may take only half, so that it never causes a refusal.
     if (payers.stream().anyMatch(g -> g.left(shard) - most < g.given().getGrowthBytes() / 2)) {
@@ -101,7 +103,9 @@ final class Allowances {
     }
     spending.pay(most);
     spending.isPaid = true;
-    return batch.getChanges().size() > spending.ordinaryBytes() ? spending : null;
+    return batch.getChanges().size() > spending.ordinaryBytes() || Growth.anyMerges(batch)
+        ? spending
+        : null;
   }
 
   /** Decides on one batch's changes, in their order. */
@@ -111,22 +115,36 @@ final class Allowances {
     private final Grant smallest;
     private final Grant poorest;
 
-    /** By item and group, the bytes of the large values that this batch has been allowed. */
-    private final Map<ItemId, Map<Integer, Integer>> large = new HashMap<>();
+    private final Set<ItemSizes> inFlight;
+    private final ItemSizes sizes;
 
     private boolean isPaid;
 
-    private Spending(int shard, List<Grant> payers) {
+    private Spending(int shard, List<Grant> payers, Set<ItemSizes> inFlight) {
+      this.inFlight = inFlight;
       this.shard = shard;
       this.payers = payers;
       smallest = Collections.min(payers, Comparator.comparingLong(g -> g.given().getItemBytes()));
       poorest = Collections.min(payers, Comparator.comparingLong(g -> g.left(shard)));
+      sizes = new ItemSizes(inFlight, smallest.given().getItemBytes());
+    }
+
+    /** What it has allowed counts against other batches until it is answered. */
+    void holdUntil(CompletableFuture<?> answer) {
+      if (!sizes.isEmpty()) {
+        inFlight.add(sizes);
+        answer.whenComplete((_, _) -> inFlight.remove(sizes));
+      }
     }
 
     /** Why the change does not fit; null if it does, and then it is paid for. */
     @Nullable String refusal(Change change, Rows rows, boolean mayHide) {
-      int bytes = Growth.valuesOf(change).bytes().length;
-      if (bytes > ordinaryBytes() && outgrowsItemLimit(change, bytes, rows.get(change.id()))) {
+      ItemSizes.Fit fit =
+          isLarge(change, rows) ? sizes.admit(change, rows.get(change.id())) : ItemSizes.Fit.FITS;
+      if (fit == ItemSizes.Fit.CROWDED) {
+        return "other large writes to the item are on their way";
+      }
+      if (fit == ItemSizes.Fit.TOO_LARGE) {
         return "%s the %d KiB that node %s can index with its heap"
             .formatted(
                 WriteResult.ITEM_TOO_LARGE, smallest.given().getItemBytes() >> 10, smallest.node());
@@ -148,18 +166,13 @@ final class Allowances {
       return smallest.given().getItemBytes() / MOST_GROUPS;
     }
 
-    private boolean outgrowsItemLimit(Change change, int bytes, Rows.Held held) {
-      Map<Integer, Integer> sizes = large.computeIfAbsent(change.id(), _ -> new HashMap<>());
-      for (Cell cell : held.row.cells()) {
-        sizes.computeIfAbsent(cell.group(), _ -> Growth.bytesOf(cell, held));
-      }
-      int added = bytes - sizes.getOrDefault(change.group(), 0);
-      long total = sizes.values().stream().mapToLong(size -> size).sum() + added;
-      if (added > 0 && total > smallest.given().getItemBytes()) {
-        return true;
-      }
-      sizes.put(change.group(), bytes);
-      return false;
+    /** A merge that adds as little as a takedown does is never held to the item's limit. */
+    private boolean isLarge(Change change, Rows rows) {
+      int sent = Growth.valuesOf(change).bytes().length;
+      return sent > ordinaryBytes()
+          || (Growth.merges(change)
+              && sent > TAKEDOWN_BYTES
+              && Growth.bytesAfter(change, rows.get(change.id())) > ordinaryBytes());
     }
 
     private void pay(long bytes) {

@@ -1,9 +1,12 @@
 package io.freshet.staging.leader;
 
+import io.freshet.model.ByteReader;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.FieldEdits;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.wire.Batch;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,38 @@ final class Growth {
       case Change.Replay replay -> creates(replay.change());
       default -> false;
     };
+  }
+
+  /** Whether the change may add to a stored value that it keeps. */
+  static boolean merges(Change change) {
+    return switch (change.unplaced()) {
+      case Change.Patch _, Change.Amend _ -> true;
+      case Change.Replay replay -> merges(replay.change());
+      default -> false;
+    };
+  }
+
+  static boolean anyMerges(Batch batch) {
+    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
+      if (merges(ChangeCodec.read(in))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The bytes of a group's value once the change is applied to the staged one. */
+  static int bytesAfter(Change change, Rows.Held held) {
+    Fields sent = valuesOf(change);
+    if (!merges(change)) {
+      return sent.bytes().length;
+    }
+    Fields stored = held.row.cell(change.group()).valueOrEmpty(held);
+    return (change.unplaced() instanceof Change.Patch
+            ? FieldEdits.patch(stored, sent)
+            : FieldEdits.amend(stored, sent))
+        .bytes()
+        .length;
   }
 
   /** The bytes of a group's value as it is staged. */

@@ -129,7 +129,12 @@ public final class Room {
         refused.put(place, why);
       }
     }
-    return refused.isEmpty() ? leader.write(request) : writeSome(leader, request, kept, refused);
+    CompletableFuture<WriteReply> reply =
+        refused.isEmpty() ? leader.write(request) : writeSome(leader, request, kept, refused);
+    if (spending != null) {
+      spending.holdUntil(reply);
+    }
+    return reply;
   }
 
   /**

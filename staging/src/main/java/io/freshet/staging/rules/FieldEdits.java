@@ -10,16 +10,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that build on a group's stored value. */
-final class FieldEdits {
+public final class FieldEdits {
   private FieldEdits() {}
 
   /** The stored value with the patch's fields set, and its {@code CLEAR} fields removed. */
-  static Fields patch(Fields stored, Fields patch) {
+  public static Fields patch(Fields stored, Fields patch) {
     return combine(stored, patch, (_, given) -> given == Fields.Marker.CLEAR ? null : given);
   }
 
   /** The amendment with its {@code KEEP} fields filled from the stored value. */
-  static Fields amend(Fields stored, Fields amendment) {
+  public static Fields amend(Fields stored, Fields amendment) {
     @Nullable Object[] values = amendment.toArray(0);
     @Nullable Object[] held = stored.toArray(values.length);
     for (int field = 0; field < values.length; field++) {
