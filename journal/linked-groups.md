@@ -1,5 +1,8 @@
 # Linked groups: one write that reaches 150,000 items
 
+Release 0.4.0 changed what this says of owed parents, of a second rename and of the wait for a link: see
+[links-that-return.md](links-that-return.md).
+
 ## The problem
 
 A creator is renamed or banned. All their items, in every shard, must follow within 5 s, through

@@ -37,6 +37,7 @@ class LinkedGroupsTest {
       CATALOG_ONLY + "  creator: {link: catalog.creator_id, fields: {name: text}}\n";
   private static final int CATALOG = 0;
   private static final int CREATOR = 1;
+  private static final Duration RELEASE_TIME = Duration.ofMillis(100);
 
   private static Change link(int item, long version, String creator) {
     return new Change.Put(
@@ -195,16 +196,14 @@ class LinkedGroupsTest {
             .toList();
     cluster.settle(
         cluster.write(IntStream.range(0, 120).mapToObj(n -> link(n, 1, creators.get(n))).toList()));
-    // The changes pile up, since rounds in the other shards wait for their cuts.
-    cluster.releasing = shard -> shard == 0;
-    Fence token = Fence.NONE;
-    for (String creator : creators) {
-      token =
-          token.merge(
-              cluster.write(
-                  List.of(new Change.Put(ItemId.of(creator), CREATOR, Version.of(1), large))));
-    }
-    cluster.releasing = _ -> true;
+    // The changes pile up while another shard has no leader.
+    cluster.world.runFor(Duration.ofSeconds(10));
+    cluster.node(cluster.leaderOf(1)).pause();
+    Fence token =
+        cluster.write(
+            creators.stream()
+                .map(name -> new Change.Put(ItemId.of(name), CREATOR, Version.of(1), large))
+                .toList());
 
     cluster.settle(token);
     assertThat(creatorCells(cluster)).hasSize(120).allMatch(cell -> large.equals(cell.fields()));
@@ -213,12 +212,14 @@ class LinkedGroupsTest {
   @Test
   void aChangeReachesEveryItemThoughItsParentGoesOnChanging() {
     StagingCluster cluster = new StagingCluster(1, LINKED);
-    cluster.settle(cluster.write(linkAll(30_000, "ada")));
+    cluster.settle(cluster.write(linkAll(15_000, "ada")));
+    cluster.releaseTime = RELEASE_TIME;
 
     CompletableFuture<Fence> spread =
         cluster.staging().settle(cluster.write(List.of(rename("ada", 1))), Duration.ofSeconds(5));
     for (long version = 2; !spread.isDone(); version++) {
       cluster.write(List.of(rename("ada", version)));
+      cluster.world.runFor(Duration.ofMillis(100));
     }
 
     assertThat(spread).isCompleted();
@@ -226,25 +227,40 @@ class LinkedGroupsTest {
   }
 
   @Test
-  void theTokenOfAParentsValueCoversTheItemsThatWaitedForIt() {
+  void aLiveChangeDoesNotWaitForTheFanOutsOfAnImport() {
     StagingCluster cluster = new StagingCluster(1, LINKED);
-    cluster.settle(cluster.write(List.of(link(-1, 1, "bo"), announce("bo", 1))));
-    cluster.write(linkAll(9000, "ada"));
-    cluster.settle(cluster.write(List.of(announce("ada", 1))));
-
-    Fence settled = cluster.settle(cluster.write(List.of(rename("ada", 1))));
-
+    List<String> creators =
+        IntStream.range(0, 2000)
+            .mapToObj(n -> "c" + n)
+            .filter(name -> homeOf(cluster, name) == 0)
+            .limit(257)
+            .toList();
+    String live = creators.getLast();
+    Change item =
+        IntStream.range(0, 100)
+            .mapToObj(n -> link(n, 1, live))
+            .filter(change -> cluster.map().shardOf(change.id()) == 0)
+            .findFirst()
+            .orElseThrow();
+    cluster.settle(cluster.write(List.of(item)));
     cluster.world.runFor(Duration.ofSeconds(10));
-    assertThat(cluster.items())
-        .filteredOn(item -> nameOf("ada", 1).equals(item.row().cell(CREATOR).fields()))
-        .hasSize(9000)
-        .allMatch(item -> isCovered(cluster, settled, item));
+    // No fan-out ends while another shard has no leader.
+    cluster.node(cluster.leaderOf(1)).pause();
+    List<Change> rows = creators.subList(0, 256).stream().map(name -> rename(name, 1)).toList();
+    cluster.world.await(cluster.staging().write(cluster.configuration(), Origin.bulk("job"), rows));
+
+    cluster.write(List.of(rename(live, 1)));
+    cluster.world.runFor(Duration.ofMillis(100));
+
+    assertThat(cluster.machine(0).wholeRow(item.id()).cell(CREATOR).fields())
+        .isEqualTo(nameOf(live, 1));
   }
 
   @Test
   void aParentsTokenWaitsForTheBackfillOfANewGroup() {
     StagingCluster cluster = new StagingCluster(1, CATALOG_ONLY);
     cluster.write(linkAll(30_000, "ada"));
+    cluster.releaseTime = RELEASE_TIME;
     cluster.apply(LINKED);
 
     Fence settled = cluster.settle(cluster.write(List.of(rename("ada", 1))));

@@ -28,7 +28,6 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,8 +48,8 @@ final class StagingCluster {
   /** Whether the stand-in assembler keeps up. */
   boolean releases = true;
 
-  /** The shards for which it does. */
-  IntPredicate releasing = _ -> true;
+  /** How long it takes over a release, which paces bulk work. */
+  Duration releaseTime = Duration.ZERO;
 
   StagingCluster(long seed, String yaml) {
     this(seed, yaml, 256 << 20);
@@ -88,18 +87,19 @@ final class StagingCluster {
     env.rpc()
         .listen(
             StagingMethods.NOTICED,
-            (leader, notices) ->
-                env.rpc()
-                    .send(
-                        leader,
-                        StagingMethods.RELEASED,
-                        Released.newBuilder()
-                            .setShard(notices.getShard())
-                            .setSequence(
-                                releases && releasing.test(notices.getShard())
-                                    ? notices.getSequence()
-                                    : 0)
-                            .build()));
+            (leader, notices) -> {
+              Released cut =
+                  Released.newBuilder()
+                      .setShard(notices.getShard())
+                      .setSequence(releases ? notices.getSequence() : 0)
+                      .build();
+              Runnable answer = () -> env.rpc().send(leader, StagingMethods.RELEASED, cut);
+              if (releaseTime.isZero()) {
+                answer.run();
+              } else {
+                env.loop().schedule(releaseTime, answer);
+              }
+            });
   }
 
   /** Node 0 is the client's, and never crashes. */

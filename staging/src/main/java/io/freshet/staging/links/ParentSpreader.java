@@ -2,6 +2,7 @@ package io.freshet.staging.links;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
+import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.runtime.Futures;
@@ -39,11 +40,14 @@ import java.util.stream.Stream;
  * <p>Every round moves all open parents on a little, so a small creator never waits for a large
  * one. Rounds are paced like bulk rows. But most parents have few items, so the first of them in
  * each shard go at once, as a live write.
+ *
+ * <p>Changes are taken up in their order, for a bounded number of parents. While an import has
+ * filled those places, the parents of live writes are opened ahead of their turn.
  */
 public final class ParentSpreader {
   public static final int MAX_OPEN = 256;
   private static final int MOST_CHANGES = 16_384;
-  private static final int MOST_FINISHED_AT_ONCE = 1024;
+  private static final int MOST_CHANGES_A_STEP = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
   private static final int FIRST_ITEMS = 128;
   private static final int PARENTS_PER_FIRST_ROUND = 8;
@@ -54,7 +58,12 @@ public final class ParentSpreader {
   /** A parent with changes that have not spread. */
   private final class Open {
     final ItemId parent;
+
+    /** Those that it is to finish. It has none if it was opened ahead of its turn. */
     final Deque<LinkIndex.Unspread> changes = new ArrayDeque<>();
+
+    /** The sequence of its newest known change. */
+    long wanted;
 
     /** By shard. */
     List<Lap> laps = List.of();
@@ -66,6 +75,10 @@ public final class ParentSpreader {
 
     void startOver() {
       laps = Stream.generate(() -> new Lap(this)).limit(shardCount).toList();
+    }
+
+    long covered() {
+      return laps.stream().mapToLong(lap -> lap.covered).min().orElse(0);
     }
   }
 
@@ -86,7 +99,7 @@ public final class ParentSpreader {
     }
 
     boolean isDue() {
-      return !sending && covered < of.changes.getLast().sequence();
+      return !sending && covered < of.wanted;
     }
 
     void reach(byte[] item) {
@@ -108,7 +121,9 @@ public final class ParentSpreader {
   private final Set<Lane> busy = new HashSet<>();
   private int shardCount;
   private long takenThrough;
+  private long seenThrough;
   private int openChanges;
+  private int parentsInTurn;
   private long rounds;
   private boolean finishing;
   private boolean full;
@@ -144,7 +159,11 @@ public final class ParentSpreader {
       shardCount = shardsInMap.getAsInt();
       open.values().forEach(Open::startOver);
     }
+    open.values().removeIf(parent -> parent.changes.isEmpty() && parent.covered() >= parent.wanted);
     takeChanges();
+    if (full) {
+      openLiveParents();
+    }
     for (int target = 0; target < shardCount && !open.isEmpty(); target++) {
       sendRound(new Lane(target, false));
       sendRound(new Lane(target, true));
@@ -156,16 +175,38 @@ public final class ParentSpreader {
   private void takeChanges() {
     full = false;
     for (LinkIndex.Unspread change : shard.links().unspread(takenThrough, MAX_OPEN + 1)) {
-      full =
-          openChanges == MOST_CHANGES
-              || (open.size() == MAX_OPEN && !open.containsKey(change.parent()));
+      Open known = open.get(change.parent());
+      boolean isNew = known == null || known.changes.isEmpty();
+      full = openChanges == MOST_CHANGES || (isNew && parentsInTurn == MAX_OPEN);
       if (full) {
         return;
       }
-      open.computeIfAbsent(change.parent(), Open::new).changes.add(change);
+      want(change).changes.add(change);
       openChanges++;
+      parentsInTurn += isNew ? 1 : 0;
       takenThrough = change.sequence();
     }
+  }
+
+  private void openLiveParents() {
+    seenThrough = Math.max(seenThrough, takenThrough);
+    for (LinkIndex.Unspread change : shard.links().unspread(seenThrough, MOST_CHANGES_A_STEP)) {
+      ItemId parent = change.parent();
+      Cell cell = shard.rows().get(parent).row.cell(Parents.groupOf(parent));
+      if (!cell.bulk() || cell.owed() != null) {
+        if (open.size() >= 2 * MAX_OPEN && !open.containsKey(parent)) {
+          return;
+        }
+        want(change);
+      }
+      seenThrough = change.sequence();
+    }
+  }
+
+  private Open want(LinkIndex.Unspread change) {
+    Open spreading = open.computeIfAbsent(change.parent(), Open::new);
+    spreading.wanted = Math.max(spreading.wanted, change.sequence());
+    return spreading;
   }
 
   private void finishSpread() {
@@ -175,11 +216,11 @@ public final class ParentSpreader {
     List<Open> owners = new ArrayList<>();
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     for (Open spreading : open.values()) {
-      long covered = spreading.laps.stream().mapToLong(lap -> lap.covered).min().orElse(0);
+      long covered = spreading.covered();
       List<LinkIndex.Unspread> spread =
           spreading.changes.stream()
               .takeWhile(change -> change.sequence() <= covered)
-              .limit(MOST_FINISHED_AT_ONCE - owners.size())
+              .limit(MOST_CHANGES_A_STEP - owners.size())
               .toList();
       for (LinkIndex.Unspread change : spread) {
         owners.add(spreading);
@@ -205,9 +246,7 @@ public final class ParentSpreader {
   private void forgetOldestChange(Open spreading) {
     spreading.changes.remove();
     openChanges--;
-    if (spreading.changes.isEmpty()) {
-      open.remove(spreading.parent);
-    }
+    parentsInTurn -= spreading.changes.isEmpty() ? 1 : 0;
   }
 
   /** The laps that a lane's next round may move on, those that have waited longest first. */

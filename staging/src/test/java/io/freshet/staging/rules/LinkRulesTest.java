@@ -74,6 +74,15 @@ class LinkRulesTest {
   }
 
   @Test
+  void theSpreadOfAnAnnouncedValuePaysTheItemsThatWaitedForIt() {
+    relink(7);
+    read(parent(1, "ok", null));
+    spread(parent(1, "ok", Version.of(2)));
+
+    assertThat(spread(parent(2, "new", null)).owed()).isNull();
+  }
+
+  @Test
   void anItemThatMovesKeepsNothingOfItsFormerParentAndTakesTheStoredValueOfAnOwedOne() {
     relink(7);
     read(parent(9, "ok", null));
