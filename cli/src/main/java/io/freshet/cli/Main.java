@@ -56,9 +56,24 @@ public final class Main {
         .setOut(new PrintWriter(new OutputStreamWriter(System.out, UTF_8), true))
         .setErr(new PrintWriter(new OutputStreamWriter(System.err, UTF_8), true))
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::runUnlessGarbled)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((refusal, _) -> reportUsage(refusal))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()));
+  }
+
+  /** The JVM puts U+FFFD for each byte of an argument that the locale's encoding does not have. */
+  private static int runUnlessGarbled(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf('\uFFFD') >= 0) {
+        throw new ParameterException(
+            parsed.commandSpec().commandLine(),
+            "the argument "
+                + Names.quote(argument)
+                + " is not text in the locale's encoding; give it as UTF-8, with LC_ALL=C.UTF-8");
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** A command's header is its line in the list of commands, and its description an example. */

@@ -65,4 +65,10 @@ class MainTest {
     assertThat(Main.commandLine().getSubcommands())
         .allSatisfy((_, command) -> assertThat(command.getUsageMessage()).startsWith("Example: "));
   }
+
+  @Test
+  void argumentThatTheLocaleGarbledIsRefused() {
+    assertThat(run("explain", "--url=none", "caf\uFFFD")).isEqualTo(2);
+    assertThat(err.toString()).contains("LC_ALL=C.UTF-8");
+  }
 }

@@ -2,6 +2,7 @@ package io.freshet.client;
 
 import io.freshet.client.rotation.Urgency;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -9,8 +10,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +27,53 @@ public final class ChangeWriter implements AutoCloseable {
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int OVERHEAD_BYTES = 200;
 
+  /** One such batch may be a single item's trouble, so it takes two to show the cluster's. */
+  private static final int FRUITLESS_BATCHES = 2;
+
+  private static final WriteResult NOT_SENT =
+      new WriteResult(
+          WriteResult.Outcome.THROTTLED,
+          null,
+          null,
+          null,
+          "not sent, since the cluster took none of the changes before it");
+
   /** A change that waits for its answer. Without a change, it marks a flush's place in a lane. */
-  private record Waiting(@Nullable Change change, CompletableFuture<WriteResult> result) {}
+  private record Waiting(
+      @Nullable Change change,
+      CompletableFuture<WriteResult> result,
+      long queuedAt,
+      Failures ofCaller) {}
+
+  /** Failed changes that are still to be reported. */
+  private static final class Failures {
+    private long count;
+    private String first = "";
+
+    synchronized void note(String failure) {
+      first = count++ == 0 ? failure : first;
+    }
+
+    synchronized @Nullable String take() {
+      String report = count == 0 ? null : count + " changes failed; the first: " + first;
+      count = 0;
+      return report;
+    }
+  }
 
   private final Gateways gateways;
   private final Request request;
   private final List<Lane> lanes;
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES, true);
   private final Tokens tokens = new Tokens();
-  private final AtomicLong failures = new AtomicLong();
-  private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
-  private boolean closed;
+  private final Failures failures = new Failures();
+
+  /** A thread hears of its own changes' failures, even if another's flush has reported them. */
+  @SuppressWarnings("ThreadLocalUsage") // each writer has its own
+  private final ThreadLocal<Failures> ownFailures = ThreadLocal.withInitial(Failures::new);
+
+  /** Null until the writer is closed. */
+  private @Nullable List<CompletableFuture<WriteResult>> lastMarks;
 
   ChangeWriter(Gateways gateways, String source) {
     this.gateways = gateways;
@@ -56,75 +91,86 @@ public final class ChangeWriter implements AutoCloseable {
     } catch (InterruptedException e) {
       throw FreshetException.interrupted();
     }
-    return enqueue(lanes.get(Math.floorMod(change.id().hashCode(), LANES)), change);
+    try {
+      return enqueue(lanes.get(Math.floorMod(change.id().hashCode(), LANES)), change);
+    } catch (IllegalStateException refused) {
+      room.release(weight(change));
+      throw refused;
+    }
   }
 
   /**
    * Waits for the answers to all earlier changes, and gives a token that covers them.
    *
-   * @throws FreshetException if any change has failed since the last flush
+   * @throws FreshetException if any change has failed since the last flush, or one of this thread's
+   *     since its own last
    */
   public @Nullable String flush() {
-    awaitAnswers();
-    long failed = failures.getAndSet(0);
-    if (failed > 0) {
-      throw new FreshetException(
-          "failed", failed + " changes failed; the first: " + firstFailure.getAndSet(null), false);
-    }
+    awaitAnswers(mark());
     return tokens.merged();
   }
 
-  /** Flushes, and ends the writer's threads. */
+  /** Refuses further changes, flushes those that it has accepted, and ends the writer's threads. */
   @Override
   public void close() {
     try {
-      if (!isClosed()) {
-        flush();
-      }
+      awaitAnswers(markLast());
     } finally {
-      markClosed();
       lanes.forEach(lane -> lane.thread.interrupt());
     }
   }
 
-  private void awaitAnswers() {
-    List<CompletableFuture<WriteResult>> marks =
-        lanes.stream().map(lane -> enqueue(lane, null)).toList();
+  private void awaitAnswers(List<CompletableFuture<WriteResult>> marks) {
     marks.forEach(mark -> mark.exceptionally(_ -> null).join());
+    String own = ownFailures.get().take();
+    String any = failures.take();
+    if (own != null || any != null) {
+      throw new FreshetException("failed", Objects.requireNonNullElse(any, own), false);
+    }
+  }
+
+  private List<CompletableFuture<WriteResult>> mark() {
+    return lanes.stream().map(lane -> enqueue(lane, null)).toList();
+  }
+
+  /** One lock covers the marks and the refusal, so no accepted change lies behind them. */
+  private synchronized List<CompletableFuture<WriteResult>> markLast() {
+    if (lastMarks == null) {
+      lastMarks = mark();
+    }
+    return lastMarks;
   }
 
   private synchronized CompletableFuture<WriteResult> enqueue(Lane lane, @Nullable Change change) {
-    if (closed) {
+    if (lastMarks != null) {
       throw new IllegalStateException("the writer is closed");
     }
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    lane.queue.add(new Waiting(change, result));
+    lane.queue.add(new Waiting(change, result, System.nanoTime(), ownFailures.get()));
     return result;
-  }
-
-  private synchronized boolean isClosed() {
-    return closed;
-  }
-
-  private synchronized void markClosed() {
-    closed = true;
   }
 
   private static int weight(Change change) {
     return Math.min(change.bytes() + OVERHEAD_BYTES, MAX_QUEUED_BYTES);
   }
 
-  private void noteFailure(Change change, @Nullable String reason) {
-    firstFailure.compareAndSet(null, "item " + change.id() + ": " + reason);
-    failures.incrementAndGet();
+  private void noteFailure(Waiting waiting, @Nullable String reason) {
+    if (waiting.change() != null) {
+      String failure = "item " + waiting.change().id() + ": " + reason;
+      failures.note(failure);
+      waiting.ofCaller().note(failure);
+    }
   }
 
   /** Has a writer name of its own, so that its seqs reach each shard nearly in order. */
   private final class Lane {
     private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>();
     private final String name = UUID.randomUUID().toString();
+    private final Patience patience = gateways.newPatience();
     private final Thread thread = Thread.ofVirtual().name("freshet-writer").start(this::run);
     private long seq;
+    private int fruitless;
+    private long lastTriedAt;
 
     private void run() {
       try {
@@ -132,8 +178,7 @@ public final class ChangeWriter implements AutoCloseable {
           send(nextBatch());
         }
       } catch (InterruptedException e) {
-        queue.forEach(late ->
-            late.result().completeExceptionally(new IllegalStateException("the writer is closed")));
+        // The writer is closed, and the queue is empty.
       }
     }
 
@@ -155,25 +200,42 @@ public final class ChangeWriter implements AutoCloseable {
       List<Change> changes = batch.stream().map(Waiting::change).filter(Objects::nonNull).toList();
       try {
         List<WriteResult> results =
-            gateways.write(
-                request,
-                Urgency.WRITE,
-                changes.stream().map(change -> change.toLine(name, () -> ++seq)).toList());
+            changes.isEmpty()
+                ? List.of()
+                : answers(changes, batch.get(changes.size() - 1).queuedAt());
         for (int i = 0; i < changes.size(); i++) {
           WriteResult result = results.get(i);
           tokens.add(result.token());
           if (result.outcome().isFailure()) {
-            noteFailure(changes.get(i), result.outcome() + ", " + result.reason());
+            noteFailure(batch.get(i), result.outcome() + ", " + result.reason());
           }
           batch.get(i).result().complete(result);
         }
       } catch (RuntimeException e) {
-        changes.forEach(change -> noteFailure(change, e.getMessage()));
+        batch.forEach(waiting -> noteFailure(waiting, e.getMessage()));
         batch.forEach(waiting -> waiting.result().completeExceptionally(e));
       }
       room.release(changes.stream().mapToInt(ChangeWriter::weight).sum());
       // Ends the wait of a flush, whose mark is always last. A change has its result by now.
       batch.getLast().result().cancel(false);
+    }
+
+    /** Time in the queue counts as time without progress, so a long queue adds none to it. */
+    private List<WriteResult> answers(List<Change> changes, long lastQueuedAt) {
+      patience.renewFrom(lastQueuedAt);
+      if (fruitless >= FRUITLESS_BATCHES && patience.wasUpAt(lastTriedAt)) {
+        return Collections.nCopies(changes.size(), NOT_SENT);
+      }
+      List<WriteResult> results =
+          gateways.write(
+              request,
+              Urgency.WRITE,
+              changes.stream().map(change -> change.toLine(name, () -> ++seq)).toList(),
+              patience);
+      lastTriedAt = System.nanoTime();
+      fruitless =
+          results.stream().allMatch(result -> result.outcome().asksForResend()) ? fruitless + 1 : 0;
+      return results;
     }
   }
 }

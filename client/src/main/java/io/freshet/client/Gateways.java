@@ -102,11 +102,18 @@ final class Gateways implements AutoCloseable {
     }
   }
 
-  /** Sends lines to {@code /v1/changes}, and again those that ask for it, in their order. */
   List<WriteResult> write(Request request, Urgency urgency, List<byte[]> lines) {
+    return write(request, urgency, lines, newPatience());
+  }
+
+  /**
+   * Sends lines to {@code /v1/changes}, and again those that ask for it, in their order.
+   *
+   * @param retries is renewed whenever a line gets its final answer
+   */
+  List<WriteResult> write(Request request, Urgency urgency, List<byte[]> lines, Patience retries) {
     WriteResult[] results = new WriteResult[lines.size()];
     int[] open = IntStream.range(0, lines.size()).toArray();
-    Patience retries = newPatience();
     while (open.length > 0) {
       List<WriteResult> answers =
           attemptWrite(request, urgency, IntStream.of(open).mapToObj(lines::get).toList());
@@ -120,7 +127,7 @@ final class Gateways implements AutoCloseable {
       int before = open.length;
       open = IntStream.of(open).filter(line -> results[line].outcome().asksForResend()).toArray();
       if (open.length < before) {
-        retries = newPatience();
+        retries.renewFrom(System.nanoTime());
       }
       if (open.length > 0 && !retries.waitForNextAttempt()) {
         break;

@@ -108,10 +108,14 @@ public final class ImportCommand extends RemoteCommand {
     JobRecord job;
     JsonNode done;
     try (FreshetClient patient = connect(PATIENCE);
-        Input input = new Input(path, target.columns(), options, bar::note)) {
+        Input input = new Input(path, target.columns(), options)) {
       job =
           new JobRecord(
-              patient, client, jobName(input, target), group, path.toAbsolutePath().toString());
+              patient,
+              client,
+              jobName(input, target, schema),
+              group,
+              path.toAbsolutePath().toString());
       done = new Importer(patient, input, target, correction, job, bar).run();
     } finally {
       bar.clear();
@@ -158,11 +162,16 @@ public final class ImportCommand extends RemoteCommand {
     }
   }
 
-  /** The same command on the same files is the same job, which is how a rerun finds its place. */
-  private String jobName(Input input, Target target) throws IOException {
+  /**
+   * The same command on the same files is the same job, which is how a rerun finds its place. Under
+   * another configuration it is a new one, since the group may have lost the rows that were sent.
+   */
+  private String jobName(Input input, Target target, JsonNode schema) throws IOException {
     String hash =
         Hashing.sha256()
-            .hashString(input.fingerprint() + target + correct + replaces, UTF_8)
+            .hashString(
+                input.fingerprint() + target + correct + replaces + " " + schema.path("version"),
+                UTF_8)
             .toString();
     return "import-" + hash.substring(0, NAME_HASH_CHARS);
   }

@@ -2,6 +2,7 @@ package io.freshet.cli.bulk;
 
 import io.freshet.cli.files.Column;
 import io.freshet.cli.files.DataFiles;
+import io.freshet.cli.files.EmptyFileException;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Row;
 import io.freshet.cli.files.TypedRows;
@@ -11,12 +12,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a file, or of all the files under a folder in the order of their names. */
@@ -24,17 +22,13 @@ final class Input implements Closeable {
   private final List<Path> files;
   private final List<Column> columns;
   private final FileOptions options;
-  private final Consumer<String> notes;
-  private final Set<List<String>> notedAsMissing = new HashSet<>();
   private int opened;
   private @Nullable TypedRows rows;
 
-  Input(Path path, List<Column> columns, FileOptions options, Consumer<String> notes)
-      throws IOException {
+  Input(Path path, List<Column> columns, FileOptions options) throws IOException {
     this.files = DataFiles.under(path, columns);
     this.columns = columns;
     this.options = options;
-    this.notes = notes;
   }
 
   /** The same for the same files, unchanged. A pipe is never the same twice. */
@@ -86,14 +80,13 @@ final class Input implements Closeable {
     if (files.size() > 1 && Files.size(file) == 0) {
       return false;
     }
-    rows = TypedRows.open(file, columns, options);
-    List<String> missing = rows.missingFields();
-    if (!missing.isEmpty() && notedAsMissing.add(missing)) {
-      notes.accept(
-          file()
-              + " has no column for "
-              + String.join(", ", missing)
-              + ", so its rows leave that empty");
+    try {
+      rows = TypedRows.open(file, columns, options);
+    } catch (EmptyFileException e) {
+      if (files.size() == 1) {
+        throw e;
+      }
+      return false;
     }
     return true;
   }

@@ -4,10 +4,15 @@ import com.google.common.base.Splitter;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
+import io.freshet.model.json.Json;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
@@ -24,7 +29,18 @@ final class Cells {
   private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1");
   private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
 
+  /** Python writes a list with single quotes. */
+  private static final ObjectReader LISTS =
+      Json.MAPPER.reader().with(JsonReadFeature.ALLOW_SINGLE_QUOTES);
+
+  private static final Pattern LIST_OF_QUOTED = Pattern.compile("\\[\\s*+[\"']");
+
+  /** Such as PostgreSQL's {@code {a,b}} and Spark's {@code [a, b]}. */
+  private static final Pattern OTHER_LIST =
+      Pattern.compile("\\[[^\\[\\],]*+,[^\\[\\]]*+]|\\{(?:[^{},]*+,[^{}]*+)?}");
+
   private final boolean typed;
+  private final boolean commasAreText;
   private final Numbers numbers;
   private final Times times;
   private final @Nullable Splitter lists;
@@ -34,6 +50,7 @@ final class Cells {
     numbers = new Numbers(options.decimal, table.impliesDecimalPoint());
     times = new Times(options);
     String separator = options.listSeparator;
+    commasAreText = separator != null && !separator.contains(",");
     lists =
         separator == null || separator.isEmpty()
             ? null
@@ -67,6 +84,12 @@ final class Cells {
     };
   }
 
+  /** The cells so far were the sample, which shows how the file spells its numbers and dates. */
+  void endSample() {
+    numbers.endSample();
+    times.endSample();
+  }
+
   /** Ids and categories are often stored as integers, or as decimals without places. */
   private static JsonNode asWords(JsonNode cell) {
     if (cell.isArray()) {
@@ -80,8 +103,9 @@ final class Cells {
 
   private JsonNode keywords(JsonNode cell) {
     String text = cell.stringValue();
-    if (!typed && text.endsWith("]") && (text.startsWith("[\"") || text.equals("[]"))) {
-      return asWords(JsonLinesTable.parseJson(text));
+    JsonNode written = typed ? null : writtenList(text.strip());
+    if (written != null) {
+      return asWords(written);
     }
     if (lists == null) {
       return cell;
@@ -89,6 +113,25 @@ final class Cells {
     ArrayNode list = NODES.arrayNode();
     lists.split(text).forEach(list::add);
     return list.size() == 1 ? list.get(0) : list;
+  }
+
+  /** The list that a cell's text spells out; null if it is plain text, such as {@code [draft]}. */
+  private @Nullable JsonNode writtenList(String text) {
+    if (text.startsWith("[") && text.endsWith("]")) {
+      try {
+        return LISTS.readTree(text);
+      } catch (JacksonException e) {
+        if (LIST_OF_QUOTED.matcher(text).lookingAt()) {
+          throw Json.malformed(e);
+        }
+      }
+    }
+    if (!commasAreText && OTHER_LIST.matcher(text).matches()) {
+      throw new AmbiguityException(
+          Names.quote(text)
+              + " looks like a list, but is not JSON. Export lists as JSON, or say that it is one keyword with --list-separator ''");
+    }
+    return null;
   }
 
   private static boolean flag(String text) {

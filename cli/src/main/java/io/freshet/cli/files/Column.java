@@ -3,6 +3,7 @@ package io.freshet.cli.files;
 import io.freshet.model.config.FieldType;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,17 @@ public record Column(String name, String header, @Nullable FieldType type, boole
   /** Whether a header names this column, whatever its case, spaces and punctuation. */
   boolean isCalled(String other) {
     return !header.isEmpty() && fold(header).equals(fold(other));
+  }
+
+  /** Matches what {@link #isCalled} accepts, and turns other text down at its first letter. */
+  Pattern anySpelling() {
+    String gap = DECORATION.pattern() + "*+";
+    return Pattern.compile(
+        fold(header)
+            .codePoints()
+            .mapToObj(Character::toString)
+            .collect(Collectors.joining(gap, gap, gap)),
+        Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
   }
 
   static String fold(String header) {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class CsvTable implements Table {
   private static final int MAX_LINES_ABOVE_HEADER = 50;
   private static final Splitter TABS = Splitter.on('\t').trimResults();
   private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
+  private static final Pattern RULE = Pattern.compile(":?-++:?");
   private static final CsvMapper CSV =
       CsvMapper.builder().enable(CsvReadFeature.TRIM_SPACES).build();
 
@@ -35,6 +37,7 @@ final class CsvTable implements Table {
 
   private final TextFile file;
   private final Header header;
+  private final Pattern idHeader;
   private final JsonParser parser;
 
   /** Whether quotes are taken to enclose cells only for want of a sign that they do not. */
@@ -43,6 +46,7 @@ final class CsvTable implements Table {
   CsvTable(TextFile file, Column id, @Nullable Quotes told) throws IOException {
     this.file = file;
     header = findHeader(id);
+    idHeader = id.anySpelling();
     boolean inDoubt = told == null && header.delimiter() == '\t';
     boolean plain = told == Quotes.NONE || (inDoubt && showsPlainQuotes());
     quotesAssumed = inDoubt && !plain;
@@ -68,8 +72,9 @@ final class CsvTable implements Table {
                   + line
                   + ": a quote opens a cell that runs over what look like other rows; say what quotes mean with --quotes none or --quotes csv");
         }
-        // Files that were joined together repeat their header.
-        if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
+        if (!cells.stream().allMatch(String::isBlank)
+            && !isRule(cells)
+            && !repeatsHeader(line, cells)) {
           return toRow(line, cells);
         }
       }
@@ -120,6 +125,42 @@ final class CsvTable implements Table {
             .anyMatch(cell -> cell.startsWith("\"") && !QUOTED.matcher(cell).matches());
   }
 
+  /** The line under a Markdown table's header. */
+  private boolean isRule(List<String> cells) {
+    return header.delimiter() == '|'
+        && cells.stream().allMatch(cell -> cell.isEmpty() || RULE.matcher(cell).matches());
+  }
+
+  /** Files that were joined together repeat their header. One that differs stops the file. */
+  private boolean repeatsHeader(long line, List<String> cells) {
+    if (cells.stream().noneMatch(cell -> idHeader.matcher(cell).matches())) {
+      return false;
+    }
+    List<String> names = folded(cells);
+    List<String> known = folded(header.names());
+    if (names.equals(known)) {
+      return true;
+    }
+    List<String> filled = names.stream().filter(name -> !name.isEmpty()).toList();
+    long shared = filled.stream().distinct().filter(known::contains).count();
+    if (shared > 1 && 2 * shared >= Math.min(filled.size(), known.size())) {
+      throw new InvalidInputException(
+          "line "
+              + line
+              + " is a header with other columns, or another order, than the first. Import the files that were joined one by one, or as a folder");
+    }
+    return false;
+  }
+
+  /** Without the empty ones at the end. */
+  private static List<String> folded(List<String> names) {
+    return names.reversed().stream()
+        .map(Column::fold)
+        .dropWhile(String::isEmpty)
+        .toList()
+        .reversed();
+  }
+
   private static boolean holdsRows(String cell) {
     return cell.indexOf('\t') >= 0 && (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0);
   }
@@ -153,6 +194,12 @@ final class CsvTable implements Table {
       if (text == null) {
         break;
       }
+      if (text.indexOf('\0') >= 0) {
+        throw new InvalidInputException(
+            "line "
+                + line
+                + " holds a NUL character, so the file is binary or in another encoding; name that with --encoding, such as UTF-16LE");
+      }
       first = first != null || text.isBlank() ? first : text;
       long number = line;
       Optional<Header> found =
@@ -168,14 +215,15 @@ final class CsvTable implements Table {
         return found.get();
       }
     }
+    if (first == null && file.text.lines().allMatch(String::isBlank)) {
+      throw new EmptyFileException();
+    }
     throw new InvalidInputException(
-        first == null
-            ? "the file is empty"
-            : "no header has the column "
-                + Names.quote(id.header())
-                + " and another; the file begins "
-                + Names.quote(first)
-                + ". Name the column of ids with --column id=NAME, or see --format and --encoding");
+        "no header has the column "
+            + Names.quote(id.header())
+            + " and another; the file begins "
+            + Names.quote(Objects.requireNonNullElse(first, ""))
+            + ". Name the column of ids with --column id=NAME, or see --format and --encoding");
   }
 
   /** The cells of one line; none if the line is not CSV with this delimiter. */

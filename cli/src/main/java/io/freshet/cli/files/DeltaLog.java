@@ -29,7 +29,21 @@ final class DeltaLog {
   private static final Pattern COMMIT = Pattern.compile("(\\d{1,20})\\.json");
   private static final Pattern CHECKPOINT =
       Pattern.compile("(\\d{20})\\.checkpoint(?:\\.\\d{10}\\.(\\d{10}))?\\.parquet");
-  private static final Set<String> ACTIONS = Set.of("add", "remove", "metaData", "sidecar");
+  private static final Set<String> ACTIONS =
+      Set.of("add", "remove", "metaData", "sidecar", "protocol");
+  private static final int LAST_READER_VERSION = 3;
+
+  /** Each leaves a plain file's rows as they are, or is refused where the table makes use of it. */
+  private static final Set<String> READER_FEATURES =
+      Set.of(
+          "columnMapping",
+          "deletionVectors",
+          "timestampNtz",
+          "typeWidening",
+          "v2Checkpoint",
+          "vacuumProtocolCheck",
+          "variantShredding",
+          "variantType");
 
   private final Path table;
 
@@ -37,6 +51,8 @@ final class DeltaLog {
   private final Map<String, Boolean> live = new HashMap<>();
 
   private JsonNode metadata = MissingNode.getInstance();
+
+  private JsonNode protocol = MissingNode.getInstance();
 
   private DeltaLog(Path table) {
     this.table = table;
@@ -102,6 +118,8 @@ final class DeltaLog {
         live.remove(action(actions, row, "remove").path("path").asString(""));
         JsonNode described = action(actions, row, "metaData");
         metadata = described.isMissingNode() ? metadata : described;
+        JsonNode demanded = action(actions, row, "protocol");
+        protocol = demanded.isMissingNode() ? protocol : demanded;
       }
     }
     live.putAll(added);
@@ -113,6 +131,14 @@ final class DeltaLog {
   }
 
   private void requirePlain(List<Column> columns) {
+    if (protocol.path("minReaderVersion").asInt(1) > LAST_READER_VERSION) {
+      throw refusal("it needs a reader of version " + protocol.path("minReaderVersion"));
+    }
+    for (JsonNode feature : protocol.path("readerFeatures")) {
+      if (!READER_FEATURES.contains(feature.asString("").replaceFirst("-preview$", ""))) {
+        throw refusal("it needs a reader with the feature " + feature);
+      }
+    }
     if (live.containsValue(true)) {
       throw refusal("it marks deleted rows with deletion vectors");
     }

@@ -52,7 +52,7 @@ final class JsonLinesTable implements Table {
       }
     }
     if (!started) {
-      throw new InvalidInputException("the file is empty");
+      throw new EmptyFileException();
     }
     return null;
   }
@@ -95,8 +95,7 @@ final class JsonLinesTable implements Table {
     }
     object.propertyNames().forEach(this::learn);
     @Nullable JsonNode[] cells = new JsonNode[header.size()];
-    object.forEachEntry(
-        (key, value) -> cells[requireNonNull(places.get(key))] = value.isNull() ? null : value);
+    object.forEachEntry((key, value) -> cells[requireNonNull(places.get(key))] = value);
     return new Row(line, cells, null);
   }
 

@@ -7,8 +7,6 @@ import io.freshet.cli.files.FileOptions.Decimal;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import java.math.BigDecimal;
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +20,7 @@ final class Numbers {
   private final @Nullable Decimal told;
   private final boolean pointImplied;
 
-  /** The marks of the numbers that can be read in only one way. */
-  private final Set<Decimal> evidence = EnumSet.noneOf(Decimal.class);
+  private final Evidence<Decimal> evidence = new Evidence<>();
 
   Numbers(@Nullable Decimal told, boolean pointImplied) {
     this.told = told;
@@ -46,14 +43,16 @@ final class Numbers {
       if (withPoint == null && withComma == null) {
         throw new InvalidInputException("expected a number, but found " + Names.quote(cell));
       }
-      evidence.add(withPoint != null ? Decimal.POINT : Decimal.COMMA);
+      evidence.show(withPoint != null ? Decimal.POINT : Decimal.COMMA);
       return requireNonNull(withPoint != null ? withPoint : withComma);
     }
-    if (evidence.size() == 1) {
-      return evidence.contains(Decimal.POINT) ? withPoint : withComma;
+    Decimal shown = evidence.settleDoubt();
+    if (pointImplied && hasPoint) {
+      // Decimal commas elsewhere put the format's own mark in doubt, but never overrule it.
+      shown = evidence.hasSeen(Decimal.COMMA) ? null : Decimal.POINT;
     }
-    if (evidence.isEmpty() && pointImplied && hasPoint) {
-      return withPoint;
+    if (shown != null) {
+      return shown == Decimal.POINT ? withPoint : withComma;
     }
     if (whole && isWhole(withPoint) != isWhole(withComma)) {
       return isWhole(withPoint) ? withPoint : withComma;
@@ -65,6 +64,10 @@ final class Numbers {
             + " or "
             + withComma
             + "; say which with --decimal point or --decimal comma");
+  }
+
+  void endSample() {
+    evidence.endSample();
   }
 
   private static @Nullable BigDecimal parse(String text, Decimal mark) {

@@ -24,8 +24,10 @@ import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,9 +68,14 @@ final class ParquetTable implements Table {
               .map(ParquetTable::sign)
               .toArray(Sign[]::new);
       String[] names = IntStream.of(decoded).mapToObj(header::get).toArray(String[]::new);
-      // In a projection, a dot always steps into a struct.
+      // In a projection, a dot always steps into a struct, and a bare name may find a nested leaf.
+      Set<String> nested =
+          file.getFileSchema().getRootNode().children().stream()
+              .flatMap(ParquetTable::namesWithin)
+              .collect(Collectors.toSet());
       ColumnProjection projection =
-          names.length == 0 || Stream.of(names).anyMatch(name -> name.contains("."))
+          names.length == 0
+                  || Stream.of(names).anyMatch(name -> name.contains(".") || nested.contains(name))
               ? ColumnProjection.all()
               : ColumnProjection.columns(names);
       parts = parts(file).map(part -> part.projection(projection)).iterator();
@@ -109,7 +116,10 @@ final class ParquetTable implements Table {
         cells[column] =
             value == null || (value instanceof Number real && Double.isNaN(real.doubleValue()))
                 ? null
-                : toJson(value, signs[column]);
+                : toJson(
+                    value,
+                    file.getFileSchema().getRootNode().children().get(column),
+                    signs[column]);
       }
       return new Row(number, cells, null);
     } catch (InvalidInputException e) {
@@ -154,7 +164,7 @@ final class ParquetTable implements Table {
         });
   }
 
-  private static JsonNode toJson(@Nullable Object value, Sign sign) {
+  private static JsonNode toJson(@Nullable Object value, SchemaNode schema, Sign sign) {
     return switch (value) {
       case null -> NODES.nullNode();
       case String text -> NODES.stringNode(text);
@@ -175,22 +185,30 @@ final class ParquetTable implements Table {
               "a nested value mixes signed and large unsigned integers");
       case Temporal _, UUID _ -> NODES.stringNode(value.toString());
       case byte[] bytes when Utf8.isWellFormed(bytes) -> NODES.stringNode(new String(bytes, UTF_8));
-      case PqList list ->
-          NODES
-              .arrayNode()
-              .addAll(list.values().stream().map(element -> toJson(element, sign)).toList());
-      case PqStruct struct -> {
+      case PqList list -> {
+        // A repeated field is a list too, and is its own element.
+        SchemaNode each =
+            schema instanceof SchemaNode.GroupNode group && group.isList()
+                ? group.getListElement()
+                : schema;
+        yield NODES
+            .arrayNode()
+            .addAll(list.values().stream().map(element -> toJson(element, each, sign)).toList());
+      }
+      case PqStruct struct when schema instanceof SchemaNode.GroupNode group -> {
         ObjectNode object = NODES.objectNode();
-        IntStream.range(0, struct.getFieldCount())
-            .mapToObj(struct::getFieldName)
-            .forEach(name -> object.set(name, toJson(struct.getValue(name), sign)));
+        for (SchemaNode member : group.children()) {
+          object.set(member.name(), toJson(struct.getValue(member.name()), member, sign));
+        }
         yield object;
       }
-      case PqMap map -> {
+      case PqMap map when schema instanceof SchemaNode.GroupNode group -> {
         ObjectNode object = NODES.objectNode();
-        map.getEntries()
-            .forEach(entry ->
-                object.set(key(toJson(entry.getKey(), sign)), toJson(entry.getValue(), sign)));
+        for (PqMap.Entry entry : map.getEntries()) {
+          object.set(
+              key(toJson(entry.getKey(), group.getMapKey(), sign)),
+              toJson(valueOf(entry, group.getMapValue()), group.getMapValue(), sign));
+        }
         yield object;
       }
       default ->
@@ -199,8 +217,24 @@ final class ParquetTable implements Table {
     };
   }
 
+  /** Where a nested list is null, the reader's untyped getter goes on to some other row's leaf. */
+  private static @Nullable Object valueOf(PqMap.Entry entry, SchemaNode schema) {
+    return switch (schema) {
+      case SchemaNode.GroupNode group when group.isList() -> entry.getListValue();
+      case SchemaNode.GroupNode group when group.isMap() -> entry.getMapValue();
+      case null, default -> entry.getValue();
+    };
+  }
+
   private static String key(JsonNode key) {
     return key.isString() ? key.stringValue() : key.toString();
+  }
+
+  private static Stream<String> namesWithin(SchemaNode node) {
+    return node instanceof SchemaNode.GroupNode group
+        ? group.children().stream()
+            .flatMap(child -> Stream.concat(Stream.of(child.name()), namesWithin(child)))
+        : Stream.empty();
   }
 
   private static Sign sign(SchemaNode node) {

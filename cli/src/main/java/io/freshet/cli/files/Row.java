@@ -16,6 +16,12 @@ public record Row(long line, @Nullable JsonNode[] cells, @Nullable String proble
   }
 
   public @Nullable JsonNode cell(int column) {
-    return column >= 0 && column < cells.length ? cells[column] : null;
+    JsonNode cell = names(column) ? cells[column] : null;
+    return cell == null || cell.isNull() ? null : cell;
+  }
+
+  /** Whether the row has the column at all, if only as JSON's null. */
+  boolean names(int column) {
+    return column >= 0 && column < cells.length && cells[column] != null;
   }
 }

@@ -72,10 +72,7 @@ public final class Sample {
             .allMatch(cell -> fits(cell, FieldType.KEYWORD, reader) || cell.isString())) {
       return FieldType.JSON;
     }
-    List<JsonNode> values =
-        cells.stream()
-            .map(cell -> requireNonNull(reader.convert(cell, FieldType.KEYWORD, "")))
-            .toList();
+    List<JsonNode> values = cells.stream().map(cell -> asKeywords(cell, reader)).toList();
     boolean prose =
         values.stream()
             .anyMatch(value ->
@@ -85,6 +82,14 @@ public final class Sample {
     return prose && values.stream().noneMatch(JsonNode::isArray)
         ? FieldType.TEXT
         : FieldType.KEYWORD;
+  }
+
+  private static JsonNode asKeywords(JsonNode cell, Cells reader) {
+    try {
+      return requireNonNull(reader.convert(cell, FieldType.KEYWORD, ""));
+    } catch (InvalidInputException e) {
+      return cell;
+    }
   }
 
   private static boolean fits(JsonNode cell, FieldType type, Cells reader) {

@@ -1,6 +1,7 @@
 package io.freshet.cli.files;
 
 import com.google.common.io.CountingInputStream;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.FileInputStream;
@@ -13,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -34,9 +35,13 @@ final class TextFile implements Closeable {
   TextFile(Path file, Charset unlessMarked) throws IOException {
     size = Files.size(file);
     bytes = new CountingInputStream(new FileInputStream(file.toFile()));
+    // The JDK's gzip reader would take a damaged member for the end of the file.
     InputStream plain =
         file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-            ? new GZIPInputStream(bytes, BUFFER_BYTES)
+            ? GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(bytes, BUFFER_BYTES))
+                .setDecompressConcatenated(true)
+                .get()
             : bytes;
     BOMInputStream unmarked =
         BOMInputStream.builder()

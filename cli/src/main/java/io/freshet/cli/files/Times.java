@@ -1,8 +1,6 @@
 package io.freshet.cli.files;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.freshet.cli.files.FileOptions.DateDigits;
 import io.freshet.cli.files.FileOptions.DateOrder;
 import io.freshet.model.InvalidInputException;
@@ -18,8 +16,10 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
-import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -63,11 +63,31 @@ final class Times {
   private final @Nullable DateDigits toldDigits;
   private final ZoneId zone;
 
-  /** The orders of the dates that can be read in only one way. */
-  private final Set<DateOrder> evidence = EnumSet.noneOf(DateOrder.class);
+  private final Evidence<DateOrder> dottedOrder = new Evidence<>();
+  private final Evidence<DateOrder> otherOrder = new Evidence<>();
 
-  /** By column, the lengths of the runs of digits that can only be counts since 1970. */
-  private final SetMultimap<String, Integer> epochLengths = HashMultimap.create();
+  /** By column and length. */
+  private final Map<String, DigitRuns> digitRuns = new HashMap<>();
+
+  /**
+   * Different runs of digits. Real counts since 1970 hardly ever look like dates, while a column of
+   * dates may well hold a few typing errors and stand-ins.
+   */
+  private static final class DigitRuns {
+    private static final int MAX_DATES = Table.SAMPLE_ROWS / 2;
+
+    private final Set<String> dates = new HashSet<>();
+    private final Set<String> others = new HashSet<>();
+
+    /** Notes the digits, and says whether they are surely a count. */
+    boolean isCount(String digits) {
+      boolean date = isCompactDate(digits);
+      if (date ? dates.size() < MAX_DATES : others.size() <= MAX_DATES) {
+        (date ? dates : others).add(digits);
+      }
+      return others.size() > dates.size();
+    }
+  }
 
   Times(FileOptions options) {
     told = options.dateOrder;
@@ -93,6 +113,11 @@ final class Times {
     }
   }
 
+  void endSample() {
+    dottedOrder.endSample();
+    otherOrder.endSample();
+  }
+
   /**
    * A date such as 20260301, perhaps with its hour, minute and second; or else seconds or
    * milliseconds since 1970, which their length tells apart.
@@ -102,9 +127,10 @@ final class Times {
     if (length == 8 || length == 14 || toldDigits == DateDigits.CALENDAR) {
       return LocalDateTime.parse(digits, COMPACT).atZone(zone).toInstant();
     }
-    if (toldDigits == null && !isCompactDate(digits)) {
-      epochLengths.put(column, length);
-    } else if (toldDigits == null && !epochLengths.containsEntry(column, length)) {
+    if (toldDigits == null
+        && !digitRuns
+            .computeIfAbsent(column + " " + length, _ -> new DigitRuns())
+            .isCount(digits)) {
       throw new AmbiguityException(
           Names.quote(digits)
               + " can be a date with its time, or a count since 1970; say which with --date-digits calendar or --date-digits epoch");
@@ -114,7 +140,8 @@ final class Times {
   }
 
   private static boolean isCompactDate(String digits) {
-    if (digits.length() % 2 != 0 || !(digits.startsWith("19") || digits.startsWith("20"))) {
+    if (digits.length() % 2 != 0
+        || !(digits.startsWith("19") || digits.startsWith("20") || digits.startsWith("99991231"))) {
       return false;
     }
     try {
@@ -152,18 +179,20 @@ final class Times {
     int second = number(date, 3);
     // With a short year, 26/03/01 could also begin with its year.
     if (date.group(4).length() == 4) {
-      if (date.group(2).equals(".") || first == second) {
+      if (first == second || Math.min(first, second) > 12) {
         return DateOrder.DMY;
       }
+      // With dots the day comes first, unless the file shows otherwise.
+      boolean dotted = date.group(2).equals(".");
+      Evidence<DateOrder> evidence = dotted ? dottedOrder : otherOrder;
       if (first > 12 || second > 12) {
         DateOrder only = first > 12 ? DateOrder.DMY : DateOrder.MDY;
-        if (Math.min(first, second) <= 12) {
-          evidence.add(only);
-        }
-        return only;
+        evidence.show(only);
+        return dotted && evidence.settled() != only ? DateOrder.DMY : only;
       }
-      if (evidence.size() == 1) {
-        return evidence.iterator().next();
+      DateOrder shown = evidence.settleDoubt();
+      if (shown != null || (dotted && !evidence.hasSeen(DateOrder.MDY))) {
+        return Objects.requireNonNullElse(shown, DateOrder.DMY);
       }
     }
     throw new AmbiguityException(

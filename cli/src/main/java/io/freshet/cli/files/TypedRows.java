@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ public final class TypedRows implements Closeable {
   private static final int ABSENT = -1;
   private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
 
+  private final Path file;
+  private final FileOptions options;
   private final Table table;
   private final List<Column> columns;
   private final Cells cells;
@@ -29,7 +33,12 @@ public final class TypedRows implements Closeable {
   private List<int[]> spellings = List.of();
   private int headersSeen;
 
-  private TypedRows(Table table, List<Column> columns, FileOptions options) {
+  /** Keys such as {@code _score} that a row has had beside {@code score}, and so are not it. */
+  private final Set<Integer> otherColumns = new HashSet<>();
+
+  private TypedRows(Path file, Table table, List<Column> columns, FileOptions options) {
+    this.file = file;
+    this.options = options;
     this.table = table;
     this.columns = columns;
     cells = new Cells(table, options);
@@ -55,21 +64,13 @@ public final class TypedRows implements Closeable {
             columns.getFirst(),
             header -> columns.stream().anyMatch(column -> column.isCalled(header)));
     try {
-      TypedRows rows = new TypedRows(table, columns, options);
+      TypedRows rows = new TypedRows(file, table, columns, options);
       rows.studySample();
       return rows;
     } catch (IOException | RuntimeException e) {
       table.close();
       throw e;
     }
-  }
-
-  /** The fields that the file has no column for, so far. */
-  public List<String> missingFields() {
-    return IntStream.range(0, columns.size())
-        .filter(column -> places[column] == ABSENT && !columns.get(column).header().isEmpty())
-        .mapToObj(column -> columns.get(column).name())
-        .toList();
   }
 
   /** The next row, with its cells in the order of the wanted columns; null after the last. */
@@ -111,6 +112,7 @@ public final class TypedRows implements Closeable {
         }
       }
     }
+    cells.endSample();
     sample.forEach(this::convert);
   }
 
@@ -166,20 +168,22 @@ public final class TypedRows implements Closeable {
         : cells.convert(cell, type, columns.get(column).name());
   }
 
-  /** In each row a column's own spelling wins, and two others leave it unclear. */
+  /** In each row a column's own spelling wins, even as null, and two others leave it unclear. */
   private @Nullable JsonNode underAnySpelling(Row raw, int column) {
+    String own = columns.get(column).header();
+    boolean hasOwn = raw.names(places[column]) && table.header().get(places[column]).equals(own);
     JsonNode found = null;
     for (int place : spellings.get(column)) {
-      JsonNode cell = raw.cell(place);
-      if (cell != null && table.header().get(place).equals(columns.get(column).header())) {
-        return cell;
+      if (hasOwn && raw.names(place) && !table.header().get(place).equalsIgnoreCase(own)) {
+        otherColumns.add(place);
       }
+      JsonNode cell = hasOwn || otherColumns.contains(place) ? null : raw.cell(place);
       if (cell != null && found != null) {
         throw new InvalidInputException("the row has it under more than one spelling");
       }
       found = cell != null ? cell : found;
     }
-    return found;
+    return hasOwn ? raw.cell(places[column]) : found;
   }
 
   /** The places of the headers that name a column, its own first. Another's own is never one. */
@@ -225,38 +229,12 @@ public final class TypedRows implements Closeable {
     return candidates.isEmpty() ? ABSENT : header.indexOf(candidates.getFirst());
   }
 
-  /** A row replaces its whole group, so a column that is overlooked would erase its field. */
-  private void checkColumns() {
-    List<String> spare =
-        table.header().stream()
-            .filter(header ->
-                !header.isBlank() && columns.stream().noneMatch(column -> column.isCalled(header)))
+  private void checkColumns() throws IOException {
+    List<Column> absent =
+        IntStream.range(0, columns.size())
+            .filter(column -> places[column] == ABSENT)
+            .mapToObj(columns::get)
             .toList();
-    for (int index = 0; index < columns.size(); index++) {
-      Column column = columns.get(index);
-      if (places[index] != ABSENT || (column.header().isEmpty() && !column.required())) {
-        continue;
-      }
-      if (column.required() || !column.header().equals(column.name())) {
-        throw new InvalidInputException(
-            Names.unknown("column", column.header(), table.header())
-                + (index == 0 ? " (see --column id=NAME)" : ""));
-      }
-      String near = Names.nearest(column.header(), spare);
-      if (near != null) {
-        throw new InvalidInputException(
-            "no column is called %1$s, but %2$s is close. Use it with --column %1$s=%2$s, or import without the field with --column %1$s="
-                .formatted(column.name(), Names.quote(near)));
-      }
-    }
-    if (IntStream.range(0, columns.size())
-        .noneMatch(index -> !columns.get(index).required() && places[index] != ABSENT)) {
-      throw new InvalidInputException(
-          "none of the columns "
-              + table.header()
-              + " is one of the group's fields "
-              + missingFields()
-              + "; match them with --column FIELD=COLUMN");
-    }
+    new AbsentColumns(file, table, columns, options).refuse(absent);
   }
 }

@@ -96,9 +96,11 @@ public final class InitCommand implements Subcommand {
     // A draft tends to be committed, so a password in the URL becomes a reference.
     source.put(
         "url",
-        database.replaceAll(
-            "(://[^:@/]*:(?=[^@/]*@)|[?&]password=)(?!\\$\\{)((?<==)[^&]*|[^@/]*)",
-            "$1\\${env:PGPASSWORD}"));
+        database
+            .replaceAll(
+                "(://[^:@/]*:(?=[^@/]*@)|[?&]password=)(?!\\$\\{)((?<==)[^&]*|[^@/]*)",
+                "$1\\${env:PGPASSWORD}")
+            .replaceAll("([?&]sslpassword=)(?!\\$\\{)[^&]*", "$1\\${env:PGSSLPASSWORD}"));
     ObjectNode mapping =
         source
             .putArray("tables")

@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -303,12 +304,13 @@ class TypedRowsTest {
         .hasMessageContainingAll("line 2", "--date-digits");
     assertThat(
             read(
-                write("b.csv", "id,at\na,2025123123\nb,2025999999\nc,20251231235958"),
+                write("b.csv", "id,at\na,2025123123\nb,2025999999\nc,20251231235958\nd,2025999998"),
                 "at:timestamp"))
         .satisfiesExactly(
             row -> assertThat(row).contains("2034-"),
             row -> assertThat(row).contains("2034-"),
-            row -> assertThat(row).contains("2025-12-31T23:59:58Z"));
+            row -> assertThat(row).contains("2025-12-31T23:59:58Z"),
+            row -> assertThat(row).contains("2034-"));
     options.dateDigits = FileOptions.DateDigits.CALENDAR;
     assertThat(read(file, "at:timestamp"))
         .containsExactly("[\"a\", \"2025-12-31T23:00:00Z\"]", "[\"b\", \"2025-12-31T23:59:00Z\"]");
@@ -331,6 +333,8 @@ class TypedRowsTest {
           _delta_log/3.json         | {}                                                             | lacks version 0
           _delta_log/0.json         | {"add":{"path":"../a.csv"}}                                    | not in the folder
           _delta_log/0.json         | {"add":{"path":"a.csv","deletionVector":{"storageType":"u"}}}  | deletion vectors
+          _delta_log/0.json         | {"protocol":{"readerFeatures":["timestampNtz","catalogManaged"]}} | catalogManaged
+          _delta_log/0.json         | {"protocol":{"minReaderVersion":4}}                            | version 4
           metadata/v1.metadata.json | {}                                                             | Iceberg
           .hoodie/hoodie.properties | a=b                                                            | Hudi
           """)
@@ -340,6 +344,146 @@ class TypedRowsTest {
     write("t/" + name, text);
     write("t/a.csv", "id,n\na,1\n");
     assertThatThrownBy(() -> DataFiles.under(folder, List.of())).hasMessageContaining(why);
+  }
+
+  @Test
+  void nestedMemberDoesNotStandInForAColumnOfItsName() throws Exception {
+    assertThat(read(resource("nested.parquet"), "title:text", "rating:json").getFirst())
+        .isEqualTo("[\"a\", \"Rye\", {\"rating\":4.5,\"votes\":2}]");
+  }
+
+  @Test
+  void nullInAMapOfNestedListsStaysNull() throws Exception {
+    assertThat(read(resource("nested.parquet"), "grid:json").getLast())
+        .isEqualTo("[\"b\", {\"x\":null}]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          [12, 40]     | ["12","40"]
+          [ "a", "b" ] | ["a","b"]
+          ['a', 'b']   | ["a","b"]
+          [draft]      | "[draft]"
+          """)
+  void keywordCellIsAListWhateverItsSpacing(String cell, String value) throws IOException {
+    assertThat(read(write("a.csv", "id;k\na;" + cell), "k:keyword"))
+        .containsExactly("[\"a\", " + value + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{a,b}", "[a, b]"})
+  void listThatIsNotJsonIsNotTakenForOneKeywordUnasked(String cell) throws IOException {
+    Path file = write("a.csv", "id;k\na;" + cell);
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("--list-separator");
+    options.listSeparator = "";
+    assertThat(read(file, "k:keyword")).containsExactly("[\"a\", \"" + cell + "\"]");
+  }
+
+  @Test
+  void missingColumnErasesItsFieldOnlyOnTheUsersWord() throws IOException {
+    Path csv = write("a.csv", "id,n\na,1");
+    Path lines = write("a.jsonl", "{\"id\":\"a\",\"n\":1}");
+    assertThatThrownBy(() -> read(csv, "n:long", "state:keyword"))
+        .hasMessageContaining("--column state=");
+    assertThatThrownBy(() -> read(lines, "n:long", "state:keyword"))
+        .hasMessageContaining("--column state=state");
+    options.columns.put("state", "state");
+    assertThat(read(lines, "n:long", "state:keyword")).containsExactly("[\"a\", 1, null]");
+    options.columns.put("state", "");
+    assertThat(read(csv, "n:long", "state:keyword")).containsExactly("[\"a\", 1, null]");
+  }
+
+  @Test
+  void columnThatOnlyAFolderNamesIsRefused() throws IOException {
+    Files.createDirectory(folder.resolve("state=taken_down"));
+    Path file = write("state=taken_down/part-0.jsonl", "{\"id\":\"a\",\"n\":1}");
+    options.columns.put("state", "state");
+    assertThatThrownBy(() -> read(file, "n:long", "state:keyword"))
+        .hasMessageContaining("partition column state");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          , | double    | 4.125        | "4,5"        | --decimal
+          ; | double    | 4.125        | 4,5          | --decimal
+          , | timestamp | 01/02/2026   | 13/01/2026   | --date-order
+          , | timestamp | 03.04.2026   | 03.15.2026   | --date-order
+          , | timestamp | 203001011030 | 999912312359 | --date-digits
+          , | timestamp | 203001011030 | 000000000000 | --date-digits
+          , | timestamp | 2026031510   | 2026031524   | --date-digits
+          """)
+  void oneOddCellDoesNotDecideItsColumn(
+      String delimiter, String type, String usual, String odd, String flag) throws IOException {
+    String text = "id|v\nodd|" + odd + ("\na|" + usual).repeat(5);
+    Path file = write("a.csv", text.replace("|", delimiter));
+    assertThatThrownBy(() -> read(file, "v:" + type)).hasMessageContaining(flag);
+  }
+
+  @Test
+  void dottedDatesFollowTheFilesOwnOrder() throws IOException {
+    assertThat(
+            read(write("a.csv", "id,at\na,03.04.2026\nb,03.15.2026\nc,12.31.2026"), "at:timestamp"))
+        .hasSize(3)
+        .startsWith("[\"a\", \"2026-03-04T00:00:00Z\"]", "[\"b\", \"2026-03-15T00:00:00Z\"]");
+  }
+
+  @Test
+  void joinedFilesMayRepeatTheirHeaderButNotChangeIt() throws IOException {
+    assertThat(read(write("a.csv", "\uFEFFid,t\na,x\n\uFEFFID,T\nb,ID\n"), "t:text"))
+        .containsExactly("[\"a\", \"x\"]", "[\"b\", \"ID\"]");
+    Path swapped = write("b.csv", "id,t,k\na,x,y\nid,k,t\nb,y,x\n");
+    assertThatThrownBy(() -> read(swapped, "t:text", "k:keyword"))
+        .hasMessageContaining("line 3 is a header");
+  }
+
+  @Test
+  void ruleOfAMarkdownTableIsNoItem() throws IOException {
+    assertThat(read(write("a.md", "| id | t |\n|----|:--|\n| a | x |\n"), "t:text"))
+        .containsExactly("[\"a\", \"x\"]");
+  }
+
+  @Test
+  void utf16WithoutAMarkIsRefusedUntilItIsNamed() throws IOException {
+    Path file =
+        Files.writeString(folder.resolve("a.csv"), "id,t\na,x\n", StandardCharsets.UTF_16LE);
+    assertThatThrownBy(() -> read(file, "t:text")).hasMessageContaining("--encoding");
+    options.encoding = StandardCharsets.UTF_16LE;
+    assertThat(read(file, "t:text")).containsExactly("[\"a\", \"x\"]");
+  }
+
+  @Test
+  void damagedGzipMemberIsNotTheEndOfTheFile() throws IOException {
+    Path file = folder.resolve("a.jsonl.gz");
+    for (int member = 0; member < 2; member++) {
+      try (OutputStream out =
+          new GZIPOutputStream(
+              Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
+        out.write("{\"id\":\"a\",\"n\":1}\n".getBytes(UTF_8));
+      }
+    }
+    assertThat(read(file, "n:long")).hasSize(2);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    assertThatThrownBy(() -> read(file, "n:long")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void keyThatStandsBesideAFieldIsNeverItsValue() throws IOException {
+    String lines =
+        """
+        {"id":"a","_score":7}
+        {"id":"b","score":null,"_score":8}
+        """;
+    assertThat(read(write("a.jsonl", lines), "score:long"))
+        .containsExactly("[\"a\", null]", "[\"b\", null]");
   }
 
   private Path write(String name, String text) throws IOException {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -168,6 +169,32 @@ class ImportTest {
     JsonNode job = node.get("/v1/jobs").json().at("/jobs/0");
     assertThat(job.get("state").asString()).isEqualTo("failed");
     assertThat(job.get("error").asString()).contains("b.csv", "quotes");
+  }
+
+  @Test
+  void partWithoutRowsIsLeftOutThoughItIsPacked() throws IOException {
+    Path parts = Files.createDirectory(folder.resolve("packed"));
+    Files.writeString(parts.resolve("a.csv"), "id,score\npacked,0.5\n");
+    new GZIPOutputStream(Files.newOutputStream(parts.resolve("b.jsonl.gz"))).close();
+    Files.writeString(parts.resolve("c.csv"), "\uFEFF\r\n");
+    assertThat(importScores(parts, 1).out()).contains("1 rows: 1 applied");
+  }
+
+  @Test
+  void jobStartsOverUnderAnotherConfiguration() throws IOException {
+    Path parts = Files.createDirectory(folder.resolve("again"));
+    Files.writeString(parts.resolve("a.csv"), "id,score\nagain,0.5\n");
+    Files.writeString(parts.resolve("b.csv"), "id,score\ntorn,\"0.5\n");
+    importScores(parts, 1);
+    assertThat(importScores(parts, 1).err()).contains("Resuming job");
+    Path wider =
+        Files.writeString(
+            folder.resolve("wider.yaml"),
+            Caller.YAML.replace("groups:\n", "groups:\n  notes: {fields: {note: text}}\n"));
+    assertThat(node.command("config", "apply", wider).exitCode()).isZero();
+    assertThat(importScores(parts, 1).err())
+        .doesNotContain("Resuming job")
+        .contains("The 1 rows before that were sent");
   }
 
   @Test

@@ -1,0 +1,123 @@
+package io.freshet.cli.files;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A row replaces its whole group, so a column that a file lacks would erase its field, and with it
+ * perhaps a takedown. That takes the user's word.
+ */
+final class AbsentColumns {
+  private final Path file;
+  private final Table table;
+  private final List<Column> columns;
+  private final FileOptions options;
+
+  AbsentColumns(Path file, Table table, List<Column> columns, FileOptions options) {
+    this.file = file;
+    this.table = table;
+    this.columns = columns;
+    this.options = options;
+  }
+
+  /**
+   * @param absent the wanted columns that the file's first rows lack
+   */
+  void refuse(List<Column> absent) throws IOException {
+    List<Column> missing = new ArrayList<>();
+    for (Column column : absent) {
+      refuseIfPartition(column);
+      if (column.required()) {
+        throw unknown(column);
+      }
+      if (!column.header().isEmpty() && !isSaidToBeRare(column)) {
+        missing.add(column);
+      }
+    }
+    dropThoseFurtherDown(missing);
+    missing.forEach(this::refuseIfMisspelt);
+    List<String> fields = missing.stream().map(Column::name).toList();
+    if (columns.stream()
+        .allMatch(
+            column -> column.required() || column.header().isEmpty() || missing.contains(column))) {
+      throw new InvalidInputException(
+          "none of the columns %s is one of the group's fields %s; match them with --column FIELD=COLUMN"
+              .formatted(table.header(), fields));
+    }
+    if (!fields.isEmpty()) {
+      throw new InvalidInputException(
+          "the file has no column for %s. Each row replaces its whole group, so that would be erased. If you mean that, say so with %s%s"
+              .formatted(
+                  String.join(", ", fields),
+                  fields.stream()
+                      .map(field -> "--column " + field + "=")
+                      .collect(Collectors.joining(" ")),
+                  table.namesColumnsByRow()
+                      ? "; or, if the export leaves out keys that have no value, with --column %1$s=%1$s"
+                          .formatted(fields.getFirst())
+                      : ""));
+    }
+  }
+
+  /** An export that is partitioned by a column has its value only in a folder's name. */
+  private void refuseIfPartition(Column column) {
+    for (Path folder = file.toAbsolutePath().getParent();
+        folder != null;
+        folder = folder.getParent()) {
+      String name = String.valueOf(folder.getFileName());
+      if (name.contains("=") && column.isCalled(name.substring(0, name.indexOf('=')))) {
+        throw new InvalidInputException(
+            "the file lacks the partition column %s, which only the folder %s gives. Export the rows with that column in the files"
+                .formatted(column.header(), Names.quote(name)));
+      }
+    }
+  }
+
+  private boolean isSaidToBeRare(Column column) {
+    return table.namesColumnsByRow() && column.name().equals(options.columns.get(column.name()));
+  }
+
+  /** JSON Lines may leave a key out of most rows. A pipe cannot be read twice to find it. */
+  private void dropThoseFurtherDown(List<Column> missing) throws IOException {
+    if (missing.isEmpty() || !table.namesColumnsByRow() || !Files.isRegularFile(file)) {
+      return;
+    }
+    try (Table ahead = Table.open(file, options, columns.getFirst(), _ -> true)) {
+      for (int seen = 0; !missing.isEmpty() && ahead.next() != null; ) {
+        while (seen < ahead.header().size()) {
+          String key = ahead.header().get(seen++);
+          missing.removeIf(column -> column.isCalled(key));
+        }
+      }
+    }
+  }
+
+  private void refuseIfMisspelt(Column column) {
+    if (!column.header().equals(column.name())) {
+      throw unknown(column);
+    }
+    List<String> spare =
+        table.header().stream()
+            .filter(header ->
+                !header.isBlank() && columns.stream().noneMatch(any -> any.isCalled(header)))
+            .toList();
+    String near = Names.nearest(column.header(), spare);
+    if (near != null) {
+      throw new InvalidInputException(
+          "no column is called %1$s, but %2$s is close. Use it with --column %1$s=%2$s, or import without the field with --column %1$s="
+              .formatted(column.name(), Names.quote(near)));
+    }
+  }
+
+  private InvalidInputException unknown(Column column) {
+    return new InvalidInputException(
+        Names.unknown("column", column.header(), table.header())
+            + (column.equals(columns.getFirst()) ? " (see --column id=NAME)" : ""));
+  }
+}

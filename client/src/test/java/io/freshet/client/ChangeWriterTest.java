@@ -1,0 +1,109 @@
+package io.freshet.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ChangeWriterTest {
+  private static final Change CHANGE = Change.add("a", "engagement", Map.of("views", 1));
+  private static final String DOCUMENT = "{\"price\":1.000000000000000001,\"tax\":0.10}";
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 50);
+  private final CompletableFuture<String> outcome = new CompletableFuture<>();
+  private final List<String> received = new CopyOnWriteArrayList<>();
+  private final FreshetClient client =
+      FreshetClient.builder("http://127.0.0.1:" + server.getAddress().getPort())
+          .retryFor(Duration.ZERO)
+          .build();
+  private final ChangeWriter writer = client.newWriter("test");
+
+  ChangeWriterTest() throws IOException {
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      String reply =
+          "{\"id\":\"a\",\"groups\":{\"g\":{\"version\":1,\"fields\":" + DOCUMENT + "}}}";
+      if (!body.isEmpty()) {
+        received.add(body);
+        exchange.getResponseHeaders().set("Content-Type", "application/x-ndjson");
+        reply = ("{\"outcome\":\"" + outcome.join() + "\"}\n").repeat((int) body.lines().count());
+      }
+      exchange.sendResponseHeaders(200, reply.length());
+      exchange.getResponseBody().write(reply.getBytes(UTF_8));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    outcome.complete("applied");
+    client.close();
+    server.stop(0);
+  }
+
+  @Test
+  void changeThatComesWhileTheWriterClosesIsRefused() throws InterruptedException {
+    CompletableFuture<WriteResult> accepted = writer.write(CHANGE);
+    Thread closing = Thread.ofPlatform().start(writer::close);
+    while (closing.getState() != Thread.State.WAITING) {
+      Thread.yield();
+    }
+    assertThatThrownBy(() -> writer.write(CHANGE).isDone()).hasMessage("the writer is closed");
+    outcome.complete("applied");
+    closing.join();
+    assertThat(accepted.join().outcome()).isEqualTo(WriteResult.Outcome.APPLIED);
+  }
+
+  @Test
+  void anotherThreadsFlushDoesNotTakeAFailureAway() {
+    outcome.complete("invalid");
+    var _ = writer.write(CHANGE);
+    assertThatThrownBy(
+            () -> CompletableFuture.runAsync(writer::flush, Thread::startVirtualThread).join())
+        .hasMessageContaining("1 changes failed");
+    assertThatThrownBy(writer::flush).hasMessageContaining("1 changes failed");
+    writer.close();
+  }
+
+  @Test
+  void queuedBatchesShareThePatienceOfTheFirst() {
+    List<CompletableFuture<WriteResult>> results =
+        Stream.generate(() -> writer.write(CHANGE)).limit(20_000).toList();
+    outcome.complete("unavailable");
+    assertThatThrownBy(writer::flush).hasMessageContaining("20000 changes failed");
+    assertThat(received).hasSize(2);
+    assertThat(results.getLast().join().outcome()).isEqualTo(WriteResult.Outcome.THROTTLED);
+
+    assertThat(writer.write(CHANGE).join().outcome()).isEqualTo(WriteResult.Outcome.UNAVAILABLE);
+    assertThat(received).hasSize(3);
+  }
+
+  @Test
+  void updateWritesBackEveryDigitOfWhatItDidNotTouch() {
+    outcome.complete("applied");
+    client.update("a", "g", fields -> fields);
+    assertThat(received.getFirst()).contains(DOCUMENT);
+  }
+}

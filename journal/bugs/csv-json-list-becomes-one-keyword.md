@@ -1,0 +1,36 @@
+# csv-json-list-becomes-one-keyword
+
+Status: fixed
+Rank: 1
+
+In CSV, a JSON list was taken for one keyword unless it began with `["`, so a blocked item was served.
+
+## Found by
+
+An independent tester, a model that wrote none of the code.
+
+## How it showed
+
+`[12, 40]` and an indented list were each stored as one keyword, with exit 0.
+
+## Cause
+
+`Cells` chose by the first two characters.
+
+## Fix
+
+Any cell in brackets that parses as JSON is a list, also with Python's single quotes. `{a,b}` and `[a, b]` stop the
+import and name a flag.
+
+## Test
+
+`TypedRowsTest.keywordCellIsAListWhateverItsSpacing` and `listThatIsNotJsonIsNotTakenForOneKeywordUnasked`.
+
+## Cost
+
+The keyword `[2024]` is now the list of `2024`.
+
+## What remains, and what was tried
+
+`[draft]` and `{draft}` stay one keyword. So a file in which no list has two entries, and none is JSON, is not
+recognised.
