@@ -68,7 +68,7 @@ class ChangeWriterTest {
     CompletableFuture<WriteResult> accepted = writer.write(CHANGE);
     Thread closing = Thread.ofPlatform().start(writer::close);
     while (closing.getState() != Thread.State.WAITING) {
-      Thread.yield();
+      closing.join(1);
     }
     assertThatThrownBy(() -> writer.write(CHANGE).isDone()).hasMessage("the writer is closed");
     outcome.complete("applied");
