@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.postgres.LeftSlots;
@@ -61,8 +62,13 @@ final class Deployment implements Running {
         Budget.byPrimary(blocks.lookups.values(), this::share);
     blocks.lookups.forEach((group, settings) ->
         lookups.put(group, new Lookup(environment, context, settings, budgets.apply(settings))));
-    blocks.derivations.forEach(
-        (group, settings) -> derivers.put(group, new Deriver(settings, meters)));
+    blocks.derivations.forEach((group, settings) ->
+        derivers.put(
+            group,
+            new Deriver(
+                settings,
+                meters,
+                environment.bytesFor(HeapShare.DERIVATION_INPUTS) / blocks.derivations.size())));
     audits = new SourceAudits(context, checks(), meters);
   }
 

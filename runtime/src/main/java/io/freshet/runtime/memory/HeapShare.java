@@ -29,6 +29,8 @@ public enum HeapShare {
   ADMISSION_LANE(1.0 / 128),
   /** One reply to an assembler's fetch. */
   FETCH_REPLY(1.0 / 128),
+  /** The inputs of all derivations that are under way. */
+  DERIVATION_INPUTS(1.0 / 16),
   /** RocksDB's block cache and write buffers. They are outside the heap, but sized by it. */
   STORES(0.1),
 

@@ -25,8 +25,15 @@ public final class Deriver implements Running {
   private final Activity activity;
   private final Endpoint<Staging.Debt, Fields> live;
   private final Endpoint<Staging.Debt, Fields> bulk;
+  private final InputRoom liveInputs;
+  private final InputRoom bulkInputs;
 
-  public Deriver(DeriveSettings settings, MeterRegistry meters) {
+  /**
+   * @param inputBytes the most that the inputs of all its open claims may take
+   */
+  public Deriver(DeriveSettings settings, MeterRegistry meters, long inputBytes) {
+    liveInputs = new InputRoom(inputBytes / 2);
+    bulkInputs = new InputRoom(inputBytes / 2);
     this.settings = settings;
     activity = new Activity(settings.group.name(), "derive", meters);
     activity.enter("running", "");
@@ -44,7 +51,18 @@ public final class Deriver implements Running {
   }
 
   public Payer payer(Resolver.Lane lane) {
-    return claim -> derive(lane == Resolver.Lane.LIVE ? live : bulk, claim);
+    boolean isLive = lane == Resolver.Lane.LIVE;
+    return new Payer() {
+      @Override
+      public CompletableFuture<Change> pay(Claim claim) {
+        return derive(isLive ? live : bulk, claim);
+      }
+
+      @Override
+      public InputRoom inputRoom() {
+        return isLive ? liveInputs : bulkInputs;
+      }
+    };
   }
 
   /** Starts making every item of the shard owe this group, unless it has the configured model's. */

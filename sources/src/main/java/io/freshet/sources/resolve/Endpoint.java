@@ -3,17 +3,14 @@ package io.freshet.sources.resolve;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.failsafe.CircuitBreaker;
+import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.resolve.Questions.Ask;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Running;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
@@ -29,14 +26,15 @@ import java.util.function.Supplier;
  * @param <R> its answer
  */
 public final class Endpoint<Q, R> implements Running {
-  private static final int MAX_QUEUED = 50_000;
   private static final Duration LINGER = Duration.ofMillis(1);
 
   /** Who goes first. Retries come last, so that stuck debts cannot spend the budget of new ones. */
   public enum Priority {
     FIRST_TRY,
     QUICK,
-    RETRY
+    RETRY,
+    /** The server has refused this very question, and will likely do so again. */
+    REFUSED_BEFORE
   }
 
   /** The most questions in one request, and the most requests open at once. */
@@ -46,6 +44,11 @@ public final class Endpoint<Q, R> implements Running {
   public interface Transport<Q, R> {
     /** An answer for each question, in order. One that throws fails only its own question. */
     List<Supplier<R>> call(List<Q> questions) throws Exception;
+
+    /** What a question adds to a request, if that can be much. */
+    default int bytes(Q question) {
+      return 0;
+    }
 
     default void close() {}
   }
@@ -74,8 +77,12 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
-  private record Ask<Q, R>(
-      Q question, Priority priority, long expiresAt, CompletableFuture<R> answer) {}
+  /** The server refused a request that held only this question. */
+  static final class RefusedAloneException extends UnavailableException {
+    RefusedAloneException(String message) {
+      super(message);
+    }
+  }
 
   private final String name;
   private final Transport<Q, R> transport;
@@ -87,8 +94,7 @@ public final class Endpoint<Q, R> implements Running {
       CircuitBreaker.builder().withFailureThreshold(12).withDelay(Duration.ofMillis(500)).build();
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition asked = lock.newCondition();
-  private final Map<Priority, Deque<Ask<Q, R>>> queues = new EnumMap<>(Priority.class);
-  private final Deque<List<Ask<Q, R>>> halves = new ArrayDeque<>();
+  private final Questions<Q, R> waiting;
   private final Thread dispatcher;
   private volatile String lastFailure = "";
   private boolean closed;
@@ -107,6 +113,7 @@ public final class Endpoint<Q, R> implements Running {
     this.transport = transport;
     this.limits = limits;
     this.budget = budget;
+    waiting = new Questions<>(limits.batchSize());
     openRequests = new Semaphore(limits.concurrency());
     dispatcher = Thread.ofVirtual().name("dispatcher").start(this::dispatchUntilClosed);
   }
@@ -118,11 +125,12 @@ public final class Endpoint<Q, R> implements Running {
     CompletableFuture<R> answer = new CompletableFuture<>();
     lock.lock();
     try {
-      Deque<Ask<Q, R>> queue = queues.computeIfAbsent(priority, _ -> new ArrayDeque<>());
-      if (closed || queue.size() == MAX_QUEUED) {
+      long expiresAt = System.nanoTime() + patience.toNanos();
+      if (closed
+          || !waiting.offer(
+              new Ask<>(question, transport.bytes(question), priority, expiresAt, answer))) {
         return failedFuture(busy());
       }
-      queue.add(new Ask<>(question, priority, System.nanoTime() + patience.toNanos(), answer));
       asked.signal();
     } finally {
       lock.unlock();
@@ -166,17 +174,10 @@ public final class Endpoint<Q, R> implements Running {
   private List<Ask<Q, R>> awaitQuestions() throws InterruptedException {
     lock.lockInterruptibly();
     try {
-      while (halves.isEmpty() && queues.values().stream().allMatch(Deque::isEmpty)) {
+      while (waiting.isEmpty()) {
         asked.await();
       }
-      List<Ask<Q, R>> expired = new ArrayList<>();
-      long now = System.nanoTime();
-      for (Deque<Ask<Q, R>> queue : queues.values()) {
-        while (!queue.isEmpty() && queue.getFirst().expiresAt() - now < 0) {
-          expired.add(queue.removeFirst());
-        }
-      }
-      return expired;
+      return waiting.takeExpired(System.nanoTime());
     } finally {
       lock.unlock();
     }
@@ -185,16 +186,7 @@ public final class Endpoint<Q, R> implements Running {
   private List<Ask<Q, R>> nextBatch() {
     lock.lock();
     try {
-      if (!halves.isEmpty()) {
-        return halves.removeFirst();
-      }
-      List<Ask<Q, R>> batch = new ArrayList<>();
-      for (Deque<Ask<Q, R>> queue : queues.values()) {
-        while (!queue.isEmpty() && batch.size() < limits.batchSize()) {
-          batch.add(queue.removeFirst());
-        }
-      }
-      return batch;
+      return waiting.takeBatch();
     } finally {
       lock.unlock();
     }
@@ -204,23 +196,29 @@ public final class Endpoint<Q, R> implements Running {
     try {
       List<Supplier<R>> answers = transport.call(batch.stream().map(Ask::question).toList());
       breaker.recordSuccess();
+      noteAnswer(batch, true);
       for (int i = 0; i < batch.size(); i++) {
         batch.get(i).answer().completeAsync(answers.get(i), Runnable::run);
       }
     } catch (Exception e) {
-      lastFailure = name + ": " + Activity.describe(e);
+      String failure = name + ": " + Activity.describe(e);
+      lastFailure = failure;
       if (e instanceof PauseException wish) {
-        pause.extend(wish.pause, lastFailure);
+        pause.extend(wish.pause, failure);
       }
-      boolean refused = e instanceof RefusedException;
+      // A reply that cannot be read may be so for one question's sake.
+      boolean refused = e instanceof RefusedException || e instanceof InvalidInputException;
+      noteAnswer(batch, false);
       // That a server again refuses what failed before says nothing about its health.
-      if (refused && batch.getFirst().priority() == Priority.RETRY) {
+      if (refused && batch.getFirst().priority().compareTo(Priority.RETRY) >= 0) {
         breaker.recordSuccess();
       } else {
         breaker.recordFailure();
       }
-      if (!(refused && split(batch))) {
-        fail(batch, new UnavailableException(lastFailure));
+      if (refused && batch.size() == 1) {
+        fail(batch, new RefusedAloneException(failure));
+      } else if (!(refused && split(batch))) {
+        fail(batch, new UnavailableException(failure));
       }
     } finally {
       budget.answered();
@@ -228,14 +226,22 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
+  private void noteAnswer(List<Ask<Q, R>> batch, boolean taken) {
+    lock.lock();
+    try {
+      waiting.noteAnswer(batch, taken);
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private boolean split(List<Ask<Q, R>> batch) {
     lock.lock();
     try {
-      if (closed || batch.size() == 1) {
+      if (closed) {
         return false;
       }
-      halves.add(batch.subList(0, batch.size() / 2));
-      halves.add(batch.subList(batch.size() / 2, batch.size()));
+      waiting.halve(batch);
       asked.signal();
       return true;
     } finally {

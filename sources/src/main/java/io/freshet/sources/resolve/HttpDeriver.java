@@ -41,7 +41,8 @@ final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
     for (Staging.Debt debt : debts) {
       newest.merge(debt.id(), debt, (a, b) -> b.version().isAfter(a.version()) ? b : a);
     }
-    JsonNode reply = service.post(Json.render(out -> write(out, newest.values()))).json();
+    JsonNode reply =
+        service.post(Json.render(out -> write(out, newest.values()))).json(debts.size());
     Map<ItemId, JsonNode> byId = HttpService.byId(reply, exchange.items(), exchange.mapping());
     return debts.stream()
         .<Supplier<Fields>>map(debt ->
@@ -56,6 +57,11 @@ final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
               return exchange.mapping().fieldsOf(item);
             })
         .toList();
+  }
+
+  @Override
+  public int bytes(Staging.Debt debt) {
+    return InputRoom.bytesOf(debt);
   }
 
   private void write(JsonGenerator out, Collection<Staging.Debt> debts) {

@@ -38,7 +38,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
     if (reply.status() == 404 || reply.status() == 410) {
       return () -> notFound(id, reply.body());
     }
-    JsonNode document = reply.json();
+    JsonNode document = reply.json(1);
     return () -> read(document);
   }
 
@@ -50,7 +50,8 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
           ids.stream().distinct().forEach(id -> out.writeString(id.toString()));
           out.writeEndArray().writeEndObject();
         });
-    Map<ItemId, JsonNode> byId = HttpService.byId(service.post(request).json(), list, mapping);
+    Map<ItemId, JsonNode> byId =
+        HttpService.byId(service.post(request).json(ids.size()), list, mapping);
     return ids.stream().<Supplier<Found>>map(id -> () -> read(byId.get(id))).toList();
   }
 

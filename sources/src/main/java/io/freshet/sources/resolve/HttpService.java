@@ -47,7 +47,7 @@ final class HttpService {
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
   private static final Set<Integer> ASKING_FOR_A_PAUSE = Set.of(429, 503);
   private static final PercentEscaper ESCAPER = new PercentEscaper("-_.~", false);
-  private static final Set<Integer> ABOUT_THE_CONTENT = Set.of(400, 413, 422, 500);
+  private static final Set<Integer> ABOUT_THE_CONTENT = Set.of(400, 403, 413, 422, 451, 500);
   private static final Set<String> RESERVED_HEADERS = Set.of("content-length", "transfer-encoding");
 
   /**
@@ -92,11 +92,15 @@ final class HttpService {
   }
 
   record Reply(int status, byte[] body) {
-    JsonNode json() throws IOException, Endpoint.RefusedException {
-      if (ABOUT_THE_CONTENT.contains(status)) {
-        throw new Endpoint.RefusedException("HTTP status " + status);
-      }
+    /**
+     * @param items how many the request asked about
+     */
+    JsonNode json(int items) throws IOException, Endpoint.RefusedException {
       if (status != 200) {
+        if (ABOUT_THE_CONTENT.contains(status)
+            || (items == 1 && !ASKING_FOR_A_PAUSE.contains(status))) {
+          throw new Endpoint.RefusedException("HTTP status " + status);
+        }
         throw new IOException("HTTP status " + status);
       }
       return Json.readExactTree(body);
@@ -183,7 +187,7 @@ final class HttpService {
             : response.getEntity().getContent();
     byte[] body = content.readNBytes(MAX_REPLY_BYTES + 1);
     if (body.length > MAX_REPLY_BYTES) {
-      throw new IOException("the reply has more than " + MAX_REPLY_BYTES + " bytes");
+      throw new InvalidInputException("the reply has more than " + MAX_REPLY_BYTES + " bytes");
     }
     return new Reply(response.getCode(), body);
   }

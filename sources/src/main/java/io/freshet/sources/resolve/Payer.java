@@ -12,9 +12,13 @@ public interface Payer {
    *
    * @param tries how many tries have failed
    * @param age how long the resolver has known of it
+   * @param refused whether a server has refused a request for this debt alone
    */
-  record Claim(Staging.Debt debt, int tries, Duration age) {
+  record Claim(Staging.Debt debt, int tries, Duration age, boolean refused) {
     public Endpoint.Priority priority() {
+      if (refused) {
+        return Endpoint.Priority.REFUSED_BEFORE;
+      }
       return tries == 0 ? Endpoint.Priority.FIRST_TRY : Endpoint.Priority.RETRY;
     }
   }
@@ -25,5 +29,10 @@ public interface Payer {
   /** Staging holds the version of an answer with other content. */
   default CompletableFuture<?> contradicted(Change answer) {
     return CompletableFuture.completedFuture(true);
+  }
+
+  /** What a claim takes room from, until it is settled. All shards share it. */
+  default InputRoom inputRoom() {
+    return InputRoom.NONE;
   }
 }

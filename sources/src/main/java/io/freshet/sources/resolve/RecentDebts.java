@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentDebts implements Resolver.Debts {
   private static final int MAX_KEPT = 4000;
+  private static final int MAX_KEPT_BYTES = 4 << 20;
+  private static final int BYTES_AT_ONCE = 1 << 20;
   private static final int MAX_NOTICES = 10_000;
   private static final int ROWS_AT_ONCE = 1000;
 
@@ -31,12 +33,15 @@ final class RecentDebts implements Resolver.Debts {
   private final int shard;
   private final int group;
   private final LinkedHashMap<ItemId, Staging.Debt> byAge = new LinkedHashMap<>();
+  private final GroupSpec.@Nullable Derivation derivation;
+  private long keptBytes;
   private long seen;
 
   RecentDebts(Context context, Resolver.Scope scope) throws InterruptedException {
     this.context = context;
     shard = scope.shard();
     group = scope.group();
+    derivation = requireNonNull(context.configuration().group(group)).derive();
     seen = head();
   }
 
@@ -57,6 +62,7 @@ final class RecentDebts implements Resolver.Debts {
         Task.await(context.staging().notices(shard, seen, MAX_NOTICES)).orElse(null);
     if (notices == null) {
       byAge.clear();
+      keptBytes = 0;
       seen = head();
       return;
     }
@@ -67,26 +73,39 @@ final class RecentDebts implements Resolver.Debts {
         break;
       }
       // A delete ends a debt too, and its notice names the owner group.
-      if (notice.group() == group || byAge.containsKey(notice.id())) {
+      // A derived group becomes owed under the notice of its inputs.
+      if (notice.group() == (derivation == null ? group : derivation.inputGroup())
+          || byAge.containsKey(notice.id())) {
         changed.add(notice.id());
       }
       reached = notice.sequence();
     }
-    Task.await(context.staging().rows(List.copyOf(changed))).forEach(this::note);
+    for (List<ItemId> left = List.copyOf(changed); !left.isEmpty(); ) {
+      List<Staging.Item> items =
+          Task.await(context.staging().firstRows(shard, left, BYTES_AT_ONCE));
+      items.forEach(item -> note(item.id(), item.row()));
+      left = left.subList(items.size(), left.size());
+    }
     seen = reached;
   }
 
   private void note(ItemId id, Row row) {
-    GroupSpec.Derivation derivation = requireNonNull(context.configuration().group(group)).derive();
     Cell cell = row.cell(group);
-    byAge.remove(id);
+    forget(id);
     if (cell.owed() != null && (derivation == null || !cell.bulk())) {
       Fields inputs = derivation == null ? null : row.cell(derivation.inputGroup()).fields();
-      byAge.put(id, new Staging.Debt(id, cell.owed(), inputs));
-      if (byAge.size() > MAX_KEPT) {
-        byAge.pollFirstEntry();
+      Staging.Debt debt = new Staging.Debt(id, cell.owed(), inputs);
+      byAge.put(id, debt);
+      keptBytes += InputRoom.bytesOf(debt);
+      while (byAge.size() > MAX_KEPT || keptBytes > MAX_KEPT_BYTES) {
+        forget(byAge.firstEntry().getKey());
       }
     }
+  }
+
+  private void forget(ItemId id) {
+    Staging.Debt debt = byAge.remove(id);
+    keptBytes -= debt == null ? 0 : InputRoom.bytesOf(debt);
   }
 
   private long head() throws InterruptedException {

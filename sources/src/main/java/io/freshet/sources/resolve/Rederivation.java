@@ -18,6 +18,7 @@ import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,14 @@ final class Rederivation {
   private static final int PAGE = 1000;
   private static final int PAGES_BETWEEN_CHECKPOINTS = 20;
 
+  /** Up to release 0.3.0 a pass could miss items, so the places that it kept count for nothing. */
+  private static final String FORMER_KEYS = "sources/derived/";
+
+  private static final String KEYS = "sources/derivation-pass/";
+
   /**
-   * @param next the id at which the pass goes on; null before the first page and after the last
+   * @param next in hex, since a parent's is no text: the id at which the pass goes on; null before
+   *     the first page and after the last
    */
   private record Checkpoint(long model, @Nullable String next, boolean done) {}
 
@@ -49,18 +56,17 @@ final class Rederivation {
   }
 
   void run() throws InterruptedException {
-    Stored<Checkpoint> stored =
-        new Stored<>(
-            context.metadata(), "sources/derived/" + group.id() + "/" + shard, Checkpoint.class);
+    Stored<Checkpoint> stored = checkpoint(KEYS);
     Checkpoint at = stored.get();
     if (at == null || at.model() < derivation.model()) {
+      checkpoint(FORMER_KEYS).delete();
       at = new Checkpoint(derivation.model(), null, false);
     }
     if (at.done() || at.model() > derivation.model()) {
       return;
     }
     awaitConfiguration();
-    ItemId next = at.next() == null ? null : ItemId.of(at.next());
+    ItemId next = at.next() == null ? null : ItemId.fromUtf8(HexFormat.of().parseHex(at.next()));
     int pages = 0;
     do {
       Staging.Page page = Task.await(context.staging().scan(shard, 0, next, PAGE));
@@ -68,10 +74,17 @@ final class Rederivation {
       next = page.next();
       if (next == null || ++pages % PAGES_BETWEEN_CHECKPOINTS == 0) {
         Checkpoint reached =
-            new Checkpoint(derivation.model(), next == null ? null : next.toString(), next == null);
+            new Checkpoint(
+                derivation.model(),
+                next == null ? null : HexFormat.of().formatHex(next.utf8()),
+                next == null);
         stored.update(old -> old != null && old.model() > reached.model() ? old : reached);
       }
     } while (next != null);
+  }
+
+  private Stored<Checkpoint> checkpoint(String keys) {
+    return new Stored<>(context.metadata(), keys + group.id() + "/" + shard, Checkpoint.class);
   }
 
   /** Until the shard has the configuration, a row written behind the scan would be missed. */

@@ -1,6 +1,7 @@
 package io.freshet.sources.resolve;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
@@ -33,10 +34,13 @@ import org.jspecify.annotations.Nullable;
  * the sweep.
  *
  * <p>It remembers the pauses of a bounded number of debts. The rest are tried in rounds that share
- * one pause. A sweep is long by then, so a second resolver pays the {@link RecentDebts}.
+ * one pause. A sweep is long by then, as it is when retries wait for room, so a second resolver
+ * pays the {@link RecentDebts}.
  */
 public final class Resolver implements Running {
   private static final int PAGE = 1000;
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int MAX_UNSTAGED_BYTES = 32 << 20;
   private static final int MAX_REMEMBERED = 50_000;
   private static final long BUSY_GAP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long FIRST_RETRY_NANOS = Duration.ofMillis(50).toNanos();
@@ -76,6 +80,8 @@ public final class Resolver implements Running {
     int tries;
     long lastSweep;
     volatile boolean inFlight;
+    volatile boolean failed;
+    volatile boolean refused;
     volatile long dueAt = firstSeen;
 
     Attempt(Version version) {
@@ -96,7 +102,16 @@ public final class Resolver implements Running {
   /** Of the round's tries, how many more succeeded than failed. */
   private final AtomicLong roundGain = new AtomicLong();
 
+  /** Of the answers that wait for staging. */
+  private final AtomicLong unstagedBytes = new AtomicLong();
+
   private final Task task;
+
+  /** Follows the size of the inputs, so that a page has about {@link #PAGE_BYTES}. */
+  private int pageSize = 1;
+
+  private long sweepStartedAt;
+  private long heldUpUntil = System.nanoTime();
   private long sweeps;
   private long nextRoundAt = System.nanoTime();
   private boolean inRound;
@@ -148,6 +163,7 @@ public final class Resolver implements Running {
   /** Says whether it started any try. */
   private boolean sweep() throws InterruptedException {
     sweeps++;
+    sweepStartedAt = System.nanoTime();
     inRound = roundGain.get() > 0 || System.nanoTime() - nextRoundAt >= 0;
     if (inRound) {
       roundGain.set(0);
@@ -155,17 +171,23 @@ public final class Resolver implements Running {
     boolean startedAny = false;
     ItemId after = null;
     while (true) {
-      List<Staging.Debt> page = debts.page(after, PAGE);
+      List<Staging.Debt> page = debts.page(after, pageSize);
+      long bytes = page.stream().mapToLong(InputRoom::bytesOf).sum();
+      // Staging cuts a page short only at some megabytes, so a small one saves asking for the next.
+      boolean last = page.size() < pageSize && bytes < PAGE_BYTES;
+      if (!page.isEmpty()) {
+        pageSize = Math.clamp((long) PAGE_BYTES * page.size() / (bytes + 1), 1, PAGE);
+      }
       boolean started = false;
       for (Staging.Debt debt : page) {
         started |= tryIfDue(debt);
       }
       startedAny |= started;
-      if (isLast(page)) {
+      if (last) {
         attempts.values().removeIf(attempt -> attempt.lastSweep < sweeps);
-        if (crowdedSweep < sweeps) {
+        if (crowdedSweep < sweeps && System.nanoTime() - heldUpUntil >= 0) {
           stopPayingRecentDebts();
-        } else if (inRound) {
+        } else if (crowdedSweep == sweeps && inRound) {
           nextRoundAt = System.nanoTime() + ROUND_GAP_NANOS;
         }
         return startedAny;
@@ -177,46 +199,71 @@ public final class Resolver implements Running {
     }
   }
 
-  /** Staging cuts a page short only at some megabytes, so a small one saves asking for the next. */
-  private static boolean isLast(List<Staging.Debt> page) {
-    long bytes = 0;
-    for (Staging.Debt debt : page) {
-      bytes += debt.inputs() == null ? 0 : debt.inputs().bytes().length;
-    }
-    return page.size() < PAGE && bytes < 1 << 20;
-  }
-
   private boolean tryIfDue(Staging.Debt debt) throws InterruptedException {
     Attempt attempt = attemptAt(debt);
     boolean remembered = attempts.containsKey(debt.id());
     if (!remembered) {
-      noteCrowding();
+      crowdedSweep = sweeps;
+      payRecentDebts();
       if (!inRound) {
         return false;
       }
     }
     attempt.lastSweep = sweeps;
+    if (attempt.failed && System.nanoTime() - sweepStartedAt > SECOND_NANOS) {
+      noteHeldUp();
+    }
     if (attempt.inFlight || attempt.dueAt - System.nanoTime() > 0) {
       return false;
     }
-    room.acquire();
-    attempt.inFlight = true;
     Duration age = Duration.ofNanos(System.nanoTime() - attempt.firstSeen);
-    completedFuture(new Payer.Claim(debt, attempt.tries++, age))
+    Payer.Claim claim = new Payer.Claim(debt, attempt.tries, age, attempt.refused);
+    if (!takeRoom(claim)) {
+      return false;
+    }
+    attempt.tries++;
+    attempt.inFlight = true;
+    completedFuture(claim)
         .thenCompose(payer::pay)
         .thenCompose(this::stage)
         .whenComplete((_, failure) -> {
           if (!remembered) {
             roundGain.addAndGet(failure == null ? 1 : -1);
           }
-          finish(debt, attempt, failure);
+          finish(claim, attempt, failure);
         });
     return true;
   }
 
+  /**
+   * Waits for room, except with a recent debt's retry, which the sweep through all debts has too.
+   */
+  private boolean takeRoom(Payer.Claim claim) throws InterruptedException {
+    if (room.tryAcquire()) {
+      if (payer.inputRoom().tryTake(claim)) {
+        return true;
+      }
+      room.release();
+    }
+    if (claim.tries() > 0) {
+      if (scope.lane() == Lane.RECENT) {
+        return false;
+      }
+      noteHeldUp();
+    }
+    room.acquire();
+    payer.inputRoom().take(claim);
+    return true;
+  }
+
   private CompletableFuture<WriteResult> stage(Change answer) {
-    return writes
-        .ask(answer, Endpoint.Priority.FIRST_TRY, WRITE_PATIENCE)
+    int bytes = answer instanceof Change.Valued valued ? valued.fields().bytes().length : 0;
+    CompletableFuture<WriteResult> written =
+        unstagedBytes.addAndGet(bytes) > MAX_UNSTAGED_BYTES
+            ? failedFuture(new UnavailableException("staging is behind with the answers"))
+            : writes.ask(answer, Endpoint.Priority.FIRST_TRY, WRITE_PATIENCE);
+    return written
+        .whenComplete((_, _) -> unstagedBytes.addAndGet(-bytes))
         .thenCompose(result ->
             result.outcome() == Outcome.CONFLICT
                 ? payer.contradicted(answer).thenApply(_ -> result)
@@ -239,10 +286,18 @@ public final class Resolver implements Running {
     return attempt;
   }
 
-  private void noteCrowding() throws InterruptedException {
-    crowdedSweep = sweeps;
+  /** Failing debts make the sweep slow, and likely the next ones too. */
+  private void noteHeldUp() throws InterruptedException {
+    heldUpUntil = System.nanoTime() + ROUND_GAP_NANOS;
+    payRecentDebts();
+  }
+
+  private void payRecentDebts() throws InterruptedException {
     // A linked group's debts are its parents', which have no notices.
-    if (ofRecentDebts == null && scope.lane() != Lane.BULK && !context.isLinked(scope.group())) {
+    if (ofRecentDebts == null
+        && scope.lane() != Lane.BULK
+        && scope.lane() != Lane.RECENT
+        && !context.isLinked(scope.group())) {
       Scope recent = new Scope(scope.group(), scope.shard(), Lane.RECENT);
       ofRecentDebts =
           new Resolver(context, recent, payer, activity, new RecentDebts(context, recent));
@@ -257,12 +312,18 @@ public final class Resolver implements Running {
     }
   }
 
-  private void finish(Staging.Debt debt, Attempt attempt, @Nullable Throwable failure) {
+  private void finish(Payer.Claim claim, Attempt attempt, @Nullable Throwable failure) {
+    Staging.Debt debt = claim.debt();
     long now = System.nanoTime();
     long age = now - attempt.firstSeen;
     // A page that was read before the payment may still show the debt, so a paid one rests too.
     attempt.dueAt = now + (failure == null ? SECOND_NANOS : retryGap(age, failure));
+    attempt.failed = failure != null;
+    if (failure != null && failure.getCause() instanceof Endpoint.RefusedAloneException) {
+      attempt.refused = true;
+    }
     attempt.inFlight = false;
+    payer.inputRoom().giveBack(claim);
     room.release();
     if (failure == null) {
       activity.count(1);

@@ -177,11 +177,17 @@ class ClientTest {
     assertThat(new Caller(cluster.url(1)).get("/v1/feed/records?limit=5&cursor=" + from).status())
         .isEqualTo(200);
     Map<String, Item> records = new HashMap<>();
-    for (String cursor = from; cursor.contains("~") || !Fence.parse(cursor).covers(end); ) {
+    for (String cursor = from; !covers(cursor, end); ) {
       FeedPage<Item> page = client.records(cursor);
       page.entries().forEach(record -> records.put(record.id(), record));
       cursor = page.cursor();
     }
     return records;
+  }
+
+  /** A cursor that is in no scan is a fence, and the index that it reads. */
+  private static boolean covers(String cursor, Fence end) {
+    String place = cursor.replaceFirst("~i[^~]*$", "");
+    return !place.contains("~") && Fence.parse(place).covers(end);
   }
 }

@@ -14,12 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.RawValue;
 
 class DerivationTest {
   private static final String CATALOG =
@@ -33,6 +35,8 @@ class DerivationTest {
   private final CountDownLatch slowAsked = new CountDownLatch(1);
   private final CountDownLatch slowMayAnswer = new CountDownLatch(1);
   private final JsonServer service = new JsonServer(this::derive);
+  private final AtomicInteger largestBatch = new AtomicInteger();
+  private final AtomicInteger unreadableBatches = new AtomicInteger();
   private Rig rig;
 
   @AfterEach
@@ -102,12 +106,42 @@ class DerivationTest {
     rig.expect("a", "tokens", "{'tokens':['rye']}");
   }
 
+  @Test
+  void resultThatIsNoJsonFailsAlone() {
+    rig = new Rig(byService(0), folder);
+    List<Change> changes =
+        IntStream.range(0, 300).mapToObj(n -> title("item" + n, 1, n == 0 ? "nan" : "t")).toList();
+    rig.staging.write(rig.node.configuration(), Origin.live("test"), changes).join();
+    rig.start();
+    IntStream.range(1, 300).forEach(n -> rig.expect("item" + n, "tokens", "{'tokens':'t/0'}"));
+    assertThat(unreadableBatches).hasValueLessThan(9);
+  }
+
+  @Test
+  void backlogOfLongInputsGoesInSmallRequests() {
+    rig = new Rig(byService(0), folder);
+    Fields inputs = Fields.of("t" + " ".repeat(900_000));
+    List<Change> changes =
+        IntStream.range(0, 60)
+            .<Change>mapToObj(n -> new Change.Put(ItemId.of("item" + n), 0, Version.of(1), inputs))
+            .toList();
+    rig.staging.write(rig.node.configuration(), Origin.live("test"), changes).join();
+    rig.start();
+    IntStream.range(0, 60).forEach(n -> rig.expect("item" + n, "tokens", "{'tokens':'t/0'}"));
+    assertThat(largestBatch).hasValueLessThanOrEqualTo(5);
+  }
+
   private Reply derive(JsonServer.Request request) {
+    largestBatch.accumulateAndGet(request.body().path("items").size(), Math::max);
     List<Object> items = new ArrayList<>();
     for (JsonNode item : request.body().path("items")) {
-      String title = item.path("inputs").path("title").asString();
+      String title = item.path("inputs").path("title").asString().strip();
       if (title.equals("poison")) {
         return new Reply(500, "cannot");
+      }
+      if (title.equals("nan")) {
+        unreadableBatches.addAndGet(request.body().path("items").size() > 1 ? 1 : 0);
+        return new Reply(200, new RawValue("{\"items\":[NaN]}"));
       }
       if (title.equals("slow")) {
         slowAsked.countDown();

@@ -33,8 +33,10 @@ class ManyDebtsTest {
   private static final int DEBTS = 60_000;
 
   private final Configuration configuration =
-      Configuration.parse("groups: {catalog: {fields: {title: text}}}\nowner: catalog");
-  private final int group = configuration.owner();
+      Configuration.parse(
+          "groups: {catalog: {fields: {title: text}}, tokens: {fields: {tokens: keyword}, derive: {from: [catalog.title], builtin: tokens}}}\nowner: catalog");
+  private int group = configuration.owner();
+  private int debts = DEBTS;
   private final MemoryStaging staging = new MemoryStaging(() -> configuration);
   private final Set<ItemId> tried = ConcurrentHashMap.newKeySet();
   private Resolver resolver;
@@ -63,6 +65,11 @@ class ManyDebtsTest {
 
   @Test
   void newDebtIsPaidWhileTheSweepIsStuckAmongTheOld() {
+    newDebtPassesRetriesThatHang(DEBTS);
+  }
+
+  private void newDebtPassesRetriesThatHang(int old) {
+    debts = old;
     AtomicInteger hanging = new AtomicInteger();
     start(claim -> {
       if (claim.debt().id().toString().equals("new")) {
@@ -74,11 +81,22 @@ class ManyDebtsTest {
       hanging.incrementAndGet();
       return new CompletableFuture<>();
     });
-    Rig.eventually(() -> assertThat(hanging).hasValueGreaterThan(4000));
+    Rig.eventually(() -> assertThat(hanging).hasValueGreaterThanOrEqualTo(4096));
 
     owe("new");
 
     Rig.eventually(() -> assertThat(staging.row(ItemId.of("new")).cell(group).owed()).isNull());
+  }
+
+  @Test
+  void newDebtIsPaidWhileRetriesFillEveryPlace() {
+    newDebtPassesRetriesThatHang(10_000);
+  }
+
+  @Test
+  void newDerivationIsPaidWhileTheSweepIsStuckAmongTheOld() {
+    group = configuration.group("tokens").id();
+    newDebtPassesRetriesThatHang(DEBTS);
   }
 
   @Test
@@ -94,7 +112,7 @@ class ManyDebtsTest {
   }
 
   private void start(Payer payer) {
-    IntStream.range(0, DEBTS).forEach(n -> owe("old" + n));
+    IntStream.range(0, debts).forEach(n -> owe("old" + n));
     resolver =
         new Resolver(
             new Context(
@@ -116,7 +134,11 @@ class ManyDebtsTest {
         .write(
             configuration,
             Origin.live("test"),
-            List.of(new Change.Announce(ItemId.of(id), group, Version.of(1))))
+            List.of(
+                group == configuration.owner()
+                    ? new Change.Announce(ItemId.of(id), group, Version.of(1))
+                    : new Change.Put(
+                        ItemId.of(id), configuration.owner(), Version.of(1), Fields.of("title"))))
         .join();
   }
 }
