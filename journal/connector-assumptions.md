@@ -51,7 +51,7 @@ It passed. A partial read resets the timeout, and the timeout ends the copy befo
 
 - A gap in a publication that opens and closes between two looks, or while the connector is down, is not seen. The audit repairs it.
 - Creating a slot has no timeout, since it waits for the user's transactions. If the server's machine vanishes just then, only TCP's keepalive ends the wait.
-- A Kafka record that fails its checksum stops its source, which shows as `retrying`.
+- A Kafka record that fails its checksum is a gap: see [that bug](bugs/corrupt-kafka-record-stops-source.md).
 
 ## Imports and the feed, as a user
 

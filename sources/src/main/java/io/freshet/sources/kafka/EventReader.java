@@ -57,6 +57,13 @@ final class EventReader {
         : reading;
   }
 
+  /** The same for a delete whose id was found elsewhere. */
+  Reading read(KafkaEvent delete, ItemId id) {
+    Decoding decoding = new Decoding(delete);
+    decoding.foundId = id;
+    return read(decoding);
+  }
+
   private static Reading read(Decoding decoding) {
     try {
       Change change = decoding.change();
@@ -89,7 +96,7 @@ final class EventReader {
     private Change.Place place;
     private UnsureNulls unsure = UnsureNulls.NONE;
     private long snapshot;
-    private boolean namesNoItem;
+    private @Nullable ItemId foundId;
     private boolean changesId;
 
     Decoding(KafkaEvent event) {
@@ -102,6 +109,7 @@ final class EventReader {
     }
 
     Rejection rejection(String reason) {
+      boolean namesNoItem = event().isChore();
       ItemId id = namesNoItem ? null : orNull(this::id);
       if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
         id = orNull(() -> mapping.idOf(keyAsRow()));
@@ -150,7 +158,6 @@ final class EventReader {
       snapshot = envelope.snapshot();
       note(envelope);
       if (envelope.is("t")) {
-        namesNoItem = true;
         throw new InvalidInputException(
             "the table was truncated, and its rows are being withdrawn");
       }
@@ -210,13 +217,14 @@ final class EventReader {
 
     private Change delete(Envelope envelope, ItemId id, @Nullable Version version) {
       JsonNode key = RecordKeys.columns(event.key());
-      if (key.isObject()
+      if (foundId == null
+          && key.isObject()
           && envelope.mayBeMadeUp(mapping.id())
           && !key.has(mapping.id().pointer().last().getMatchingProperty())) {
-        namesNoItem = true;
+        traits.add(Trait.NAMELESS);
         throw new InvalidInputException(
-            "the id is not in the table's key, so the delete's old row holds only a default for it;"
-                + " give the table REPLICA IDENTITY FULL, and delete the item by hand");
+            "the id is not in the table's key, so the delete's item is being looked for in the topic;"
+                + " give the table REPLICA IDENTITY FULL");
       }
       boolean ofOldRow =
           mapping.version().find(document) != null
@@ -275,6 +283,9 @@ final class EventReader {
     }
 
     private ItemId id() {
+      if (foundId != null) {
+        return foundId;
+      }
       boolean inKey = format != Format.DEBEZIUM || keys.idInKey() != null;
       return inKey
               && (event.key() != null || event.value() == null)

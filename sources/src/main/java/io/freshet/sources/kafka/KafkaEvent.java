@@ -38,7 +38,7 @@ record KafkaEvent(
     boolean canBeReadAgain)
     implements Event {
   private static final Pattern POSITION =
-      Pattern.compile("(.+)-(\\d{1,9})-(\\d{12,15})(-\\p{XDigit}{16})?");
+      Pattern.compile("(?:.*:)?(.+)-(\\d{1,9})-(\\d{12,15})(-\\p{XDigit}{16})?");
 
   /** What Java takes for a record, beside its key and value. */
   private static final int OVERHEAD_BYTES = 200;
@@ -77,12 +77,12 @@ record KafkaEvent(
    */
   static @Nullable KafkaEvent of(
       Letter letter, Map<TopicPartition, Long> streams, boolean canBeReadAgain) {
-    Matcher position = POSITION.matcher(letter.eventPosition().replace(Truncations.PREFIX, ""));
+    Matcher position = POSITION.matcher(letter.eventPosition());
     JsonNode content = letter.whole() ? Json.MAPPER.readTree(letter.event()) : null;
     if (content == null || !content.has("value") || !position.matches()) {
       return null;
     }
-    String topic = position.group(1).replace(Gaps.PREFIX, "");
+    String topic = position.group(1);
     int partition = Integer.parseInt(position.group(2));
     long stream =
         Objects.requireNonNullElse(

@@ -33,7 +33,9 @@ record ReadEvent(
     LEAVES_OUT_VALUES,
     /** Compaction may have taken the event that had the values which it leaves out. */
     LACKS_ITS_BASE,
-    TRUNCATION
+    TRUNCATION,
+    /** A delete whose old row holds a made-up id. */
+    NAMELESS
   }
 
   boolean is(Trait trait) {
@@ -44,9 +46,15 @@ record ReadEvent(
     return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot);
   }
 
+  /** Whether it is kept as a letter for the sweep's thread to settle. */
+  boolean isChore() {
+    return is(Trait.TRUNCATION) || is(Trait.NAMELESS);
+  }
+
   @Override
   public String position() {
-    return (is(Trait.TRUNCATION) ? Truncations.PREFIX : "") + event.position();
+    String chore = is(Trait.TRUNCATION) ? Truncations.PREFIX : NamelessDeletes.PREFIX;
+    return (isChore() ? chore : "") + event.position();
   }
 
   @Override

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the deletes that compaction has removed unread. It reads the topics again, beside the
  * stream, and withdraws the values whose ids they no longer hold. Where that would prove too
- * little, it leaves a dead letter instead. Its thread also settles truncations.
+ * little, it leaves a dead letter instead. Its thread also settles {@link Truncations} and {@link
+ * NamelessDeletes}.
  */
 final class Sweep {
   private static final Duration IDLE = Duration.ofSeconds(2);
@@ -29,12 +30,12 @@ final class Sweep {
   private final Activity activity;
   private final int group;
   private final AtomicLong calls = new AtomicLong();
-  private final AtomicLong truncationsRead = new AtomicLong(1);
+  private final AtomicLong choresRead = new AtomicLong(1);
   private final Gaps gaps;
   private final Truncations truncations;
   private boolean mayBeApproved;
   private volatile long answered;
-  private volatile long truncationsSettled;
+  private volatile long choresSettled;
 
   Sweep(KafkaSource source, Context context, Activity activity, Gaps gaps) {
     this.gaps = gaps;
@@ -58,15 +59,18 @@ final class Sweep {
     return answered < calls.get();
   }
 
-  /** Call it once a truncation's letter is durable. An earlier reader may have left one too. */
-  void noteTruncation() {
-    truncationsRead.incrementAndGet();
+  /**
+   * Call it once the letters of truncations or nameless deletes are durable. A start looks for old
+   * ones.
+   */
+  void noteChores() {
+    choresRead.incrementAndGet();
   }
 
   /** What it has yet to do; null if nothing. */
   @Nullable String work() {
-    if (truncationsSettled < truncationsRead.get()) {
-      return "looking for the rows of truncated tables";
+    if (choresSettled < choresRead.get()) {
+      return "looking for rows that were truncated, or deleted without their ids";
     }
     return isOwed() ? "looking for deletes that were compacted away unread" : null;
   }
@@ -84,10 +88,11 @@ final class Sweep {
         }
         approval.delete();
       }
-      long read = truncationsRead.get();
-      if (read > truncationsSettled) {
+      long read = choresRead.get();
+      if (read > choresSettled) {
+        new NamelessDeletes(source, context, activity, gaps).settle();
         truncations.settle(false, this::askApproval);
-        truncationsSettled = read;
+        choresSettled = read;
       }
       long call = calls.get();
       if (call > answered) {

@@ -235,22 +235,15 @@ final class TopicReader {
         sink.flush();
       }
       for (Reading reading : check.passed(part)) {
-        stage(reading);
+        sink.take(reading);
       }
       left = left.subList(part.size(), left.size());
     }
-    return sink.send();
-  }
-
-  private void stage(Reading reading) throws InterruptedException {
-    if (reading.change() != null) {
-      sink.add(reading.change(), reading.event());
-    } else if (reading.rejection() != null) {
-      sink.reject(reading.event(), reading.rejection());
-    }
-    if (reading.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.TRUNCATION)) {
+    if (readings.stream()
+        .anyMatch(each -> each.event() instanceof ReadEvent read && read.isChore())) {
       sink.flush();
-      sweep.noteTruncation();
+      sweep.noteChores();
     }
+    return sink.send();
   }
 }

@@ -30,6 +30,19 @@ final class TopicScan implements AutoCloseable {
    * @return the offsets at which to go on
    */
   Map<TopicPartition, Long> read(Map<TopicPartition, Long> from, Consumer<ItemId> visitor) {
+    return readEvents(
+        from,
+        event -> {
+          Target target = source.reader.read(event).target();
+          if (target != null) {
+            visitor.accept(target.id());
+          }
+        });
+  }
+
+  /** The same for the events themselves. */
+  Map<TopicPartition, Long> readEvents(
+      Map<TopicPartition, Long> from, Consumer<KafkaEvent> visitor) {
     List<TopicPartition> partitions = source.partitions(consumer);
     if (!partitions.stream().map(TopicPartition::topic).toList().containsAll(source.topics)) {
       throw new UnavailableException("a topic is missing");
@@ -47,15 +60,8 @@ final class TopicScan implements AutoCloseable {
         return ends;
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-        Target target =
-            record.value() == null
-                ? null
-                : source
-                    .reader
-                    .read(KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false))
-                    .target();
-        if (target != null) {
-          visitor.accept(target.id());
+        if (record.value() != null) {
+          visitor.accept(KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false));
         }
       }
     }

@@ -76,6 +76,15 @@ public final class Sink implements AutoCloseable {
     sendIfFull();
   }
 
+  /** Adds the reading's change, or keeps its event as a dead letter. */
+  public void take(Reading reading) throws InterruptedException {
+    if (reading.change() != null) {
+      add(reading.change(), reading.event());
+    } else if (reading.rejection() != null) {
+      reject(reading.event(), reading.rejection());
+    }
+  }
+
   /** Returns once everything added is durable, in staging or as a dead letter. */
   public void flush() throws InterruptedException {
     try {

@@ -45,24 +45,30 @@ class EventsTest extends KafkaFixture {
   }
 
   @Test
-  void deleteWithAMadeUpIdIsALetterAndDeletesNoOtherItem() {
+  void deleteWithAMadeUpIdFindsItsItemByItsKeyOrPausesTheSource() {
     start(BY_REVISION.replace("{", "{id: after.no, "));
+    send(0, "{'pk':1}", "{'op':'c','after':{'pk':1,'no':4711,'rev':3,'title':null}}");
     send(0, "{'pk':1}", "{'op':'d','before':{'pk':1,'no':0,'rev':0}}");
-    send(0, "{'pk':2}", "{'op':'d','before':{'pk':2,'no':4711,'rev':3}}");
+    send(0, "{'pk':1}", "{'op':'c','after':{'pk':1,'no':4712,'rev':1,'title':null}}");
+    send(0, "{'pk':2}", "{'op':'d','before':{'pk':2,'no':0,'rev':0}}");
     settle();
 
     assertThat(rig.shown("0", "catalog")).isEqualTo("absent");
-    assertThat(rig.shown("4711", "catalog")).isEqualTo("deleted");
-    assertThat(rig.letters("events")).singleElement().asString().contains("REPLICA IDENTITY FULL");
+    rig.expect("4711", "catalog", "deleted");
+    rig.expectState("events", "paused", "REPLICA IDENTITY FULL");
+    assertThat(rig.shown("4712", "catalog")).isEqualTo("{}");
   }
 
   @Test
   void lateCopyOfACreationRevivesNothingWithTheUpdateBehindIt() {
+    start("group: catalog");
     send(0, "a", "{'version':2,'deleted':true}");
+    settle();
+    rig.stop();
     send(0, "a", "{'version':1,'create':true,'fields':{}}");
     send(0, "a", "{'version':3,'fields':{}}");
     producer.flush();
-    start("group: catalog");
+    rig.start();
     settle();
 
     assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");

@@ -1,0 +1,28 @@
+# dropped-events-leave-takedown-served
+
+Status: open
+Rank: 2
+
+When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again.
+
+## Who found it, and how it showed
+
+It was a known limit of 0.3.0. An independent tester, a model that wrote none of the code, showed it on real processes.
+
+## The cause
+
+The events are gone, and nothing says which items they named. In 0.3.0 the source also went on saying `running`.
+
+## The attempt
+
+The source reads on, but is `paused` until the gap's letter is discarded, also across restarts (`Gaps`). The items themselves cannot be found, unless
+the group has a lookup, whose audit reaches them in time. Withholding the whole group was weighed, and would take every item out of search for one
+late restart.
+
+## The test
+
+`KafkaTest.eventsThatTheBrokerDroppedUnreadPauseTheSourceUntilTheirLetterIsDiscarded`, for the state.
+
+## The cost
+
+The cluster is unhealthy until an operator acts.

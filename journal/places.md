@@ -1,0 +1,36 @@
+# Places
+
+A version orders values. It cannot say whether a delete with no version, or a garbled event, came before or after what staging holds. Up to 0.3.0
+only a versionless delete had a place, and a replay guessed a version for it. Most of the Kafka bugs in `bugs/` were forms of that gap.
+
+Now each change from Kafka has a *place*: its partition in this life of the topic, and its offset. A cell remembers the places of its last delete,
+its last creation and its value, and `staging/rules/Places` decides by them. The stream and a replay send the same placed change, so they cannot differ.
+
+## Why offsets are not enough
+
+Debezium sends copies at new offsets, and an added partition has offsets of its own. With a revision column as the version, a delete has no version either.
+So a place also has the database's time and log position, if the event names them.
+
+| Option (weighed; only the last was built) | Trouble |
+|---|---|
+| The log position in place of the offset | A garbled event and a tombstone have none |
+| The reader remembers the highest position of its partition | Transactions interleave, so positions rise only for one row |
+| The position alone, beside the offset | A new database starts its log again, and the changes of each reused id would be dropped in silence |
+| **Time and position, which must agree** | Chosen. If they disagree, offsets and versions decide as before |
+
+A snapshot's row has no position in its place, since a transaction that was open during the snapshot has lower ones and yet comes later.
+
+## Whose offsets count
+
+The consumer group was both the way to get partitions and the record of progress, and other consumers could change either. The reader now assigns
+itself every partition, and an offset counts only if its metadata names this cluster and source. The copy in the control group holds what was staged.
+
+## Work that outlasts a crash
+
+A truncation, and a delete whose item must be looked for, are kept as dead letters under a prefix until the sweep's thread has done them. A gap is a letter
+too, and the source is `paused` while one exists. So none needs a store of its own, and all are in backups.
+
+## The cost
+
+A place takes about 12 bytes for each value from Kafka, and about 24 with Debezium's two numbers. A creation keeps a second one.
+A creation is no longer folded with its next update, which adds a call to staging for such a batch.
