@@ -12,6 +12,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Letter;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -90,6 +91,19 @@ public final class PostgresSource implements Source {
   @Override
   public Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
     return Optional.of(new TableCheck(this, context, group, activity));
+  }
+
+  /**
+   * A row that could not be used is owed, so the connector is already reading it again. Only the
+   * delete of a banned parent can be replayed, once its group takes that as a pardon.
+   */
+  @Override
+  public List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
+    List<Reading> readings = new ArrayList<>();
+    for (Letter letter : letters) {
+      readings.add(Pardons.reread(context, letter));
+    }
+    return readings;
   }
 
   /**

@@ -114,6 +114,31 @@ class PostgresWithdrawalTest extends PostgresFixture {
   }
 
   @Test
+  void deleteOfABanIsReplayedOnceItCountsAsAPardon() {
+    sql(
+        "create table bans (id text primary key, state text); insert into bans values ('bob', 'banned'), ('eve', 'banned')");
+    String ban =
+        "  ban: {link: catalog.body, fields: {state: keyword}, hide_when: {state: [banned]}}\n";
+    String yaml =
+        yaml().replace("body: text", "body: keyword").replace("sources:", ban + "sources:")
+            + "      - {table: bans, group: ban}\n";
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    sql("delete from bans");
+    Rig.eventually(() -> assertThat(rig.letters("db")).hasSize(2));
+    assertThat(rig.sources.replay("db", ALL, false).join().remaining()).isEqualTo(2);
+
+    sql("insert into bans values ('eve', 'banned')");
+    catchUp();
+    rig.stop();
+    startWithoutAudit(yaml.replace("ban: {link", "ban: {delete_pardons: true, link"));
+    assertThat(rig.sources.replay("db", ALL, false).join().remaining()).isZero();
+    rig.expect("bob", "ban", "{}");
+    rig.expect("eve", "ban", "{'state':'banned'}");
+  }
+
+  @Test
   void veryLargeReloadOfTakedownsLiftsNone() {
     String yaml = yamlWithVerdicts();
     String bans = "insert into verdicts select n, 'banned' from generate_series(1, 25000) n";
