@@ -7,6 +7,7 @@ import io.freshet.staging.client.ReadReplies;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.ExportCursor;
+import io.freshet.staging.wire.HashRange;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.WriterWindow;
@@ -23,8 +24,27 @@ public final class ShardBackups {
    *
    * @param floor whether a lower seq was applied is no longer known
    * @param fingerprints of each seq's write; empty in a backup from before they were kept
+   * @param range of the items that it speaks of; null for all of the shard's
    */
-  public record Window(String writer, long floor, List<Long> seqs, List<Integer> fingerprints) {
+  public record Window(
+      String writer,
+      long floor,
+      List<Long> seqs,
+      List<Integer> fingerprints,
+      @Nullable HashRange range) {
+    public Window(String writer, long floor, List<Long> seqs, List<Integer> fingerprints) {
+      this(writer, floor, seqs, fingerprints, null);
+    }
+
+    public Window onlyFor(long firstHash, long lastHash) {
+      return new Window(
+          writer,
+          floor,
+          seqs,
+          fingerprints,
+          HashRange.newBuilder().setFirst(firstHash).setLast(lastHash).build());
+    }
+
     public Window {
       if (writer == null
           || seqs == null
@@ -72,12 +92,14 @@ public final class ShardBackups {
   public CompletableFuture<Void> restore(int shard, List<Window> windows) {
     Batch.Builder batch = Batch.newBuilder().setBulk(true).setCount(1);
     for (Window window : windows) {
-      batch.addWriters(
-          WriterWindow.newBuilder()
+      WriterWindow.Builder piece =
+          batch
+              .addWritersBuilder()
               .setWriter(window.writer())
               .setFloor(window.floor())
               .addAllSeqs(window.seqs())
-              .addAllFingerprints(window.fingerprints()));
+              .addAllFingerprints(window.fingerprints());
+      Optional.ofNullable(window.range()).ifPresent(piece::setRange);
     }
     return client
         .submit(shard, "restore", batch)
@@ -98,7 +120,8 @@ public final class ShardBackups {
                     window.getWriter(),
                     window.getFloor(),
                     window.getSeqsList(),
-                    window.getFingerprintsList()))
+                    window.getFingerprintsList(),
+                    window.hasRange() ? window.getRange() : null))
             .toList(),
         reply.hasCursor() ? HexFormat.of().formatHex(reply.getCursor().toByteArray()) : null);
   }

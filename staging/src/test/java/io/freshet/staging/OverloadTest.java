@@ -31,6 +31,8 @@ class OverloadTest {
         review: {versions: staging, fields: {state: keyword}, hide_when: {state: [down]}}
         notes: {versions: staging, fields: {note: text}}
       """;
+  private static final String WITH_DRAFTS =
+      YAML.replace("{title: text}}", "{title: keyword}, hide_when: {title: [draft]}}");
   private static final int CATALOG = 0;
   private static final int REVIEW = 1;
   private static final int NOTES = 2;
@@ -67,7 +69,7 @@ class OverloadTest {
     cluster.world.runFor(Duration.ofSeconds(3));
     List<Change> lines =
         List.of(
-            patch(NOTES, "not urgent", 20_000),
+            title(neighbourOfA(cluster), 1, "not urgent"),
             new Change.Create(A, CATALOG, Version.of(3), Fields.of("brief")),
             new Change.DeleteLatest(A, CATALOG, new Change.Place(0, 1)));
 
@@ -81,8 +83,64 @@ class OverloadTest {
   }
 
   @Test
+  void floodOfDraftsIsThrottledWhileATakedownOfItsSourcePasses() {
+    StagingCluster cluster = new StagingCluster(1, WITH_DRAFTS);
+    fallBehind(cluster);
+
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int first = 1; first < 10_000; first += 1000) {
+      outcomes.addAll(
+          send(
+              cluster,
+              IntStream.range(first, first + 1000).mapToObj(v -> title(A, v, "draft")).toList()));
+    }
+
+    assertThat(outcomes.getFirst()).isEqualTo(APPLIED);
+    assertThat(outcomes.getLast()).isEqualTo(THROTTLED);
+    assertThat(send(cluster, List.of(patch(REVIEW, "down", 20_000)))).containsExactly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"draft", "public"})
+  void creationDoesNotPassTheLinesOfTheOldItem(String created) {
+    StagingCluster cluster = new StagingCluster(1, WITH_DRAFTS);
+    fallBehind(cluster);
+    List<Change> lines =
+        List.of(
+            patch(NOTES, "of the old item", 20_000),
+            new Change.Delete(A, CATALOG, Version.of(2)),
+            new Change.Create(A, CATALOG, Version.of(3), Fields.of(created)),
+            title(A, 4, "draft"));
+
+    List<Outcome> outcomes = send(cluster, lines);
+    assertThat(outcomes).endsWith(APPLIED, APPLIED, APPLIED);
+    cluster.releases = true;
+    resend(cluster, lines, outcomes);
+
+    assertThat(valueOf(cluster, CATALOG)).isEqualTo(Fields.of("draft"));
+    assertThat(valueOf(cluster, NOTES)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 600_000})
+  void approvalDoesNotPassTheEditThatItApproves(int bytesBetween) {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
+    cluster.world.runFor(Duration.ofMillis(100));
+    List<Change> lines =
+        List.of(
+            patch(NOTES, "mended", 1),
+            patch(NOTES, "x".repeat(bytesBetween), 2),
+            patch(REVIEW, "up", 3));
+
+    assertThat(send(cluster, lines)).containsOnly(THROTTLED);
+  }
+
+  @Test
   void lineWithoutRoomIsNotOvertakenInALongRequest() {
     StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.world.runFor(Duration.ofSeconds(10));
     cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
     cluster.world.runFor(Duration.ofMillis(100));
     // The review gives the item a row, so that there is room for the last line.
@@ -125,6 +183,22 @@ class OverloadTest {
     cluster.node(2).crash();
     cluster.write(List.of(patch(NOTES, "with the healed node", 1)));
     assertThat(valueOf(cluster, NOTES)).isEqualTo(Fields.of("with the healed node"));
+  }
+
+  private static ItemId neighbourOfA(StagingCluster cluster) {
+    return IntStream.iterate(0, n -> n + 1)
+        .mapToObj(n -> ItemId.of("n" + n))
+        .filter(id -> cluster.map().shardOf(id) == cluster.map().shardOf(A))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The shard of item A then throttles live writes. */
+  private static void fallBehind(StagingCluster cluster) {
+    cluster.world.runFor(Duration.ofSeconds(10));
+    cluster.releases = false;
+    cluster.write(IntStream.rangeClosed(1, 11_000).mapToObj(v -> patch(NOTES, "", v)).toList());
+    cluster.world.runFor(Duration.ofSeconds(3));
   }
 
   private static Change title(ItemId id, long version, String title) {

@@ -74,7 +74,7 @@ class RoomTest {
                 LIVE,
                 put("new", "catalog", 1),
                 put("old", "catalog", 2),
-                put("new", "moderation", 1),
+                takedown("new"),
                 put("old", "quality", 1),
                 put("other", "quality", 1),
                 new Change.Delete(
@@ -133,10 +133,27 @@ class RoomTest {
     Change inReview = review(1, Fields.of("in_review", "e".repeat(6000)));
     Change down = review(2, Fields.of("down"));
 
-    assertThat(write(LIVE, inReview, down, put("old", "moderation", 1)))
+    assertThat(write(LIVE, inReview, down, takedown("old")))
         .containsExactly(THROTTLED, THROTTLED, APPLIED);
     assertThat(write(LIVE, text("catalog", 3, 10))).containsExactly(APPLIED);
     assertThat(write(LIVE, inReview, down)).containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
+  void anApprovalPassesAThrottledEditOnlyTogetherWithALaterTakedown() {
+    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    Change edit = text("catalog", 2, 12_000);
+    Change approval = review(1, Fields.of("up"));
+
+    assertThat(write(LIVE, edit, approval)).containsOnly(THROTTLED);
+    assertThat(write(LIVE, edit, approval, review(2, Fields.of("down", "e".repeat(12_000)))))
+        .containsOnly(THROTTLED);
+    assertThat(write(LIVE, edit, approval, review(2, Fields.of("down"))))
+        .containsExactly(THROTTLED, APPLIED, APPLIED);
+  }
+
+  private Change takedown(String id) {
+    return put(id, "moderation", 1, Fields.of("down"));
   }
 
   private Change review(long seq, Fields fields) {

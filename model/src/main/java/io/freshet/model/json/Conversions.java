@@ -44,6 +44,29 @@ public final class Conversions {
     return configuration.isReshaped(group) ? convert(group, stored) : stored;
   }
 
+  /**
+   * One form for all that the same JSON value is read as, whatever its field's type: a whole number
+   * is a long, and a time is its milliseconds. Stored hashes depend on it.
+   */
+  public static Object untyped(Object value) {
+    return switch (value) {
+      case Double number when number == (double) number.longValue() && number < 0x1p63 ->
+          number.longValue();
+      case Instant time when time.equals(time.truncatedTo(ChronoUnit.MILLIS)) ->
+          time.toEpochMilli();
+      case String text when ValueReader.looksLikeATime(text) -> timeOrText(text);
+      default -> value;
+    };
+  }
+
+  private static Object timeOrText(String text) {
+    try {
+      return untyped(ValueReader.timestamp(text));
+    } catch (InvalidInputException e) {
+      return text;
+    }
+  }
+
   /** Names the first field that does not convert, with its value; null if all do. */
   public static @Nullable String misfit(GroupSpec group, Fields stored) {
     return misfit(group, stored, true);

@@ -93,6 +93,10 @@ public final class ValueReader {
     }
   }
 
+  static boolean looksLikeATime(String text) {
+    return TIMESTAMP.matcher(text).matches();
+  }
+
   private static int part(Matcher time, int group) {
     return time.start(group) < 0 ? 0 : Integer.parseInt(time.group(group));
   }

@@ -7,22 +7,20 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
-import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
 import io.freshet.staging.Origin;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,9 +46,6 @@ final class ShardWrite {
       Origin origin,
       List<? extends Change> changes,
       WriteResult[] results) {}
-
-  /** The changes of one target must apply in their order. */
-  private record Target(ItemId id, int group) {}
 
   /** One request's changes, with their places in the whole. */
   private final class Part {
@@ -90,6 +85,9 @@ final class ShardWrite {
 
   private int cuts;
 
+  /** Whether it is the last try of some takedowns, with the changes that they take along. */
+  private boolean takesAlong;
+
   private ShardWrite(Whole whole, int shard, int splits) {
     this.whole = whole;
     this.shard = shard;
@@ -123,7 +121,10 @@ final class ShardWrite {
   }
 
   private void add(int place) {
-    add(place, !whole.origin().bulk() && isUrgent(whole.changes().get(place)));
+    add(
+        place,
+        !whole.origin().bulk()
+            && Overtaking.isUrgent(whole.configuration(), whole.changes().get(place)));
   }
 
   private void add(int place, boolean urgent) {
@@ -174,87 +175,93 @@ final class ShardWrite {
   }
 
   /**
-   * A change that the leader had no {@code Room} for holds back the later ones of its target. Those
+   * A change that the leader had no {@code Room} for holds back the later ones of its item. Those
    * that only found their log entry full go again, ahead of the later parts.
    */
   private CompletableFuture<Boolean> sendAfter(int index) {
-    Map<Target, WriteResult> waiting = new HashMap<>();
-    IntStream.Builder cutOff = IntStream.builder();
-    placesOf(List.of(parts.get(index)))
-        .filter(place -> whole.results()[place].outcome() == Outcome.THROTTLED)
-        .forEach(place -> {
-          if (StagingMethods.ENTRY_IS_FULL.equals(whole.results()[place].reason())) {
-            cutOff.add(place);
-          } else {
-            waiting.put(target(place), whole.results()[place]);
-          }
-        });
-    int[] again = cutOff.build().toArray();
-    if (waiting.isEmpty() && again.length == 0) {
+    int[] throttled =
+        placesOf(List.of(parts.get(index)))
+            .filter(place -> whole.results()[place].outcome() == Outcome.THROTTLED)
+            .toArray();
+    if (throttled.length == 0) {
       return index + 1 == parts.size() ? completedFuture(true) : sendInOrder(index + 1);
     }
-
-    ShardWrite rest = followUp(again.length == 0 ? 0 : 1);
-    IntStream.concat(Arrays.stream(again), placesOf(parts.subList(index + 1, parts.size())))
-        .forEach(place -> {
-          Change change = whole.changes().get(place);
-          WriteResult refusal = isVersionedDelete(place) ? null : waiting.get(target(place));
-          if (refusal == null && !isUrgent(change)) {
-            // It would find a tombstone, if the change that waits is a creation.
-            refusal = waiting.get(new Target(change.id(), whole.configuration().owner()));
-          }
-          if (refusal == null) {
-            rest.add(place);
-          } else {
-            whole.results()[place] = refusal;
-          }
-        });
-    if (again.length == 0 || rest.cuts <= MOST_CUTS) {
-      return rest.send();
+    boolean wasCut = Arrays.stream(throttled).anyMatch(this::wasCutOff);
+    ShardWrite rest = followUp(wasCut ? 1 : 0);
+    int[] places =
+        IntStream.concat(Arrays.stream(throttled), placesOf(parts.subList(index + 1, parts.size())))
+            .toArray();
+    Overtaking<WriteResult> order = new Overtaking<>(whole.configuration(), changesAt(places));
+    for (int at = 0; at < places.length; at++) {
+      boolean wasRefused = at < throttled.length && !wasCutOff(places[at]);
+      WriteResult refusal = wasRefused ? whole.results()[places[at]] : order.heldBack(at);
+      if (refusal != null) {
+        order.waits(at, refusal);
+      }
+    }
+    Map<Integer, WriteResult> refusals = order.refusals();
+    for (int at = 0; at < places.length; at++) {
+      if (refusals.containsKey(at)) {
+        whole.results()[places[at]] = refusals.get(at);
+      } else {
+        rest.add(places[at]);
+      }
+    }
+    if (!wasCut || rest.cuts <= MOST_CUTS) {
+      return rest.send().thenCompose(_ -> sendHeldTakedowns(index));
     }
     rest.parts.forEach(part ->
         rest.refuse(part, WriteResult.refused(Outcome.THROTTLED, StagingMethods.ENTRY_IS_FULL)));
     return rest.sendUrgentOnly(rest.parts);
   }
 
+  /** A takedown in a later part may yet take along what holds it back. */
+  private CompletableFuture<Boolean> sendHeldTakedowns(int index) {
+    int[] left =
+        placesOf(parts.subList(index, parts.size()))
+            .filter(place -> whole.results()[place].outcome().asksForResend())
+            .toArray();
+    boolean mayHaveLanded =
+        Arrays.stream(left)
+            .anyMatch(place -> whole.results()[place].outcome() != Outcome.THROTTLED);
+    return takesAlong || index + 1 == parts.size() || mayHaveLanded
+        ? completedFuture(true)
+        : sendUrgentOf(left);
+  }
+
+  private boolean wasCutOff(int place) {
+    return StagingMethods.ENTRY_IS_FULL.equals(whole.results()[place].reason());
+  }
+
   private ShardWrite followUp(int moreCuts) {
     ShardWrite next = new ShardWrite(whole, shard, splits);
     next.cuts = cuts + moreCuts;
+    next.takesAlong = takesAlong;
     return next;
   }
 
-  /**
-   * Takedowns and deletes go through even when the changes beside them are throttled. A takedown
-   * takes along the earlier changes of its target, whose resend could otherwise undo it.
-   */
+  /** Takedowns and deletes go through even when the changes beside them are throttled. */
   private CompletableFuture<Boolean> sendUrgentOnly(List<Part> refused) {
     if (refused.stream().allMatch(part -> part.urgent == part.count)) {
       return completedFuture(true);
     }
-    Map<Target, Integer> lastTakedown = new HashMap<>();
-    placesOf(refused)
-        .filter(place -> !isVersionedDelete(place) && isUrgent(whole.changes().get(place)))
-        .forEach(place -> lastTakedown.put(target(place), place));
+    return sendUrgentOf(placesOf(refused).toArray());
+  }
+
+  private CompletableFuture<Boolean> sendUrgentOf(int[] places) {
     ShardWrite urgent = followUp(0);
-    placesOf(refused)
-        .filter(place ->
-            isVersionedDelete(place) || place <= lastTakedown.getOrDefault(target(place), -1))
-        .forEach(place -> urgent.add(place, true));
+    urgent.takesAlong = true;
+    Overtaking.urgentPlaces(whole.configuration(), changesAt(places)).stream()
+        .forEach(at -> urgent.add(places[at], true));
     return urgent.send();
+  }
+
+  private List<? extends Change> changesAt(int[] places) {
+    return Arrays.stream(places).mapToObj(whole.changes()::get).toList();
   }
 
   private static IntStream placesOf(List<Part> some) {
     return some.stream().flatMapToInt(part -> part.places.build().stream());
-  }
-
-  private Target target(int place) {
-    Change change = whole.changes().get(place);
-    return new Target(change.id(), change.group());
-  }
-
-  /** Any other must keep its place: a creation that it overtook might outlive it. */
-  private boolean isVersionedDelete(int place) {
-    return whole.changes().get(place) instanceof Change.Delete;
   }
 
   /** Gives the refusal, if the part as a whole was refused. */
@@ -308,19 +315,5 @@ final class ShardWrite {
   private Optional<WriteResult> refuse(Part part, WriteResult refusal) {
     part.places.build().forEach(place -> whole.results()[place] = refusal);
     return Optional.of(refusal);
-  }
-
-  private boolean isUrgent(Change change) {
-    GroupSpec group = whole.configuration().group(change.group());
-    return change.deletes()
-        || (group != null
-            && group.canHide()
-            && switch (change.unplaced()) {
-              case Change.Announce _, Change.Withhold _ -> true;
-              case Change.Valued valued -> group.hides(valued.fields());
-              case Change.Expect expect -> group.hides(expect.fields());
-              case Change.Patch patch -> group.hides(patch.fields());
-              default -> false;
-            });
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.staging.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Replica;
@@ -14,7 +15,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * The writes that wait for a shard's log. Takedowns and deletes go first, then live writes, taking
  * turns between sources, then parents' fan-outs, then bulk rows. A write that finds no room, or
  * waits too long, is throttled: its sender keeps it, so nothing is lost.
+ *
+ * <p>Past its {@link UrgentShares share} of the backlog, a queue of takedowns takes its turns with
+ * the live writes.
  */
 final class Admission {
   /** A request and its reply. */
@@ -52,6 +55,31 @@ final class Admission {
 
   private static final int BYTES_AROUND_A_BATCH = 5;
 
+  /** An urgent write with no more has a queue apart from its source's floods. */
+  private static final int FEW_CHANGES = 16;
+
+  private static final int FEW_BYTES = 16 << 10;
+
+  private enum Kind {
+    ORDINARY,
+    FEW_URGENT,
+    MANY_URGENT
+  }
+
+  private record Queue(String source, Kind kind) {
+    static Queue of(WriteRequest request) {
+      Batch batch = request.getBatch();
+      boolean few = batch.getCount() <= FEW_CHANGES && batch.getChanges().size() <= FEW_BYTES;
+      return new Queue(
+          request.getSource(),
+          !isAllUrgent(request) ? Kind.ORDINARY : few ? Kind.FEW_URGENT : Kind.MANY_URGENT);
+    }
+
+    boolean isUrgent() {
+      return kind != Kind.ORDINARY;
+    }
+  }
+
   /** One queue, bounded in bytes. An empty one takes any write. */
   private static final class Lane {
     final Deque<Write> writes = new ArrayDeque<>();
@@ -71,12 +99,12 @@ final class Admission {
   }
 
   private final long laneBytes;
-  private final Lane urgent = new Lane();
+  private final UrgentShares<Queue> shares = new UrgentShares<>();
   private final Lane fanOut = new Lane();
   private final Lane bulk = new Lane();
 
-  /** By source, in the order of their turns. None is empty. */
-  private final LinkedHashMap<String, Lane> live = new LinkedHashMap<>();
+  /** In the order of their turns. None is empty. */
+  private final LinkedHashMap<Queue, Lane> live = new LinkedHashMap<>();
 
   private long takes;
 
@@ -94,8 +122,12 @@ final class Admission {
     Lane lane =
         batch.getBulk()
             ? (batch.hasLinks() ? fanOut : bulk)
-            : allUrgent ? urgent : live.computeIfAbsent(request.getSource(), _ -> new Lane());
-    long share = batch.getBulk() || allUrgent ? laneBytes : laneBytes / live.size();
+            : live.computeIfAbsent(Queue.of(request), _ -> new Lane());
+    long share =
+        batch.getBulk()
+            ? laneBytes
+            : laneBytes
+                / live.keySet().stream().filter(queue -> queue.isUrgent() == allUrgent).count();
     if (!lane.writes.isEmpty() && lane.bytes + batch.getSerializedSize() > share) {
       return completedFuture(throttled("its queue is full"));
     }
@@ -110,6 +142,11 @@ final class Admission {
     return write.reply();
   }
 
+  /** Call it before each {@link #take}, once the last entry is applied. */
+  void backlogIs(long cut, long head) {
+    shares.backlogIs(cut, head);
+  }
+
   /**
    * The writes for the next entry.
    *
@@ -117,7 +154,7 @@ final class Admission {
    * @param pacedRoom how many rows of fan-outs and bulk jobs may go; the last request may overshoot
    *     it
    * @param bulkOpen whether bulk jobs may use that room
-   * @param held whether a write that is not urgent must wait, and those behind it in its queue
+   * @param held whether a write that has no precedence must wait, and those behind it in its queue
    * @param mostBytes what they may come to
    */
   List<Write> take(
@@ -128,22 +165,10 @@ final class Admission {
       long mostBytes) {
     takes++;
     List<Write> taken = new ArrayList<>();
-    long bytes = 0;
-    while (bytes < FULL_ENTRY_BYTES && urgent.mayGo(_ -> false, mostBytes - bytes)) {
-      bytes += move(urgent, taken);
-    }
-    for (int passed = 0; liveOpen && passed < live.size() && bytes < FULL_ENTRY_BYTES; ) {
-      Map.Entry<String, Lane> turn = live.pollFirstEntry();
-      if (turn.getValue().mayGo(held, mostBytes - bytes)) {
-        bytes += move(turn.getValue(), taken);
-        passed = 0;
-      } else {
-        passed++;
-      }
-      if (!turn.getValue().writes.isEmpty()) {
-        live.put(turn.getKey(), turn.getValue());
-      }
-    }
+    long bytes =
+        takeInTurns(
+            taken, 0, mostBytes, queue -> queue.isUrgent() && shares.hasRoom(queue), _ -> false);
+    bytes = takeInTurns(taken, bytes, mostBytes, _ -> liveOpen, held);
     // One paced request may go even into a full entry, so that bulk keeps a small share.
     long room = pacedRoom;
     for (Lane lane : bulkOpen ? List.of(fanOut, bulk) : List.of(fanOut)) {
@@ -153,6 +178,33 @@ final class Admission {
       }
     }
     return taken;
+  }
+
+  /** Gives the entry's bytes afterwards. A queue that is served goes to the end of the line. */
+  private long takeInTurns(
+      List<Write> taken,
+      long bytesBefore,
+      long mostBytes,
+      Predicate<Queue> open,
+      Predicate<WriteRequest> held) {
+    long bytes = bytesBefore;
+    Deque<Queue> turns = new ArrayDeque<>(live.keySet());
+    while (!turns.isEmpty() && bytes < FULL_ENTRY_BYTES) {
+      Queue queue = turns.remove();
+      Lane lane = requireNonNull(live.get(queue));
+      if (open.test(queue) && lane.mayGo(held, mostBytes - bytes)) {
+        bytes += move(lane, taken);
+        if (queue.isUrgent()) {
+          shares.took(queue, taken.getLast().batch());
+        }
+        live.remove(queue);
+        if (!lane.writes.isEmpty()) {
+          live.put(queue, lane);
+          turns.add(queue);
+        }
+      }
+    }
+    return bytes;
   }
 
   /** How many rows of fan-outs and bulk jobs wait, counted up to a limit. */
@@ -193,8 +245,7 @@ final class Admission {
 
   private void answer(Predicate<Write> which, WriteReply reply) {
     List<Write> answered = new ArrayList<>();
-    for (Lane lane :
-        Stream.concat(Stream.of(urgent, fanOut, bulk), live.values().stream()).toList()) {
+    for (Lane lane : Stream.concat(Stream.of(fanOut, bulk), live.values().stream()).toList()) {
       for (Iterator<Write> writes = lane.writes.iterator(); writes.hasNext(); ) {
         Write write = writes.next();
         if (which.test(write)) {

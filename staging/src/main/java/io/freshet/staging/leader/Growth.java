@@ -7,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.FieldEdits;
+import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.wire.Batch;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class Growth {
 
   /** A new item costs its place, and any change costs the fields that had no value. */
   static long of(Change change, Rows.Held held) {
-    if (held.row.isDeleted() && !creates(change)) {
+    if (held.row.isDeleted() && !Overtaking.creates(change)) {
       return 0;
     }
     boolean isNew = held.row.isDeleted() || held.row.sequence() == 0;
@@ -47,14 +48,6 @@ final class Growth {
       bytes += isValue && old[field] == null ? VALUE_BYTES : 0;
     }
     return bytes;
-  }
-
-  static boolean creates(Change change) {
-    return switch (change.unplaced()) {
-      case Change.Create _, Change.AnnounceCreation _ -> true;
-      case Change.Replay replay -> creates(replay.change());
-      default -> false;
-    };
   }
 
   /** Whether the change may add to a stored value that it keeps. */

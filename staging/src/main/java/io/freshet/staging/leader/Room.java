@@ -9,7 +9,6 @@ import io.freshet.control.Placement;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
-import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
@@ -19,6 +18,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Allowance;
@@ -28,11 +28,11 @@ import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,14 +105,15 @@ public final class Room {
     if (noGrowth == null && spending == null) {
       return leader.write(request);
     }
-    List<Change> kept = new ArrayList<>();
-    Map<Integer, String> refused = new HashMap<>();
-    Map<ItemId, Map<Integer, String>> waiting = new HashMap<>();
-    int place = 0;
-    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); place++) {
-      Change change = ChangeCodec.read(in);
+    List<Change> changes = new ArrayList<>();
+    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
+      changes.add(ChangeCodec.read(in));
+    }
+    Overtaking<String> order = new Overtaking<>(configuration, changes);
+    for (int place = 0; place < changes.size(); place++) {
+      Change change = changes.get(place);
       boolean mayHide = mayHide(configuration, change);
-      String why = heldBackBy(waiting.getOrDefault(change.id(), Map.of()), change, mayHide);
+      String why = order.heldBack(place);
       if (why == null
           && noGrowth != null
           && !mayHide
@@ -122,38 +123,17 @@ public final class Room {
       if (why == null && spending != null) {
         why = spending.refusal(change, leader.shard().rows(), mayHide);
       }
-      if (why == null) {
-        kept.add(change);
-      } else {
-        waiting.computeIfAbsent(change.id(), _ -> new TreeMap<>()).put(change.group(), why);
-        refused.put(place, why);
+      if (why != null) {
+        order.waits(place, why);
       }
     }
+    Map<Integer, String> refused = order.refusals();
     CompletableFuture<WriteReply> reply =
-        refused.isEmpty() ? leader.write(request) : writeSome(leader, request, kept, refused);
+        refused.isEmpty() ? leader.write(request) : writeSome(leader, request, changes, refused);
     if (spending != null) {
       spending.holdUntil(reply);
     }
     return reply;
-  }
-
-  /**
-   * Once one of an item's changes waits, so do its later ones, which must not overtake it. One that
-   * may hide the item passes those of other groups. It passes those of its own only if versions
-   * order them, or their resend would undo it.
-   *
-   * @param waiting why the item's earlier changes wait, by group
-   */
-  private static @Nullable String heldBackBy(
-      Map<Integer, String> waiting, Change change, boolean mayHide) {
-    if (!mayHide) {
-      return waiting.values().stream().findFirst().orElse(null);
-    }
-    return switch (change) {
-      case Change.Delete _, Change.Put _, Change.Create _, Change.Found _, Change.Announce _ ->
-          null;
-      default -> waiting.get(change.group());
-    };
   }
 
   /**
@@ -166,8 +146,10 @@ public final class Room {
       Map<Integer, String> refused) {
     Batch batch = request.getBatch();
     ByteWriter kept = new ByteWriter(batch.getChanges().size());
-    changes.forEach(change -> ChangeCodec.write(kept, change));
-    int count = changes.size();
+    IntStream.range(0, changes.size())
+        .filter(place -> !refused.containsKey(place))
+        .forEach(place -> ChangeCodec.write(kept, changes.get(place)));
+    int count = changes.size() - refused.size();
     CompletableFuture<WriteReply> reply =
         count == 0
             ? completedFuture(WriteReply.getDefaultInstance())
@@ -194,7 +176,7 @@ public final class Room {
       Shard shard, Configuration configuration, Change change, boolean bulk) {
     Row row = shard.rows().get(change.id()).row;
     if (row.isDeleted() || change.deletes()) {
-      return Growth.creates(change);
+      return Overtaking.creates(change);
     }
     return (bulk || change.group() == configuration.owner())
         ? row.cell(change.group()).latest() == null

@@ -237,6 +237,7 @@ public final class ShardLeader {
     }
     Configuration newer = newerConfiguration();
     ByteString configuration = newer == null ? ByteString.EMPTY : newer.encode();
+    admission.backlogIs(paced(), shard.sequence());
     boolean holdsLarge = largeBacklog.isFull(paced());
     List<Admission.Write> writes =
         admission.take(

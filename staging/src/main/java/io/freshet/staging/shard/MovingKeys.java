@@ -47,7 +47,6 @@ public final class MovingKeys {
 
   /** Writes a key, or removes it if the value is null. */
   static void set(Shard shard, byte[] key, byte @Nullable [] value) {
-    shard.letters.noteChanged(key.length + (value == null ? 0 : value.length));
     if (value == null) {
       shard.sideKeys.remove(key);
     } else {

@@ -216,10 +216,6 @@ public final class Rows {
     return log.appendedBytes() - logBytesWhenTaken + changedRowBytes;
   }
 
-  boolean isDueForWriteBack(long budgetBytes) {
-    return changedBytes() > budgetBytes * 2 / 3;
-  }
-
   OutgoingRows takeChanged() {
     OutgoingRows taken =
         new OutgoingRows(cache, log, takenThrough, changedHashes.build().toArray());

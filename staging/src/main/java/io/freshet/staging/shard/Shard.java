@@ -103,7 +103,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.reader = new ReadAhead(env, store, rows, this.cacheBytes);
     this.bulkReader = new ReadAhead(env, store, rows, this.cacheBytes);
     this.sideKeys = new SideKeys(store);
-    this.writers = new WriterWindows(sideKeys);
+    this.writers = new WriterWindows(sideKeys, () -> this.cacheBytes.getAsLong() / 8);
     this.links = new LinkIndex(sideKeys);
     this.letters = new ShardLetters(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
@@ -215,7 +215,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   }
 
   private long changedBytes() {
-    return rows.changedBytes() + letters.changedBytes();
+    return rows.changedBytes() + sideKeys.changedBytes();
   }
 
   @Override
@@ -293,7 +293,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
-    if (rows.isDueForWriteBack(budget) || letters.changedBytes() > budget / 8) {
+    if (changedBytes() > budget * 2 / 3 || sideKeys.changedBytes() > budget / 4) {
       writeBack.request();
     }
     return decisions;
@@ -366,12 +366,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
     Rows.Held held = rows.get(change.id());
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
-    int fingerprint =
-        once == null || !edition.keepsMarks()
-            ? Fingerprints.UNKNOWN
-            : Fingerprints.of(change, current.group(change.group()));
+    Fingerprint fingerprint =
+        once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
     WriterWindows.Standing standing =
-        once == null ? WriterWindows.Standing.NEW : writers.standing(once, fingerprint);
+        once == null
+            ? WriterWindows.Standing.NEW
+            : writers.standing(once, change.id(), fingerprint);
     if (standing == WriterWindows.Standing.APPLIED) {
       return Decision.unchanged(Outcome.DUPLICATE, row.cell(change.group()).version());
     }
@@ -404,8 +404,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
       return Rewrites.CUT;
     }
     if (once != null && edition.keepsMarks() && change instanceof Change.Expect expect) {
-      int attempt = Fingerprints.ofTry(fingerprint, expect);
-      if (decision.outcome() == Outcome.APPLIED && writers.hasConflicted(once, attempt)) {
+      Fingerprint attempt = fingerprint.ofTry(expect);
+      if (decision.outcome() == Outcome.APPLIED
+          && writers.hasConflicted(once, change.id(), attempt)) {
         return rules.conflictAgain(expect);
       }
       if (decision.outcome() == Outcome.CONFLICT && rules.mayComeTrue(expect)) {
@@ -526,6 +527,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private WriteBack.Changes takeChanges() {
     writers.save();
+    // Values that were spilled, or rewritten many times, must not reserve as much outside the heap.
+    long bytes = Math.min(changedBytes(), cacheBytes.getAsLong());
     ShardState.Builder state =
         ShardState.newBuilder()
             .setFormat(ShardFormat.VERSION)
@@ -546,9 +549,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
-    // Values that were spilled, or rewritten many times, must not reserve as much outside the heap.
-    long bytes = Math.min(changedBytes(), cacheBytes.getAsLong());
-    letters.markTaken();
     OutgoingRows outgoing = rows.takeChanged();
     return new WriteBack.Changes(
         first,

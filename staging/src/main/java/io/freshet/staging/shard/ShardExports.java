@@ -116,9 +116,9 @@ public final class ShardExports {
 
   private static ReadReply writers(Pinned pinned, ExportCursor at) {
     ReadReply.Builder reply = ReadReply.newBuilder().setSequence(at.getSequence());
-    String next = WriterWindows.export(pinned, at.getFrom().toStringUtf8(), reply::addWriters);
+    ByteString next = WriterWindows.export(pinned, at.getFrom(), reply::addWriters);
     if (next != null) {
-      reply.setCursor(at.toBuilder().setFrom(ByteString.copyFromUtf8(next)));
+      reply.setCursor(at.toBuilder().setFrom(next));
     }
     return reply.build();
   }

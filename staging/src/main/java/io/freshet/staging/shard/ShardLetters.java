@@ -22,11 +22,7 @@ public final class ShardLetters {
   static final byte PREFIX = 'd';
   private static final int MAX_REPLY_BYTES = 4 << 20;
 
-  /** About what a changed key takes in memory, beyond its bytes. */
-  private static final int KEY_OVERHEAD = 128;
-
   private final SideKeys keys;
-  private long changedBytes;
 
   ShardLetters(SideKeys keys) {
     this.keys = keys;
@@ -42,7 +38,6 @@ public final class ShardLetters {
       byte[] held = keys.get(key);
       if (held != null) {
         keys.remove(key);
-        changedBytes += KEY_OVERHEAD + key.length;
         letters--;
         bytes -= held.length;
       }
@@ -54,7 +49,6 @@ public final class ShardLetters {
       if (held == null) {
         byte[] content = batch.getKeep(i).getContent().toByteArray();
         keys.put(key, content);
-        changedBytes += KEY_OVERHEAD + key.length + content.length;
         letters++;
         bytes += content.length;
       }
@@ -79,20 +73,6 @@ public final class ShardLetters {
       }
     }
     return out.toByteString();
-  }
-
-  /** Counts a key that a split has written or removed. */
-  void noteChanged(int bytes) {
-    changedBytes += KEY_OVERHEAD + bytes;
-  }
-
-  /** The size of what the next write-back would take. */
-  long changedBytes() {
-    return changedBytes;
-  }
-
-  void markTaken() {
-    changedBytes = 0;
   }
 
   private LetterStore.Size size(byte[] home) {

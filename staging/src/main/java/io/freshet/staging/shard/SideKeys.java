@@ -3,6 +3,7 @@ package io.freshet.staging.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.KeyValueStore;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,10 +21,14 @@ final class SideKeys {
    */
   private record Pending(byte @Nullable [] value, boolean unseen) {}
 
+  /** About what a changed key takes in memory, beyond its bytes. */
+  private static final int KEY_OVERHEAD = 128;
+
   private final KeyValueStore store;
   private NavigableMap<byte[], Pending> changed = sortedMap();
   private NavigableMap<byte[], Pending> outgoing = sortedMap();
 
+  private long changedBytes;
   private @Nullable Consumer<byte[]> watcher;
 
   SideKeys(KeyValueStore store) {
@@ -41,20 +46,34 @@ final class SideKeys {
   }
 
   void put(byte[] key, byte[] value) {
-    tell(key);
-    changed.put(key, new Pending(value, false));
+    change(key, new Pending(value, false));
   }
 
   /** Adds a key that is known to be absent. If it is removed soon, the store never hears of it. */
   void insert(byte[] key) {
-    tell(key);
-    changed.put(key, new Pending(new byte[0], !changed.containsKey(key)));
+    change(key, new Pending(new byte[0], !changed.containsKey(key)));
   }
 
   void remove(byte[] key) {
-    tell(key);
-    changed.compute(
-        key, (_, pending) -> pending != null && pending.unseen() ? null : new Pending(null, false));
+    Pending pending = changed.get(key);
+    change(key, pending != null && pending.unseen() ? null : new Pending(null, false));
+  }
+
+  /**
+   * Sets keys that say in another form just what the store holds. They need not wait on the heap
+   * for a write-back, since the store is right with them and without.
+   */
+  void rearrange(List<KeyValueStore.Write> writes) {
+    if (writes.stream().allMatch(write -> pending(write.key()) == null) && tryToStore(writes)) {
+      writes.forEach(write -> tell(write.key()));
+    } else {
+      writes.forEach(write -> change(write.key(), new Pending(write.value(), false)));
+    }
+  }
+
+  /** The heap that what the next write-back would take holds. */
+  long changedBytes() {
+    return changedBytes;
   }
 
   /** The first keys in [from, to). */
@@ -88,6 +107,7 @@ final class SideKeys {
   List<KeyValueStore.Write> takeChanged() {
     outgoing = changed;
     changed = sortedMap();
+    changedBytes = 0;
     List<KeyValueStore.Write> writes = new ArrayList<>();
     outgoing.forEach((key, pending) -> writes.add(new KeyValueStore.Write(key, pending.value())));
     return writes;
@@ -95,6 +115,27 @@ final class SideKeys {
 
   void markStored() {
     outgoing = sortedMap();
+  }
+
+  private boolean tryToStore(List<KeyValueStore.Write> writes) {
+    try {
+      store.write(writes);
+      return true;
+    } catch (UncheckedIOException e) {
+      // The write-back reports a store that fails, and keeps trying.
+      return false;
+    }
+  }
+
+  private void change(byte[] key, @Nullable Pending next) {
+    tell(key);
+    Pending last = next == null ? changed.remove(key) : changed.put(key, next);
+    changedBytes += bytesOf(key, next) - bytesOf(key, last);
+  }
+
+  private static long bytesOf(byte[] key, @Nullable Pending pending) {
+    byte[] value = pending == null ? null : pending.value();
+    return pending == null ? 0 : KEY_OVERHEAD + key.length + (value == null ? 0L : value.length);
   }
 
   private void tell(byte[] key) {

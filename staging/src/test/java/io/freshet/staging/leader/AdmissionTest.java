@@ -53,6 +53,26 @@ class AdmissionTest {
   }
 
   @Test
+  void urgentWritesPastTheirShareOfTheBacklogTakeTurnsWithLiveOnes() {
+    offer("uploads", false, 5000, 5000);
+    assertThat(take(false, 0)).containsExactly("uploads");
+    admission.backlogIs(0, 5000);
+
+    offer("uploads", false, 100, 100);
+    offer("purge", false, 100, 100);
+    assertThat(take(false, 0)).containsExactly("purge");
+    offer("uploads", false, 100, 100);
+    offer("catalog", false, 10, 0);
+    assertThat(take(true, 0)).containsExactly("uploads", "catalog", "uploads");
+    admission.backlogIs(0, 5310);
+
+    offer("uploads", false, 100, 100);
+    assertThat(take(false, 0)).isEmpty();
+    admission.backlogIs(5000, 5310);
+    assertThat(take(false, 0)).containsExactly("uploads");
+  }
+
+  @Test
   void bulkRowsWaitOutsideTheirWindow() {
     for (int i = 0; i < 5; i++) {
       offer("file", true, 100, 0);

@@ -11,6 +11,7 @@ import io.freshet.server.security.Keys;
 import io.freshet.sources.SourceBackups;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.ShardBackups;
+import io.freshet.staging.wire.HashRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,10 @@ final class BackupState {
           Integer.toUnsignedLong(map.lastHash(shard)));
     }
 
+    boolean holds(Range other) {
+      return first <= other.first && other.last <= last;
+    }
+
     boolean overlaps(Range other) {
       return first <= other.last && other.first <= last;
     }
@@ -70,7 +75,9 @@ final class BackupState {
     this.backend = backend;
   }
 
-  static Entry entry(Range hashes, ShardBackups.Window window) {
+  static Entry entry(Range shard, ShardBackups.Window window) {
+    HashRange own = window.range();
+    Range hashes = own == null ? shard : new Range(own.getFirst(), own.getLast());
     return new Entry(
         WRITER,
         window.writer(),
@@ -152,10 +159,12 @@ final class BackupState {
 
   /**
    * A resend goes wherever its item now lives, which may be any shard that overlaps the old one.
+   * The old one's floor must not bind that shard's other items.
    */
   private void distribute(Entry entry, Map<Integer, List<ShardBackups.Window>> byShard) {
     Seqs saved = Bodies.MAPPER.treeToValue(entry.value(), Seqs.class);
-    if (saved.hashes() == null) {
+    Range old = saved.hashes();
+    if (old == null) {
       throw new InvalidInputException("a writer's entry needs its hashes");
     }
     ShardBackups.Window window =
@@ -166,8 +175,11 @@ final class BackupState {
             Objects.requireNonNullElse(saved.fingerprints(), List.of()));
     ClusterMap map = backend.map();
     for (Placement shard : map.shards()) {
-      if (Range.of(map, shard.shard()).overlaps(saved.hashes())) {
-        byShard.computeIfAbsent(shard.shard(), _ -> new ArrayList<>()).add(window);
+      Range range = Range.of(map, shard.shard());
+      if (range.overlaps(old)) {
+        byShard
+            .computeIfAbsent(shard.shard(), _ -> new ArrayList<>())
+            .add(old.holds(range) ? window : window.onlyFor(old.first(), old.last()));
       }
     }
   }

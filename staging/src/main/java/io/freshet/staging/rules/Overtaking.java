@@ -1,0 +1,156 @@
+package io.freshet.staging.rules;
+
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which changes of a request may pass their item's earlier ones, when those are throttled. Only a
+ * takedown or a delete may, and only where the resend of what it passed cannot undo it, or land on
+ * another item than was meant.
+ *
+ * @param <R> why a change waits
+ */
+public final class Overtaking<R> {
+  private record Target(ItemId id, int group) {}
+
+  /** The changes of a group that wait. */
+  private record Waiting<R>(R why, boolean creates) {}
+
+  private final Configuration configuration;
+  private final Map<ItemId, Map<Integer, Waiting<R>>> waiting = new HashMap<>();
+
+  private final List<? extends Change> changes;
+  private final Map<Integer, R> refused = new HashMap<>();
+
+  /** The changes that pass only for the sake of a later takedown, and why they would wait. */
+  private final Map<Integer, R> takenAlong = new HashMap<>();
+
+  private @Nullable BitSet urgent;
+
+  /**
+   * @param changes they are noted, and asked about, in this order
+   */
+  public Overtaking(Configuration configuration, List<? extends Change> changes) {
+    this.configuration = configuration;
+    this.changes = changes;
+  }
+
+  /** Whether the change is a delete, or may be a takedown. */
+  public static boolean isUrgent(Configuration configuration, Change change) {
+    GroupSpec group = configuration.group(change.group());
+    return change.deletes()
+        || (group != null
+            && group.canHide()
+            && switch (change.unplaced()) {
+              case Change.Announce _, Change.Withhold _ -> true;
+              case Change.Valued valued -> group.hides(valued.fields());
+              case Change.Expect expect -> group.hides(expect.fields());
+              case Change.Patch patch -> group.hides(patch.fields());
+              default -> false;
+            });
+  }
+
+  public static boolean creates(Change change) {
+    return switch (change.unplaced()) {
+      case Change.Create _, Change.AnnounceCreation _ -> true;
+      case Change.Replay replay -> creates(replay.change());
+      default -> false;
+    };
+  }
+
+  /**
+   * The places of the urgent changes, and of those that they must take along. A takedown takes the
+   * earlier changes of its group, and a creation among these takes all earlier ones of its item.
+   */
+  public static BitSet urgentPlaces(Configuration configuration, List<? extends Change> changes) {
+    BitSet places = new BitSet();
+    Set<Target> takenDown = new HashSet<>();
+    Set<ItemId> created = new HashSet<>();
+    for (int place = changes.size() - 1; place >= 0; place--) {
+      Change change = changes.get(place);
+      Target target = new Target(change.id(), change.group());
+      if (isUrgent(configuration, change) && !isVersionedDelete(change)) {
+        takenDown.add(target);
+      }
+      if (isVersionedDelete(change)
+          || takenDown.contains(target)
+          || created.contains(change.id())) {
+        places.set(place);
+        if (creates(change)) {
+          created.add(change.id());
+        }
+      }
+    }
+    return places;
+  }
+
+  /** Notes that a change was refused. */
+  public void waits(int place, R why) {
+    Change change = changes.get(place);
+    refused.put(place, why);
+    waiting
+        .computeIfAbsent(change.id(), _ -> new LinkedHashMap<>())
+        .merge(
+            change.group(),
+            new Waiting<>(why, creates(change)),
+            (first, next) -> new Waiting<>(first.why(), first.creates() || next.creates()));
+  }
+
+  /** Why the change must wait for one that was refused; or null. */
+  public @Nullable R heldBack(int place) {
+    Change change = changes.get(place);
+    Map<Integer, Waiting<R>> earlier = waiting.get(change.id());
+    if (earlier == null || isVersionedDelete(change)) {
+      return null;
+    }
+    R first = earlier.values().iterator().next().why();
+    urgent = urgent != null ? urgent : urgentPlaces(configuration, changes);
+    if (!urgent.get(place) || creates(change)) {
+      return first;
+    }
+    // Ahead of its creation, a takedown would meet the tombstone.
+    Waiting<R> own = earlier.get(change.group());
+    if (own != null && (own.creates() || !isOrderedByVersion(change))) {
+      return own.why();
+    }
+    if (!isUrgent(configuration, change)) {
+      takenAlong.put(place, first);
+    }
+    return null;
+  }
+
+  /** By place, at the end. A change whose takedown was refused is not taken along after all. */
+  public Map<Integer, R> refusals() {
+    if (!takenAlong.isEmpty()) {
+      int[] going =
+          IntStream.range(0, changes.size()).filter(place -> !refused.containsKey(place)).toArray();
+      urgentPlaces(configuration, Arrays.stream(going).mapToObj(changes::get).toList()).stream()
+          .forEach(at -> takenAlong.remove(going[at]));
+      takenAlong.forEach(refused::putIfAbsent);
+    }
+    return refused;
+  }
+
+  /** Any other delete must keep its place: a creation that it overtook might outlive it. */
+  private static boolean isVersionedDelete(Change change) {
+    return change instanceof Change.Delete;
+  }
+
+  private static boolean isOrderedByVersion(Change change) {
+    return change instanceof Change.Put
+        || change instanceof Change.Found
+        || change instanceof Change.Announce;
+  }
+}
