@@ -2,6 +2,14 @@
 groups:
   - name: freshet
     rules:
+      - alert: FreshetClusterDown
+        expr: max by (job) (up{job=~"freshet.*"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node answers."
+          runbook: docs/monitoring.md#freshetclusterdown
+
       - alert: FreshetStale
         expr: max by (job, group) (freshet_group_unserved_seconds) > 5
         for: 1m

@@ -13,7 +13,7 @@ import urllib.error
 import urllib.request
 import uuid
 
-URL = os.environ.get("FRESHET_URL", "http://127.0.0.1:7400")
+URL = os.environ.get("FRESHET_URL", "http://127.0.0.1:7400").split(",")[0]  # the first of several gateways
 TLS = ssl.create_default_context(cafile=os.environ.get("FRESHET_CA"))
 KEY = os.environ.get("FRESHET_API_KEY")
 

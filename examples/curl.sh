@@ -3,12 +3,13 @@
 # Run it against `freshet demo`, or any loopback cluster with Quillmarket's groups.
 set -euo pipefail
 url=${FRESHET_URL:-http://127.0.0.1:7400}
+url=${url%%,*} # the first of several gateways
 id=example-$RANDOM$RANDOM
 
 # Sends the lines on standard input, and prints a token that covers them all.
 write() {
   curl -fsS -o /dev/null -D - "$url/v1/changes" --data-binary @- |
-    sed -n 's/^Freshet-Token: \([0-9._]*\).*/\1/p'
+    sed -n 's/^Freshet-Token: \([^[:space:]]*\).*/\1/p'
 }
 
 # Searches, once the write with the given token is searchable.

@@ -93,7 +93,7 @@ public final class ClientBuilder {
     URI url = text.matches("https?://[^\\s@?#]+") ? URI.create(text.replaceAll("/+$", "")) : null;
     if (url == null || url.getHost() == null || url.getPort() > 0xFFFF) {
       throw new IllegalArgumentException(
-          "a gateway's URL must look like http://127.0.0.1:7700 or https://host:7700");
+          "a gateway's URL must look like http://127.0.0.1:7400 or https://host:7400");
     }
     return url;
   }

@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
  * A connection to a cluster.
  *
  * {@snippet :
- * try (FreshetClient freshet = FreshetClient.builder("http://127.0.0.1:7700").build()) {
+ * try (FreshetClient freshet = FreshetClient.builder("http://127.0.0.1:7400").build()) {
  *   WriteResult written = freshet.write(Change.put("a", "catalog", Version.of(7), Map.of("title", "Rye")));
  *   SearchReply found = freshet.search(Map.of("q", "rye", "wait_for", written.token()));
  * }

@@ -21,9 +21,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Gathers what each node's sources are doing into one status for the cluster. */
@@ -64,7 +66,7 @@ final class Reports {
   }
 
   List<SourceStatus> gather(ClusterMap map, Deployment deployment) throws InterruptedException {
-    Map<String, CompletableFuture<Long>> letters = new HashMap<>();
+    Map<String, CompletableFuture<Optional<Long>>> letters = new HashMap<>();
     for (String name : deployment.blocks.sources.keySet()) {
       letters.put(name, DeadLetters.count(deployment.context, name));
     }
@@ -76,10 +78,10 @@ final class Reports {
       String name = source.getKey();
       List<Line> own =
           lines.stream().filter(line -> line.node().equals(map.connectors().get(name))).toList();
-      long count = Task.await(requireNonNull(letters.get(name)));
+      Long count = Task.await(requireNonNull(letters.get(name))).orElse(null);
       statuses.add(merge(name, source.getValue().kind(), own, count));
     }
-    resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0)));
+    resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0L)));
     statuses.addAll(Task.await(leftSlots));
     return statuses;
   }
@@ -122,7 +124,8 @@ final class Reports {
   }
 
   /** Shows the node that is worst off, with the changes of all. */
-  private static SourceStatus merge(String name, String kind, List<Line> lines, long deadLetters) {
+  private static SourceStatus merge(
+      String name, String kind, List<Line> lines, @Nullable Long deadLetters) {
     List<Line> own =
         lines.stream()
             .filter(

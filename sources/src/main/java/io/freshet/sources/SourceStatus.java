@@ -1,5 +1,7 @@
 package io.freshet.sources;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How one connector, lookup or derivation is doing.
  *
@@ -9,6 +11,7 @@ package io.freshet.sources;
  *     retrying}, {@code paused} or {@code unreachable}
  * @param detail what it is waiting for or what went wrong, and what to do; empty if all is well
  * @param changes how many changes staging has acknowledged since it started on its node
+ * @param deadLetters null while they cannot be counted
  */
 public record SourceStatus(
     String name,
@@ -17,7 +20,7 @@ public record SourceStatus(
     String state,
     String detail,
     long changes,
-    long deadLetters) {
+    @Nullable Long deadLetters) {
   /** Whether its changes flow, and staging has all but those of the last seconds. */
   public static boolean isCurrent(SourceStatus source) {
     return source.state().equals("running");

@@ -32,7 +32,14 @@ public final class SourcesCommand extends CommandGroup {
   static TextTable table() {
     return new TextTable()
         .column("source", source -> source.path("name").asString())
-        .properties("kind", "state", "node", "changes", "dead_letters", "detail");
+        .properties("kind", "state", "node", "changes")
+        .column(
+            "dead letters",
+            source ->
+                source.hasNonNull("dead_letters")
+                    ? "%,d".formatted(source.path("dead_letters").asLong())
+                    : "unknown")
+        .properties("detail");
   }
 
   @Command(

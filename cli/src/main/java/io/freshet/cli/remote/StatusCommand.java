@@ -25,10 +25,10 @@ public final class StatusCommand extends RemoteCommand {
 
   private void describe(JsonNode status) {
     say(
-        "%s: %,d items, %d nodes, %d shards, configuration %d"
+        "%s: %s items, %d nodes, %d shards, configuration %d"
             .formatted(
                 status.path("healthy").asBoolean() ? "Healthy" : "Not healthy",
-                status.path("items").asLong(),
+                figure(status, status.path("items"), "%,d"),
                 status.path("nodes").size(),
                 status.path("shards").size(),
                 status.path("configuration").asLong()));
@@ -46,9 +46,9 @@ public final class StatusCommand extends RemoteCommand {
         groups,
         new TextTable()
             .properties("group")
-            .column("behind", group -> group.path("unserved_ms").asLong() + " ms")
-            .properties("owed")
-            .column("oldest owed", group -> group.path("owed_ms").asLong() + " ms"));
+            .column("behind", group -> figure(status, group.path("unserved_ms"), "%d ms"))
+            .column("owed", group -> figure(status, group.path("owed"), "%,d"))
+            .column("oldest owed", group -> figure(status, group.path("owed_ms"), "%d ms")));
     section(status.path("sources"), SourcesCommand.table());
     section(
         status.path("source_audits"),
@@ -84,6 +84,15 @@ public final class StatusCommand extends RemoteCommand {
               + splitting.path("shards_wanted").asInt()
               + ".");
     }
+  }
+
+  /** A figure over all shards is a lower bound if some did not answer, and says nothing if 0. */
+  private static String figure(JsonNode status, JsonNode value, String format) {
+    String text = format.formatted(value.asLong());
+    if (!status.path("partial").asBoolean()) {
+      return text;
+    }
+    return value.asLong() > 0 ? "at least " + text : "unknown";
   }
 
   private static String drainage(JsonNode node) {

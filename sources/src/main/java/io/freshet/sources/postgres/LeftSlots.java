@@ -159,7 +159,7 @@ public final class LeftSlots {
         ("its replication slot is left on a server that it no longer reads, which keeps its log: %s."
                 + " If that server is gone for good, run `freshet sources resume %s`")
             .formatted(note.problem(), note.source());
-    return new SourceStatus(note.source() + " (former)", "postgres", "", "retrying", detail, 0, 0);
+    return new SourceStatus(note.source() + " (former)", "postgres", "", "retrying", detail, 0, 0L);
   }
 
   private static CompletableFuture<List<Note>> notes(Context context) {

@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -51,17 +52,19 @@ public final class DeadLetters {
     earlier = new MetadataLetters(context.metadata(), source);
   }
 
-  /** Letters in a shard that does not answer soon are not counted, so that status still comes. */
-  public static CompletableFuture<Long> count(Context context, String source) {
-    CompletableFuture<Long> staged =
+  /** Empty if the letters' shard does not answer soon, so that status still comes. */
+  public static CompletableFuture<Optional<Long>> count(Context context, String source) {
+    CompletableFuture<Optional<Long>> staged =
         context
             .staging()
             .letters()
             .size(source)
-            .thenApply(LetterStore.Size::letters)
-            .exceptionally(_ -> 0L)
-            .completeOnTimeout(0L, 1, TimeUnit.SECONDS);
-    return new MetadataLetters(context.metadata(), source).count().thenCombine(staged, Long::sum);
+            .thenApply(size -> Optional.of(size.letters()))
+            .exceptionally(_ -> Optional.empty())
+            .completeOnTimeout(Optional.empty(), 1, TimeUnit.SECONDS);
+    return new MetadataLetters(context.metadata(), source)
+        .count()
+        .thenCombine(staged, (earlier, later) -> later.map(count -> count + earlier));
   }
 
   /**

@@ -28,6 +28,20 @@ class ExamplesTest {
   }
 
   @Test
+  void curlExampleWorksOnARestoredCluster() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (LocalCluster first =
+        LocalCluster.builder(dir.resolve("first")).nodes(1).jvmOptions("-Xmx256m").start()) {
+      assertThat(new Caller(first.url(0)).command("backup", backup).exitCode()).isZero();
+    }
+    try (LocalCluster second =
+        LocalCluster.builder(dir.resolve("second")).nodes(1).jvmOptions("-Xmx256m").start()) {
+      assertThat(new Caller(second.url(0)).command("restore", backup).exitCode()).isZero();
+      assertThat(run("curl.sh", second)).contains("Zwieback, twice baked");
+    }
+  }
+
+  @Test
   void draftFromATableMakesItsRowsSearchable() throws Exception {
     try (PostgresServer postgres = PostgresServer.start()) {
       postgres.execute(
@@ -62,7 +76,7 @@ class ExamplesTest {
   private static String run(String example, LocalCluster cluster) throws Exception {
     ProcessBuilder command =
         new ProcessBuilder(Path.of("..", "examples", example).toString()).redirectErrorStream(true);
-    command.environment().put("FRESHET_URL", cluster.url(0));
+    command.environment().put("FRESHET_URL", cluster.url(0) + "," + cluster.url(0));
     Process process = command.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

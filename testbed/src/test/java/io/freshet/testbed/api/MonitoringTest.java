@@ -94,6 +94,55 @@ class MonitoringTest {
   }
 
   @Test
+  void pageGoesOnAfterAButtonThatFails() {
+    node.send("PUT", "/v1/jobs/brief", "{'group':'quality','rows':3400,'progress':0.4}");
+    open("jobs");
+    browser.await("3,400");
+    browser.run("window.cancel = document.querySelector('main button')");
+    node.send("PUT", "/v1/jobs/brief", "{'group':'quality','rows':3500,'progress':1,'done':true}");
+    browser.run("window.cancel.click()");
+    browser.await("already done");
+    node.send("PUT", "/v1/jobs/later", "{'group':'quality','rows':5600,'progress':1,'done':true}");
+    browser.await("5,600");
+    browser.await("already done");
+  }
+
+  @Test
+  void frozenNodeLeavesNoOldAnswerOnThePage() {
+    open("search/nothing");
+    browser.await("No hits.");
+    cluster.pause(0);
+    try {
+      browser.type("main input", "bagel\n");
+      assertThat(browser.texts("main")).noneMatch(text -> text.contains("No hits."));
+      browser.await("This node does not answer");
+      assertThat(browser.texts("main input")).hasSize(1);
+    } finally {
+      cluster.resume(0);
+    }
+    cluster.awaitServing();
+  }
+
+  @Test
+  void figuresThatNoShardGivesAreUnknown() {
+    open("overview");
+    browser.await("Stages");
+    browser.run(
+        """
+        const status = await (await fetch("v1/status")).json();
+        Object.assign(status, {partial: true, items: 0, sources: [], problems: ["the state of the sources cannot be read"]});
+        status.shards = status.shards.map(({shard, staging, search}) => ({shard, staging, search}));
+        Object.values(status.groups).forEach(group => Object.assign(group, {unserved_ms: 0, owed: 0, owed_ms: 0}));
+        window.fetch = async () => new Response(JSON.stringify(status));
+        """);
+    browser.await("These figures leave out");
+    assertThat(browser.texts("main h2, main td"))
+        .anyMatch(text -> text.contains("items: unknown"))
+        .contains("owed: unknown", "dead letters: unknown")
+        .doesNotContain("0 ms");
+  }
+
+  @Test
   void deadLetterIsShownAndItsReplayIsAnswered() {
     postgres.execute(PostgresServer.DATABASE, "INSERT INTO scores VALUES ('spoilt', 'high')");
     open("letters");

@@ -1,5 +1,6 @@
 package io.freshet.server.routes.status;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -163,8 +164,10 @@ final class ClusterMeters {
         "source.dead.letters",
         "Events that could not be used",
         "source",
-        sources,
-        parts -> (double) parts.stream().mapToLong(SourceStatus::deadLetters).sum());
+        Maps.filterValues(
+            sources, parts -> parts.stream().allMatch(part -> part.deadLetters() != null)),
+        parts ->
+            (double) parts.stream().mapToLong(part -> requireNonNull(part.deadLetters())).sum());
   }
 
   private void recordAudits(Map<String, AuditStatus> audits) {

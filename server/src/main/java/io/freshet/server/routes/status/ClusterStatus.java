@@ -129,6 +129,10 @@ record ClusterStatus(
         Stream.of(
                 ownProblems,
                 Stream.ofNullable(control.problem()).toList(),
+                // The console goes by these words, so they come before what the limit may cut.
+                sources == null
+                    ? List.of("the state of the sources cannot be read")
+                    : List.<String>of(),
                 placementProblems(map, shards),
                 answered.stream()
                     .map(Staging.ShardStatus::noRoom)
@@ -136,7 +140,7 @@ record ClusterStatus(
                     .distinct()
                     .toList(),
                 groupProblems(groups),
-                sourceProblems(sources),
+                sourceProblems(Objects.requireNonNullElse(sources, List.of())),
                 missingCopies)
             .flatMap(List::stream)
             .distinct()
@@ -248,10 +252,7 @@ record ClusterStatus(
     return problems;
   }
 
-  private static List<String> sourceProblems(@Nullable List<SourceStatus> sources) {
-    if (sources == null) {
-      return List.of("the state of the sources cannot be read");
-    }
+  private static List<String> sourceProblems(List<SourceStatus> sources) {
     List<String> problems = new ArrayList<>();
     for (SourceStatus source : sources) {
       if (!SourceStatus.isCurrent(source)) {
@@ -259,7 +260,9 @@ record ClusterStatus(
         String detail = source.detail().isEmpty() ? "" : ": " + source.detail();
         problems.add("source " + source.name() + " is " + state + detail);
       }
-      if (source.deadLetters() > 0) {
+      if (source.deadLetters() == null) {
+        problems.add("the dead letters of source " + source.name() + " cannot be counted");
+      } else if (source.deadLetters() > 0) {
         problems.add("source " + source.name() + " has " + source.deadLetters() + " dead letters");
       }
     }

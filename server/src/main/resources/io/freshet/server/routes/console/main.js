@@ -1,7 +1,8 @@
 // Shows the page that the URL's fragment names, and keeps it up to date.
 //
 // A page is an async function of its argument and of `act`, which runs a button's request. It gives
-// its `content`, and `refreshMs` if that should be drawn again and again.
+// its `content`, and `refreshMs` if that should be drawn again and again. A page may have a `form`,
+// which stays in place whatever becomes of its requests.
 
 import { forgetKey, hasKey, useKey } from "./api.js";
 import { overview } from "./overview.js";
@@ -11,6 +12,9 @@ import { jobs, letters } from "./work.js";
 const PAGES = new Map(Object.entries({ overview, search, item, jobs, letters }));
 const RETRY_MS = 2000;
 
+/** A status comes within about two seconds, however much is down. */
+const PATIENCE_MS = 4000;
+
 const main = document.querySelector("main");
 const errorLine = document.getElementById("error");
 const signIn = document.getElementById("sign-in");
@@ -19,29 +23,62 @@ const forget = document.getElementById("forget");
 let timer;
 let latest = 0;
 
+/** Why the last button's request failed. It is shown until the next, or until the page is left. */
+let failedAction = null;
+
+function wantedPage() {
+  const [wanted, argument = ""] = location.hash.slice(1).split("/");
+  return [PAGES.has(wanted) ? wanted : "overview", argument];
+}
+
+function open() {
+  const [name, argument] = wantedPage();
+  document.querySelectorAll("nav a").forEach((tab) => (tab.ariaCurrent = tab.hash === `#${name}` ? "page" : null));
+  failedAction = null;
+  main.replaceChildren();
+  show();
+  const form = PAGES.get(name).form;
+  if (form) {
+    main.prepend(form(decodeURIComponent(argument)));
+    main.querySelector("input").select();
+  }
+}
+
 async function show() {
   clearTimeout(timer);
   const turn = ++latest;
-  const [wanted, argument = ""] = location.hash.slice(1).split("/");
-  const name = PAGES.has(wanted) ? wanted : "overview";
-  document.querySelectorAll("nav a").forEach((tab) => (tab.ariaCurrent = tab.hash === `#${name}` ? "page" : null));
+  const [name, argument] = wantedPage();
   forget.hidden = !hasKey();
+  const overdue = setTimeout(() => turn === latest && fail(new Error("still waiting")), PATIENCE_MS);
   try {
     const page = await PAGES.get(name)(decodeURIComponent(argument), act);
     if (turn === latest) {
       errorLine.hidden = signIn.hidden = true;
-      main.replaceChildren(...page.content.filter((part) => part != null));
-      main.querySelector("input")?.select();
+      draw(page.content);
+      if (failedAction) {
+        report(failedAction);
+      }
       showAgain(page.refreshMs);
     }
   } catch (error) {
     if (turn === latest) {
-      // What was shown before must not pass for the present.
-      main.replaceChildren(...main.querySelectorAll("form"));
-      report(error);
+      fail(error);
       showAgain(signIn.hidden && error.code !== "invalid" ? RETRY_MS : undefined);
     }
+  } finally {
+    clearTimeout(overdue);
   }
+}
+
+function draw(content) {
+  main.querySelectorAll(":scope > :not(form)").forEach((part) => part.remove());
+  main.append(...content.filter((part) => part != null));
+}
+
+/** What was shown before must not pass for the present. */
+function fail(error) {
+  draw([]);
+  report(error);
 }
 
 function showAgain(delayMs) {
@@ -53,13 +90,14 @@ function showAgain(delayMs) {
 function report(error) {
   signIn.hidden = error.code !== "unauthenticated" && error.code !== "forbidden";
   errorLine.hidden = error.code === "unauthenticated" && !hasKey();
-  errorLine.textContent = error.code ? error.message : `This node does not answer (${error.message}).`;
+  // The browser's own errors have a number for a code.
+  errorLine.textContent = typeof error.code === "string" ? error.message : `This node does not answer (${error.message}).`;
 }
 
 function act(request) {
   return () => {
-    clearTimeout(timer);
-    request().then(show, report);
+    failedAction = null;
+    request().catch((error) => (failedAction = error)).then(show);
   };
 }
 
@@ -67,11 +105,12 @@ signIn.addEventListener("submit", (event) => {
   event.preventDefault();
   useKey(signIn.elements.key.value.trim());
   signIn.reset();
+  failedAction = null;
   show();
 });
 forget.addEventListener("click", () => {
   forgetKey();
   location.reload();
 });
-addEventListener("hashchange", show);
-show();
+addEventListener("hashchange", open);
+open();

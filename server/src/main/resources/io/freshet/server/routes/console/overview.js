@@ -47,9 +47,23 @@ class Rates {
 
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
+const isBlind = (status) => status.shards.every((shard) => !shard.leader);
+
+/** A figure over all shards is a lower bound if some do not answer, and says nothing if that is 0. */
+const figure = (status, value, text) => (!status.partial ? text(value) : value > 0 ? `at least ${text(value)}` : "unknown");
+
+const counted = (status, value, noun) => (status.partial && value === 0 ? `${noun}: unknown` : `${figure(status, value, count)} ${noun}`);
+
+const sourcesUnknown = (status) => !status.cluster || status.problems.includes("the state of the sources cannot be read");
+
+function deadLetters(status) {
+  const total = sum(status.sources.map((source) => source.dead_letters));
+  return sourcesUnknown(status) || Number.isNaN(total) ? "dead letters: unknown" : `${count(total)} dead letters`;
+}
+
 function health(status) {
   const verdict = status.healthy ? styled("good", "Healthy") : styled("bad", "Not healthy");
-  const summary = `${count(status.items)} items · ${status.nodes.length} nodes · ${status.shards.length} shards`;
+  const summary = `${counted(status, status.items, "items")} · ${status.nodes.length} nodes · ${status.shards.length} shards`;
   const problems = status.problems.map((problem) => h("li", {}, problem));
   return card(verdict, `${summary} · configuration ${status.configuration}`, problems.length ? h("ul", {}, problems) : null);
 }
@@ -57,10 +71,11 @@ function health(status) {
 const behindMs = (group) => (group ? Math.max(group.unserved_ms, group.owed_ms) : 0);
 
 function freshness(status) {
-  const judged = (ms) => styled(ms > PROMISED_MS ? "bad" : ms > 1000 ? "warn" : "", duration(ms));
+  const judged = (ms) => styled(ms > PROMISED_MS ? "bad" : ms > 1000 ? "warn" : "", figure(status, ms, duration));
   const rows = Object.entries(status.groups).map(([name, group]) => {
-    const samples = history.map((old) => [old.at - status.at, behindMs(old.groups[name])]);
-    return [name, spark(samples), judged(behindMs(group)), judged(Math.max(...samples.map(([, ms]) => ms))), count(group.owed)];
+    const samples = history.filter((old) => !old.partial).map((old) => [old.at - status.at, behindMs(old.groups[name])]);
+    const worst = Math.max(...history.map((old) => behindMs(old.groups[name])));
+    return [name, spark(samples), judged(behindMs(group)), judged(worst), figure(status, group.owed, count)];
   });
   const chart = "Last minute (log scale; dashes at 5 s)";
   return card("Freshness", "the oldest change or lookup that search lacks",
@@ -80,17 +95,21 @@ function stages(status, rates) {
   const outcome = (name) => rates.of((at) => [at.node.outcomes[name]]);
   const backlog = sum(status.shards.map((shard) => shard.head - shard.cut || 0));
   const owed = sum(Object.values(status.groups).map((group) => group.owed));
-  const ofKinds = (...kinds) => rates.of((at) => at.sources.map((source) => (kinds.includes(source.kind) ? source.changes : 0)));
+  const ofShards = (read) => (isBlind(status) ? "unknown" : rates.of((at) => at.shards.map(read)));
+  const ofKinds = (...kinds) => sourcesUnknown(status) ? "unknown" : rates.of((at) => at.sources.map((source) => (kinds.includes(source.kind) ? source.changes : 0)));
   return card("Stages", "", table(["Stage", "Changes", "Held back"], [
     ["HTTP, this gateway", rates.of((at) => Object.values(at.node.outcomes)), `${outcome("throttled")} throttled, ${outcome("unavailable")} unavailable`],
-    ["Connectors", ofKinds("postgres", "kafka"), `${count(sum(status.sources.map((source) => source.dead_letters)))} dead letters`],
-    ["Lookups, derivations", ofKinds("lookup", "derive"), `${count(owed)} owed`],
-    ["Staged", rates.of((at) => at.shards.map((shard) => shard.head)), `${count(backlog)} waiting for search`],
-    ["Made searchable", rates.of((at) => at.shards.map((shard) => shard.cut)), ""],
+    ["Connectors", ofKinds("postgres", "kafka"), deadLetters(status)],
+    ["Lookups, derivations", ofKinds("lookup", "derive"), counted(status, owed, "owed")],
+    ["Staged", ofShards((shard) => shard.head), counted(status, backlog, "waiting for search")],
+    ["Made searchable", ofShards((shard) => shard.cut), ""],
   ]));
 }
 
 function sources(status, rates) {
+  if (sourcesUnknown(status)) {
+    return card("Sources", "", styled("bad", "Their state is unknown."));
+  }
   const rows = status.sources.map((source, index) => [
     source.name,
     source.kind,

@@ -13,17 +13,17 @@ export async function search(words) {
         Object.entries(hit.groups).map(([name, group]) => [name, served(group), fields(group)]))));
   return {
     content: [
-      prompt("search", "Words", words, "Search"),
       reply.lagging ? styled("warn", "Staging is down, so these results lag.") : null,
       ...(hits.length ? hits : [styled("quiet", "No hits.")]),
     ],
   };
 }
 
+search.form = (words) => prompt("search", "Words", words, "Search");
+
 export async function item(id) {
-  const form = prompt("item", "An item's id", id, "Explain");
   if (!id) {
-    return { content: [form] };
+    return { content: [] };
   }
   const found = await call("GET", `v1/explain/${encodeURIComponent(id)}`);
   const rows = Object.entries(found.groups).map(([name, group]) => [
@@ -37,8 +37,10 @@ export async function item(id) {
   const titles = ["Group", "Announced", "Staged", "Served", "Arrived", "Waits for"];
   const why = found.hidden_because ? `, because ${found.hidden_because}` : "";
   const verdict = `${found.staged} in staging${why}; ${found.served} in search`;
-  return { content: [form, card(id, verdict, rows.length ? table(titles, rows) : null)] };
+  return { content: [card(id, verdict, rows.length ? table(titles, rows) : null)] };
 }
+
+item.form = (id) => prompt("item", "An item's id", id, "Explain");
 
 const version = (value) => (value === undefined ? "–" : JSON.stringify(value));
 
