@@ -78,6 +78,11 @@ public record Cell(
     return marks.withdrawnAt() != 0;
   }
 
+  /** For an owed or withdrawn cell, {@link #changedAt} apart from any move by a split. */
+  public long lastChangedAt() {
+    return marks.unsettledAt() != 0 ? marks.unsettledAt() : changedAt;
+  }
+
   /** Whether the cell has a value, of a row that its source still has. */
   public boolean hasRow() {
     return version != null && !marks.gone() && !isWithdrawn();

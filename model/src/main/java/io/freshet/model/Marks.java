@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param gone whether the source has no such row. The value is then empty, unless it is a ban
  * @param streamedDelete whether {@code streamed} is the version of a delete
  * @param fetched whether the value was read from the source, and so may be ahead of its stream
+ * @param unsettledAt in an owed or withdrawn cell that a split has moved and that has not changed
+ *     since, the sequence of its last change in the old shard; else 0
  */
 public record Marks(
     @Nullable Version given,
@@ -38,7 +40,8 @@ public record Marks(
     @Nullable Place valueAt,
     boolean gone,
     boolean streamedDelete,
-    boolean fetched) {
+    boolean fetched,
+    long unsettledAt) {
   public static final Marks NONE = new Draft().build();
 
   private static final int HAS_GIVEN = 1;
@@ -55,6 +58,7 @@ public record Marks(
   private static final int STREAMED_DELETE = 2048;
   private static final int FETCHED = 4096;
   private static final int HAS_GAPS = 8192;
+  private static final int HAS_UNSETTLED_AT = 16384;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     return with(draft -> {
@@ -105,6 +109,10 @@ public record Marks(
     return with(draft -> draft.fetched = isFetched);
   }
 
+  public Marks withUnsettledAt(long sequence) {
+    return sequence == unsettledAt ? this : with(draft -> draft.unsettledAt = sequence);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null
@@ -130,6 +138,7 @@ public record Marks(
         | (gone ? GONE : 0)
         | (streamedDelete ? STREAMED_DELETE : 0)
         | (fetched ? FETCHED : 0)
+        | (unsettledAt != 0 ? HAS_UNSETTLED_AT : 0)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
@@ -156,6 +165,9 @@ public record Marks(
       out.varint(known.gaps().size());
       known.gaps().forEach(out::varint);
     }
+    if (unsettledAt != 0) {
+      out.varint(unsettledAt);
+    }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -181,6 +193,7 @@ public record Marks(
         (flags & HAS_GAPS) != 0
             ? Stream.generate(in::varint32).limit(in.varint32()).toList()
             : List.of();
+    read.unsettledAt = (flags & HAS_UNSETTLED_AT) != 0 ? in.varint() : 0;
     read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
     read.gone = (flags & GONE) != 0;
@@ -204,6 +217,7 @@ public record Marks(
     draft.gone = gone;
     draft.streamedDelete = streamedDelete;
     draft.fetched = fetched;
+    draft.unsettledAt = unsettledAt;
     change.accept(draft);
     return draft.build();
   }
@@ -222,6 +236,7 @@ public record Marks(
     boolean gone;
     boolean streamedDelete;
     boolean fetched;
+    long unsettledAt;
 
     Marks build() {
       return new Marks(
@@ -237,7 +252,8 @@ public record Marks(
           valueAt,
           gone,
           streamedDelete,
-          fetched);
+          fetched,
+          unsettledAt);
     }
   }
 }

@@ -80,6 +80,29 @@ class SplitTest {
   }
 
   @Test
+  void correctionUnderAFenceFromBeforeASplitEndsOnlyADebtThatIsOlderThanTheFence() {
+    List<ItemId> ids = IntStream.range(0, 40).mapToObj(i -> ItemId.of("item" + i)).toList();
+    cluster.write(ids.stream().map(id -> new Change.Announce(id, 1, Version.of(99))).toList());
+    cluster.write(ids.stream().map(id -> new Change.Announce(id, 2, Version.of(98))).toList());
+    Fence fence = cluster.world.await(cluster.staging().fence());
+    cluster.splitInto(6);
+    cluster.write(ids.stream().map(id -> new Change.Announce(id, 2, Version.of(99))).toList());
+
+    List<Change> corrections = new ArrayList<>();
+    for (ItemId id : ids) {
+      long before = cluster.map().sharding().sequenceOf(fence, cluster.map().shardOf(id));
+      for (int group = 1; group <= 2; group++) {
+        corrections.add(
+            new Change.Correct(id, group, Version.of(1), Fields.of("right"), before, null));
+      }
+    }
+    cluster.write(corrections);
+    assertThat(cluster.world.await(cluster.staging().rows(ids)).values())
+        .hasSameSizeAs(ids)
+        .allMatch(row -> row.cell(1).owed() == null && row.cell(2).owed() != null);
+  }
+
+  @Test
   void correctionUnderAFenceFromBeforeASplitReplacesOnlyWhatIsOlderThanTheFence() {
     List<ItemId> ids = IntStream.range(0, 60).mapToObj(i -> ItemId.of("item" + i)).toList();
     cluster.write(ids.stream().map(id -> put(id, 1, "wrong")).toList());

@@ -1,9 +1,11 @@
 package io.freshet.cli.backup;
 
+import static io.freshet.cli.backup.ShardCopier.START;
+import static io.freshet.cli.backup.ShardCopier.TRIES;
+
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
-import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
@@ -19,7 +21,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,10 +34,6 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class BackupCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final Request START = Request.of("GET", "/v1/backup");
-  private static final int TRIES = 5;
-
-  private record Copy(List<Manifest.Part> rows, List<Manifest.Part> state) {}
 
   @Parameters(paramLabel = "DIR")
   private Path folder;
@@ -68,7 +65,7 @@ public final class BackupCommand extends RemoteCommand {
       for (int tries = 0; tries < TRIES; tries++) {
         // The checkpoints come first, so that the rows hold every event that they have passed.
         JsonNode configuration = patient.call(START).get("configuration");
-        List<Manifest.Part> state = copyState(patient);
+        List<Manifest.Part> state = new ShardCopier(patient, folder).copyState();
         Instant takenAt = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode start = patient.call(START);
         if (!start.get("configuration").equals(configuration)) {
@@ -80,8 +77,7 @@ public final class BackupCommand extends RemoteCommand {
           return finish(taken.get(), base);
         }
       }
-      throw new CommandException(
-          "the configuration or the shards keep changing; run the backup again");
+      throw new CommandException("the configuration keeps changing; run the backup again");
     }
   }
 
@@ -136,7 +132,7 @@ public final class BackupCommand extends RemoteCommand {
         && start.get("shards").equals(last.shards());
   }
 
-  /** Empty if the configuration or the shards changed meanwhile. */
+  /** Empty if the configuration changed meanwhile. */
   private Optional<Manifest> take(
       FreshetClient client,
       Instant takenAt,
@@ -144,38 +140,28 @@ public final class BackupCommand extends RemoteCommand {
       Optional<Manifest> base,
       List<Manifest.Part> sourcesState)
       throws IOException {
-    Fence through = Fence.parse(start.get("fence").asString());
     Fence after = base.map(manifest -> Fence.parse(manifest.fence())).orElse(Fence.NONE);
-    List<Callable<Copy>> copies = new ArrayList<>();
-    for (int shard = 0; shard < start.get("shards").size(); shard++) {
-      Request rows =
-          Request.of("GET", "/v1/backup/rows")
-              .with("shard", shard)
-              .with("after", Fence.of(shard, after.sequence(shard)))
-              .with("through", Fence.of(shard, through.sequence(shard)));
-      copies.add(() -> copyShard(client, rows));
+    Optional<List<ShardCopier.Copy>> copies =
+        new ShardCopier(client, folder).copyShards(start, after);
+    if (copies.isEmpty()) {
+      return Optional.empty();
     }
     List<Manifest.Part> parts = new ArrayList<>();
     List<Manifest.Part> state = new ArrayList<>(sourcesState);
-    for (Copy copy : InParallel.run(copies)) {
+    for (ShardCopier.Copy copy : copies.get()) {
       parts.addAll(copy.rows());
       state.addAll(copy.state());
     }
     List<List<Manifest.Part>> runs = new ArrayList<>(base.map(Manifest::runs).orElse(List.of()));
     runs.add(parts);
-    JsonNode end = client.call(START);
-    if (!end.get("configuration").equals(start.get("configuration"))
-        || !end.get("shards").equals(start.get("shards"))) {
-      return Optional.empty();
-    }
     return Optional.of(
         new Manifest(
             Manifest.FORMAT,
             start.get("cluster").asString(),
             start.get("configuration").asLong(),
             start.get("yaml").asString(),
-            through.toString(),
-            end.get("epoch").asString(),
+            start.get("fence").asString(),
+            client.call(START).get("epoch").asString(),
             takenAt,
             start.get("shards"),
             itemsOf(client),
@@ -186,40 +172,5 @@ public final class BackupCommand extends RemoteCommand {
   private static @Nullable Long itemsOf(FreshetClient client) {
     JsonNode status = client.call(Request.of("GET", "/v1/status"));
     return status.get("partial").asBoolean() ? null : status.get("items").asLong();
-  }
-
-  private List<Manifest.Part> copyState(FreshetClient client) throws IOException {
-    return copy(client, Request.of("GET", "/v1/backup/state")).state();
-  }
-
-  /** A shard's snapshot goes when its leader does. */
-  private Copy copyShard(FreshetClient client, Request rows) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        return copy(client, rows);
-      } catch (FreshetException e) {
-        if (!e.code().equals("conflict") || tries == TRIES) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  private Copy copy(FreshetClient client, Request pages) throws IOException {
-    try (PartFile rows = new PartFile(folder);
-        PartFile state = new PartFile(folder)) {
-      String from = null;
-      do {
-        JsonNode page = client.call(pages.with("from", from));
-        for (JsonNode line : page.path("lines")) {
-          rows.add(line.stringValue());
-        }
-        for (JsonNode entry : page.get("state")) {
-          state.add(entry.toString());
-        }
-        from = page.path("next").stringValue(null);
-      } while (from != null);
-      return new Copy(rows.finish(), state.finish());
-    }
   }
 }

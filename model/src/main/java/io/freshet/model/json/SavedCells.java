@@ -152,7 +152,8 @@ public final class SavedCells {
             place(numbers, "value"),
             flags.contains("gone"),
             flags.contains("streamed_delete"),
-            flags.contains("fetched"));
+            flags.contains("fetched"),
+            0);
     Cell cell =
         new Cell(
             group.id(),

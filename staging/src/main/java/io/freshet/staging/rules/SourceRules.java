@@ -201,7 +201,7 @@ record SourceRules(Step step, Cell cell) {
         bulk,
         precedence,
         fields,
-        marks.withVersions(served.equals(version) ? null : version, null));
+        marks.withVersions(served.equals(version) ? null : version, null).withUnsettledAt(0));
   }
 
   private Version servedVersion(Version version, @Nullable Version stillOwed) {
@@ -273,7 +273,7 @@ record SourceRules(Step step, Cell cell) {
     // A live correction also ends a debt or a withdrawal, so that must be older than the fence too.
     boolean onlyAValue = cell.owed() == null && !cell.isWithdrawn();
     long wrongSince =
-        step.bulk() || onlyAValue ? writtenAt() : Math.max(writtenAt(), cell.changedAt());
+        step.bulk() || onlyAValue ? writtenAt() : Math.max(writtenAt(), cell.lastChangedAt());
     if (wrong == null
         || version.isAfter(wrong)
         || (step.bulk() && cell.isWithdrawn())

@@ -224,7 +224,8 @@ record Step(
   }
 
   /** Changes a cell in anything but its value. */
-  Decision set(Outcome outcome, Version version, Cell cell) {
+  Decision set(Outcome outcome, Version version, Cell changed) {
+    Cell cell = changed.withMarks(changed.marks().withUnsettledAt(0));
     return new Decision(outcome, version, row.with(cell), List.of(cell), null, null);
   }
 

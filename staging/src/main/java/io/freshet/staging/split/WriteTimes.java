@@ -25,14 +25,20 @@ final class WriteTimes {
       boolean isParent = Parents.isParent(ItemId.fromUtf8(id));
       Row row = Row.wrap(in.sized());
       for (Cell cell : row.cellsChangedAfter(moved.getAfter())) {
-        if (cell.precedence() == 0
-            && takesCorrections(configuration.group(cell.group()), isParent)) {
-          row = row.with(cell.withPrecedence(cell.changedAt()));
+        if (takesCorrections(configuration.group(cell.group()), isParent)) {
+          row = row.with(withTimes(cell));
         }
       }
       out.sized(id).sized(row.bytes());
     }
     moved.setRows(out.toByteString());
+  }
+
+  private static Cell withTimes(Cell cell) {
+    Cell timed = cell.precedence() == 0 ? cell.withPrecedence(cell.changedAt()) : cell;
+    return (cell.owed() != null || cell.isWithdrawn())
+        ? timed.withMarks(cell.marks().withUnsettledAt(cell.lastChangedAt()))
+        : timed;
   }
 
   private static boolean takesCorrections(@Nullable GroupSpec group, boolean isParent) {

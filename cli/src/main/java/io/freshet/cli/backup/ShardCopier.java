@@ -1,0 +1,106 @@
+package io.freshet.cli.backup;
+
+import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
+import io.freshet.client.Request;
+import io.freshet.model.Fence;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import tools.jackson.databind.JsonNode;
+
+/** Copies a cluster's pages into the files of a backup. */
+record ShardCopier(FreshetClient client, Path folder) {
+  static final Request START = Request.of("GET", "/v1/backup");
+  static final int TRIES = 5;
+
+  record Copy(List<Manifest.Part> rows, List<Manifest.Part> state) {}
+
+  private record Covered(JsonNode hashes, Copy copy) {
+    boolean covers(JsonNode range) {
+      return hashes.get("first").asLong() <= range.get("first").asLong()
+          && range.get("last").asLong() <= hashes.get("last").asLong();
+    }
+  }
+
+  /**
+   * Copies every range of hashes once. A shard that is split meanwhile is copied again as its
+   * halves, and the others' copies stand, so a run ends also while the cluster grows.
+   *
+   * @param after for the shards of {@code start}, what an earlier run holds
+   * @return empty if the configuration changed meanwhile
+   */
+  Optional<List<Copy>> copyShards(JsonNode start, Fence after) throws IOException {
+    List<Covered> done = new ArrayList<>();
+    for (JsonNode now = start; now.get("configuration").equals(start.get("configuration")); ) {
+      Fence through = Fence.parse(now.get("fence").asString());
+      List<Callable<Optional<Covered>>> copies = new ArrayList<>();
+      for (int at = 0; at < now.get("shards").size(); at++) {
+        int shard = at;
+        JsonNode hashes = now.get("shards").get(shard);
+        long held = hashes.equals(start.get("shards").path(shard)) ? after.sequence(shard) : 0;
+        if (done.stream().noneMatch(covered -> covered.covers(hashes))) {
+          copies.add(() -> copyUnlessSplit(shard, hashes, held, through.sequence(shard)));
+        }
+      }
+      if (copies.isEmpty()) {
+        return Optional.of(done.stream().map(Covered::copy).toList());
+      }
+      InParallel.run(copies).forEach(covered -> covered.ifPresent(done::add));
+      now = client.call(START);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Covered> copyUnlessSplit(int shard, JsonNode hashes, long after, long through)
+      throws IOException {
+    Copy copy =
+        copyShard(
+            Request.of("GET", "/v1/backup/rows")
+                .with("shard", shard)
+                .with("after", Fence.of(shard, after))
+                .with("through", Fence.of(shard, through)));
+    return hashes.equals(client.call(START).get("shards").get(shard))
+        ? Optional.of(new Covered(hashes, copy))
+        : Optional.empty();
+  }
+
+  /** Checkpoints, API keys and dead letters. */
+  List<Manifest.Part> copyState() throws IOException {
+    return copy(Request.of("GET", "/v1/backup/state")).state();
+  }
+
+  /** A shard's snapshot goes when its leader does. */
+  private Copy copyShard(Request rows) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return copy(rows);
+      } catch (FreshetException e) {
+        if (!e.code().equals("conflict") || tries == TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Copy copy(Request pages) throws IOException {
+    try (PartFile rows = new PartFile(folder);
+        PartFile state = new PartFile(folder)) {
+      String from = null;
+      do {
+        JsonNode page = client.call(pages.with("from", from));
+        for (JsonNode line : page.path("lines")) {
+          rows.add(line.stringValue());
+        }
+        for (JsonNode entry : page.get("state")) {
+          state.add(entry.toString());
+        }
+        from = page.path("next").stringValue(null);
+      } while (from != null);
+      return new Copy(rows.finish(), state.finish());
+    }
+  }
+}
