@@ -6,6 +6,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 
 | Entry | The question, and the answer |
 |---|---|
+| [Bugs](bugs/README.md) | One file for each bug that testers found: its cause, its fix and its test. |
 | **The target** | |
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
@@ -15,6 +16,9 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | **Writes** | |
 | [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
 | [Withdrawals and corrections](write-rules.md) | How does an item come back without a delete being undone? What is inferred only withdraws, and a served version sits beside the source's. |
+| [Rules are a stored format](rules-are-a-format.md) | How can a rule be mended without a fork? By editions, and a test that replays a release's logs. |
+| [Work in bytes](work-in-bytes.md) | How can no log exhaust a replica's heap? Work is bounded by the bytes that it rewrites. |
+| [Links that return](links-that-return.md) | What of a linked group that a rollback brings back? It is compared with its parents before it is served. |
 | [The commit tick](commit-tick.md) | How does a busy shard stop paying for each small write? One commit every 40 ms, which urgent writes skip. |
 | [Reading ahead](reading-ahead.md) | How do disk reads stay off the loop? Workers read rows first, and such a row cannot be stale. |
 | [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Each row lives once in pages of bytes, beside a log of notices. |
@@ -75,6 +79,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [PostgreSQL's continuity](postgres-continuity.md) | How is it known that the log told the whole story? Epochs, which start when it may not have. |
 | [Kafka and dead letters](kafka-and-dead-letters.md) | What happens to an unreadable event? It is kept, and the value that it replaces is withheld. |
 | [Kafka's deletes and order](kafka-deletes-and-order.md) | What of deletes with no version, reused ids and expired tombstones? And how many batches may be in flight? |
+| [Places](places.md) | How does an event have one effect, however often it is read? Staging remembers where it stood in its stream. |
 | [What the connectors assume](connector-assumptions.md) | Do PostgreSQL, Kafka and the Parquet reader behave as the code expects? Seven mismatches, and what was sound. |
 | [Lookups](fenced-lookups.md) | How is a lagging replica survived? By the version in its reply, and a budget for the primary. |
 | [Importing files](importing-files.md) | Where is a file read, and what of ambiguous values? By the command, which never guesses. |
