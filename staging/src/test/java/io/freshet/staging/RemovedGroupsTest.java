@@ -218,6 +218,33 @@ class RemovedGroupsTest {
     cluster.world.runFor(Duration.ofSeconds(10));
   }
 
+  @Test
+  void aCancelledBuildLeavesNoCellsToALaterGroup() {
+    cluster = new StagingCluster(1, WITHOUT);
+    cluster.write(forItems(ITEMS, item -> link(item, "ada")));
+    cluster.beginRebuild(WITH);
+    cluster.eventually(() ->
+        cluster.items().stream().allMatch(item -> item.row().cell(CREATOR).version() != null));
+    cluster.install(Transition.abandon(cluster.configuration(), "cancelled"));
+
+    cluster.apply(WITHOUT + "  other: {fields: {n: long}}\n");
+
+    int other = requireNonNull(cluster.configuration().group("other")).id();
+    assertThat(cluster.items()).allMatch(item -> item.row().cell(other).version() == null);
+  }
+
+  @Test
+  void aLinkedGroupThatCanHideTakesNoBanUntilEveryLinkIsIndexed() {
+    cluster = new StagingCluster(1, WITHOUT);
+    cluster.write(forItems(ITEMS, item -> link(item, "ada")));
+
+    cluster.beginRebuild(WITH);
+    assertThat(cluster.configuration().group("creator")).isNull();
+    cluster.finishRebuild();
+
+    assertThat(cluster.items()).allMatch(item -> item.row().cell(CREATOR).version() != null);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void itemsMirrorTheirCreatorsThroughAnyMixOfRemovalsSplitsAndCrashes(long seed) {

@@ -202,6 +202,15 @@ public record Configuration(
     return at(version, indexing, transition, newEpoch, step);
   }
 
+  /** The same, but that it never gives out the ids of the groups which another one has added. */
+  Configuration withGroupIdsOf(Configuration other) {
+    List<Integer> used =
+        Stream.concat(fieldIdsUsed.stream(), other.fieldIdsUsed.stream().skip(fieldIdsUsed.size()))
+            .toList();
+    return new Configuration(
+        version, owner, groups, sources, yaml, used, indexing, transition, epoch, restoring);
+  }
+
   private Configuration at(
       long newVersion,
       Indexing newIndexing,

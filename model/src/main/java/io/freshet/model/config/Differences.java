@@ -47,6 +47,9 @@ final class Differences {
         rebuildIf(true, "restore group " + group.name());
       } else if (group.required()) {
         rebuildIf(true, "add required group " + group.name());
+      } else if (group.link() != null && group.canHide()) {
+        // A ban can reach only the items whose links are indexed, which the build waits for.
+        rebuildIf(true, "add linked group " + group.name() + ", which can hide items");
       } else {
         inPlace("add group " + group.name());
       }

@@ -71,9 +71,12 @@ public record Transition(
     return abandon(present, "");
   }
 
-  /** Drops the index that was being built. */
+  /** Drops the index that was being built. Its linked groups have cells, so their ids stay used. */
   public static Configuration abandon(Configuration present, String why) {
-    return following(present, new Transition(null, present.transition().previous(), why));
+    Configuration dropped = present.transition().second();
+    return following(
+        dropped == null ? present : present.withGroupIdsOf(dropped),
+        new Transition(null, present.transition().previous(), why));
   }
 
   private static Configuration following(Configuration present, Transition transition) {

@@ -1,7 +1,9 @@
 package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
@@ -161,7 +163,9 @@ public final class ChangeCodec {
 
   public static void write(ByteWriter out, Decision decision) {
     writeOptional(out.varint(OUTCOMES.indexOf(decision.outcome())), decision.version());
-    if (decision.outcome().isFailure()) {
+    if (mayBeExplained(decision.outcome(), decision.version())) {
+      out.string(requireNonNullElse(decision.reason(), ""));
+    } else if (decision.outcome().isFailure()) {
       out.string(requireNonNull(decision.reason())).varint(decision.current() == null ? 0 : 1);
       if (decision.current() != null) {
         out.sized(decision.current().bytes());
@@ -172,10 +176,18 @@ public final class ChangeCodec {
   public static WriteResult readResult(ByteReader in, int shard, long sequence) {
     Outcome outcome = OUTCOMES.get(in.varint32());
     Version version = optionalVersion(in);
-    String reason = outcome.isFailure() ? in.string() : null;
+    String reason =
+        outcome.isFailure()
+            ? in.string()
+            : mayBeExplained(outcome, version) ? Strings.emptyToNull(in.string()) : null;
     Fields current = outcome.isFailure() && in.varint() == 1 ? fields(in) : null;
     long reflecting = outcome == Outcome.THROTTLED ? 0 : sequence;
     return new WriteResult(outcome, version, shard, reflecting, current, reason);
+  }
+
+  /** A resend gets no version if its group has none, and also if another writer has made it. */
+  private static boolean mayBeExplained(Outcome outcome, @Nullable Version version) {
+    return outcome == Outcome.DUPLICATE && version == null;
   }
 
   private static ByteWriter writeValue(ByteWriter out, Change.Valued change) {
