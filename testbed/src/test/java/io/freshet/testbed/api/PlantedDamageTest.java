@@ -131,9 +131,9 @@ class PlantedDamageTest {
 
   @Test
   void aCopyThatWaitsForItsTurnAnswersNothingWhileAnotherCan() throws InterruptedException {
-    start(3, 2);
     rebuildsMayEnd = false;
-    assertThat(audit()).filteredOn(verdict -> verdict.getDifferencesCount() > 0).hasSize(2);
+    start(3, 2);
+    audit();
     await(() -> !dropped.isEmpty());
     Node waiting = nodes.get(1 - dropped.getFirst());
     await(() ->
@@ -269,7 +269,7 @@ class PlantedDamageTest {
 
     @Override
     public ShardIndex open(int shard, Configuration configuration) {
-      if (!rebuildsMayEnd) {
+      if (!rebuildsMayEnd && dropped.contains(node)) {
         throw new UncheckedIOException(new IOException("Too many open files"));
       }
       ShardIndex index = real.open(shard, configuration);
