@@ -156,13 +156,12 @@ final class Deployment implements Running {
     if (shard == 0) {
       work.add(LeftSlots.start(context, new Activity("slots", "postgres", meters)));
     }
-    lookups.forEach((group, lookup) ->
-        work.add(
-            new Resolver(
-                context,
-                new Resolver.Scope(group, shard, Resolver.Lane.LIVE),
-                lookup,
-                lookup.activity())));
+    lookups.forEach((group, lookup) -> {
+      Resolver.Scope live = new Resolver.Scope(group, shard, Resolver.Lane.LIVE);
+      Resolver.Scope bulk = new Resolver.Scope(group, shard, Resolver.Lane.BULK);
+      work.add(new Resolver(context, live, lookup, lookup.activity()));
+      work.add(new Resolver(context, bulk, lookup.ofBulkDebts(), lookup.activity()));
+    });
     derivers.forEach((group, deriver) -> {
       for (Resolver.Lane lane : List.of(Resolver.Lane.LIVE, Resolver.Lane.BULK)) {
         Resolver.Scope scope = new Resolver.Scope(group, shard, lane);

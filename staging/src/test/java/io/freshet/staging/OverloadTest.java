@@ -16,6 +16,7 @@ import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,41 @@ class OverloadTest {
             patch(REVIEW, "up", 3));
 
     assertThat(send(cluster, lines)).containsOnly(THROTTLED);
+  }
+
+  @Test
+  void announcementsOfABulkJobAreListedApartFromLiveOnes() {
+    StagingCluster cluster =
+        new StagingCluster(
+            1,
+            YAML.replace(
+                "{title: text}}", "{title: text}, lookup: {url: 'http://127.0.0.1:9/{id}'}}"));
+    ItemId live = neighbourOfA(cluster);
+    int shard = cluster.map().shardOf(A);
+    Function<Boolean, List<ItemId>> listed =
+        bulk ->
+            cluster.world.await(cluster.staging().debts(shard, CATALOG, bulk, null, 10)).stream()
+                .map(Staging.Debt::id)
+                .toList();
+    cluster.write(List.of(announce(live, 1)));
+
+    cluster.world.await(
+        cluster
+            .staging()
+            .write(
+                cluster.configuration(),
+                Origin.bulk("job"),
+                List.of(announce(A, 1), announce(live, 2))));
+    assertThat(listed.apply(true)).containsExactly(A);
+    assertThat(listed.apply(false)).containsExactly(live);
+
+    cluster.write(List.of(announce(A, 2), title(live, 2, "paid")));
+    assertThat(listed.apply(true)).isEmpty();
+    assertThat(listed.apply(false)).containsExactly(A);
+  }
+
+  private static Change announce(ItemId id, long version) {
+    return new Change.Announce(id, CATALOG, Version.of(version));
   }
 
   @Test

@@ -107,6 +107,27 @@ public final class Lookup implements Payer, Running {
         .exceptionallyCompose(_ -> askPrimary.get());
   }
 
+  /** Pays the debts of bulk jobs. They are asked about as retries are, behind new live ones. */
+  public Payer ofBulkDebts() {
+    return new Payer() {
+      @Override
+      public CompletableFuture<Change> pay(Claim claim) {
+        return Lookup.this.pay(
+            new Claim(claim.debt(), claim.tries() + 1, claim.age(), claim.refused()));
+      }
+
+      @Override
+      public CompletableFuture<?> contradicted(Change answer) {
+        return Lookup.this.contradicted(answer);
+      }
+
+      @Override
+      public boolean answersInBulk() {
+        return false;
+      }
+    };
+  }
+
   /** Completes once a takedown in the answer is staged. Any other answer shows in the status. */
   @Override
   public CompletableFuture<?> contradicted(Change answer) {

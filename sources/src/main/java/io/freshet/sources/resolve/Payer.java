@@ -31,6 +31,11 @@ public interface Payer {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** Whether its answers to bulk debts are staged as bulk rows, which a stream may overrule. */
+  default boolean answersInBulk() {
+    return true;
+  }
+
   /** What a claim takes room from, until it is settled. All shards share it. */
   default InputRoom inputRoom() {
     return InputRoom.NONE;

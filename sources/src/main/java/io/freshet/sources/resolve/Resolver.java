@@ -355,7 +355,7 @@ public final class Resolver implements Running {
   }
 
   private List<Supplier<WriteResult>> write(List<Change> changes) throws InterruptedException {
-    Origin origin = new Origin(activity.name(), scope.lane() == Lane.BULK);
+    Origin origin = new Origin(activity.name(), scope.lane() == Lane.BULK && payer.answersInBulk());
     return Task.await(context.writer().write(context.configuration(), origin, changes)).stream()
         .<Supplier<WriteResult>>map(result -> () -> result)
         .toList();

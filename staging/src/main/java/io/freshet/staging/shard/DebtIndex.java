@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +60,23 @@ public final class DebtIndex {
   }
 
   /**
-   * Follows the change of an item's cell. Debts of derived or linked groups may be bulk; announced
-   * ones are always live.
+   * Follows the change of an item's cell. The cell says whether a derived or linked group's debt is
+   * bulk. An announced one is, if a lookup pays it and only bulk rows have raised it.
    *
    * @param group null if it was removed for good
+   * @param byBulk whether a bulk row made the change
    */
-  void update(ItemId id, Cell before, Cell after, @Nullable GroupSpec group, long nowNanos) {
-    move(id, holderOf(id, before), listFor(after, group), nowNanos);
+  void update(
+      ItemId id,
+      Cell before,
+      Cell after,
+      @Nullable GroupSpec group,
+      boolean byBulk,
+      long nowNanos) {
+    int from = holderOf(id, before);
+    int bulk = list(after.group(), true);
+    boolean staysBulk = from == bulk && (byBulk || Objects.equals(before.owed(), after.owed()));
+    move(id, from, listFor(after, group, staysBulk || (from == NO_LIST && byBulk)), nowNanos);
   }
 
   /** Lists a parent, under its name, exactly if its cell is owed. */
@@ -75,15 +86,17 @@ public final class DebtIndex {
     move(name, holds(list, name) ? list : NO_LIST, cell.owed() != null ? list : NO_LIST, nowNanos);
   }
 
-  private static int listFor(Cell cell, @Nullable GroupSpec group) {
+  private static int listFor(Cell cell, @Nullable GroupSpec group, boolean announcedInBulk) {
     if (cell.owed() == null) {
       return NO_LIST;
     }
     boolean linked = group != null && group.link() != null;
-    boolean mayBeBulk = linked || (group != null && group.derive() != null);
+    boolean computed = linked || (group != null && group.derive() != null);
+    boolean lookedUp = group != null && group.lookup() != null;
+    boolean isBulk = computed ? cell.bulk() : (announcedInBulk && lookedUp);
     return linked && LinkRules.waitsWithParent(cell)
         ? WITH_PARENT_LISTS + cell.group()
-        : list(cell.group(), mayBeBulk && cell.bulk());
+        : list(cell.group(), isBulk);
   }
 
   /** The configuration that chose a debt's list may be gone, so the lists themselves are asked. */
@@ -96,7 +109,7 @@ public final class DebtIndex {
     if (LinkRules.waitsWithParent(cell) && count(WITH_PARENT_LISTS + cell.group()) > 0) {
       return holds(live, id) ? live : WITH_PARENT_LISTS + cell.group();
     }
-    return cell.bulk() && count(bulk) > 0 && !holds(live, id) ? bulk : live;
+    return count(bulk) > 0 && !holds(live, id) ? bulk : live;
   }
 
   private boolean holds(int list, ItemId id) {

@@ -267,6 +267,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
         continue;
       }
       ByteWriter out = new ByteWriter(8 * batch.getCount());
+      LinesBeforeCreations named = new LinesBeforeCreations(batch);
+      int place = 0;
       boolean cut = false;
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
         List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
@@ -275,7 +277,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
         }
         rows.warm(next, Change::id);
         for (Change change : next) {
-          Decision decision = cut ? Rewrites.CUT : apply(change, batch, edition, rewrites, now);
+          Decision decision =
+              cut ? Rewrites.CUT : apply(change, batch, named, place++, edition, rewrites, now);
           cut = decision.outcome() == Outcome.THROTTLED;
           ChangeCodec.write(out, conflicts.bounded(decision));
         }
@@ -359,13 +362,23 @@ public final class Shard implements StateMachine<List<ByteString>> {
             : next.groups().stream().filter(group -> group.link() != null).toList();
   }
 
-  private Decision apply(Change change, Batch batch, Edition edition, Rewrites rewrites, long now) {
+  private Decision apply(
+      Change change,
+      Batch batch,
+      LinesBeforeCreations named,
+      int place,
+      Edition edition,
+      Rewrites rewrites,
+      long now) {
     boolean bulk = batch.getBulk();
     Configuration current =
         requireNonNull(configuration, "a leader logs the configuration before any change");
     Rows.Held held = rows.get(change.id());
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
+    if (once == null && edition.isSince04()) {
+      once = named.nameOf(change, place, row, current);
+    }
     Fingerprint fingerprint =
         once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
     WriterWindows.Standing standing =
@@ -422,6 +435,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       commit(
           held,
           changed,
+          bulk,
           decision.touched(),
           changed.isDeleted() ? current.owner() : change.group(),
           requireNonNull(decision.version()),
@@ -437,19 +451,25 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   /** Gives a row's change the next sequence and its notice. */
   void commit(Rows.Held before, Row after, int group, Version version, long now) {
-    commit(before, after, after.cellsChangedAfter(sequence()), group, version, now);
+    commit(before, after, false, after.cellsChangedAfter(sequence()), group, version, now);
   }
 
   private void commit(
-      Rows.Held before, Row after, List<Cell> touched, int group, Version version, long now) {
+      Rows.Held before,
+      Row after,
+      boolean bulk,
+      List<Cell> touched,
+      int group,
+      Version version,
+      long now) {
     if (after.isDeleted() || before.row.isDeleted()) {
       Stream.concat(before.row.cells().stream(), after.cells().stream())
           .map(Cell::group)
           .distinct()
-          .forEach(id -> index(before.id, indexed(before.row, id), indexed(after, id), now));
+          .forEach(id -> index(before.id, indexed(before.row, id), indexed(after, id), bulk, now));
     } else {
       for (Cell cell : touched) {
-        index(before.id, before.row.cell(cell.group()), cell, now);
+        index(before.id, before.row.cell(cell.group()), cell, bulk, now);
       }
     }
     rows.set(before, after, touched, group, version, now);
@@ -482,14 +502,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
   }
 
   /** Keeps the debts, the large values and the count of items in step with one cell's change. */
-  private void index(ItemId id, Cell was, Cell is, long now) {
+  private void index(ItemId id, Cell was, Cell is, boolean bulk, long now) {
     Configuration current = requireNonNull(configuration);
     int group = is.group();
     if (was.owed() != null || is.owed() != null) {
       if (Parents.isParent(id)) {
         debts.updateParent(id, is, now);
       } else {
-        debts.update(id, was, is, specOf(group), now);
+        debts.update(id, was, is, specOf(group), bulk, now);
       }
     }
     if (isLarge(was) && !isLarge(is)) {

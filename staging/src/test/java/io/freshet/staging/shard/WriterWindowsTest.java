@@ -158,6 +158,19 @@ class WriterWindowsTest {
     assertThat(apply(NOW, add(B, "w", 60))).containsExactly(INVALID);
   }
 
+  @Test
+  void copyOfABatchDoesNotPutItsDeletedLineOnTheNewItem() {
+    lone.configure(NOW, Configuration.parse(YAML.replace("versions: staging, ", "")));
+    Change line = new Change.Put(A, COUNTS, Version.of(2), Fields.of(7L));
+    Change creation = new Change.Create(A, 0, Version.of(3), Fields.EMPTY);
+    apply(NOW, new Change.Delete(A, 0, Version.of(2)));
+
+    assertThat(apply(NOW, line, creation)).containsExactly(Outcome.DELETED, APPLIED);
+    lone.reopen();
+    assertThat(apply(NOW, line, creation)).containsExactly(Outcome.SUPERSEDED, DUPLICATE);
+    assertThat(apply(NOW, creation, line)).containsExactly(DUPLICATE, APPLIED);
+  }
+
   static Stream<Arguments> readings() {
     Instant time = Instant.parse("2026-03-01T09:30:00Z");
     return Stream.of(RELEASE_03, NOW)

@@ -71,7 +71,7 @@ final class ChangeBatch implements BulkTurns.Rows {
           Outcome.THROTTLED, "this node's memory for writes is full; send this line again");
 
   /** One line that is not blank. It is throttled until staging answers it, or it proves invalid. */
-  private static final class Line {
+  static final class Line {
     final int number;
     final int bytes;
 
@@ -103,10 +103,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   /** The numbers of the lines that came after memory ran out. */
   private final BitSet unread = new BitSet();
 
-  /** The lines whose changes are in staging now. */
-  private final List<Line> slice = new ArrayList<>();
-
-  private int nextToSend;
+  private final Slices slices;
   private int lineNumber;
   private int bytesRead;
   private long storedValueBytes;
@@ -127,6 +124,7 @@ final class ChangeBatch implements BulkTurns.Rows {
     this.configuration = configuration;
     this.reader = reader;
     this.bulk = bulk;
+    this.slices = new Slices(configuration, lines, bulk);
     closedToBulk =
         configuration.groups().stream()
             .filter(group -> bulk && "postgres".equals(configuration.connectorOf(group)))
@@ -147,40 +145,33 @@ final class ChangeBatch implements BulkTurns.Rows {
 
   @Override
   public int left() {
-    return lines.size() - nextToSend;
+    return slices.left();
   }
 
   @Override
   public List<Change> nextSlice(int rows, int bytes) {
-    slice.clear();
     if (call.hasLostItsKey()) {
-      // The other lines stay throttled, and are refused when they are sent again.
-      nextToSend = lines.size();
+      // The other lines are refused when they are sent again.
+      slices.stop();
     }
-    List<Change> changes = new ArrayList<>(Math.min(rows, left()));
-    for (int taken = 0; left() > 0 && changes.size() < rows && taken <= bytes; ) {
-      Line line = lines.get(nextToSend++);
-      if (line.unparsed != null) {
-        parse(line, line.unparsed, 0);
-        line.unparsed = null;
-      }
-      if (line.change != null) {
-        changes.add(meant.apply(line.change));
-        slice.add(line);
-        taken += line.bytes;
-      }
-    }
-    return changes;
+    return slices.take(rows, bytes, this::parseKept).stream()
+        .map(Slices::changeOf)
+        .map(meant)
+        .toList();
   }
 
-  /** After a slice that must be resent, the rest stay throttled. */
   @Override
   public void settle(List<WriteResult> results) {
     for (int i = 0; i < results.size(); i++) {
-      slice.get(i).result = bounded(results.get(i));
-      if (results.get(i).outcome().asksForResend()) {
-        nextToSend = lines.size();
-      }
+      slices.current().get(i).result = bounded(results.get(i));
+    }
+    slices.settled();
+  }
+
+  private void parseKept(Line line) {
+    if (line.unparsed != null) {
+      parse(line, line.unparsed, 0);
+      line.unparsed = null;
     }
   }
 
