@@ -74,6 +74,7 @@ final class CopySource {
       if (session != null) {
         release(session);
       }
+      replica.raft().overflow().keepFrom(replica.raft().checkpoint(), from);
       KeyValueStore data = replica.store().data();
       session =
           new Session(
@@ -85,6 +86,7 @@ final class CopySource {
     }
     Session current = session;
     current.idleTicks = 0;
+    replica.raft().overflow().used();
     return current
         .view
         .thenCompose(view ->

@@ -20,10 +20,12 @@ final class HeapLog {
   private static final long ENTRY_OVERHEAD_BYTES = 80;
 
   private final RaftState state;
+  private final Overflow overflow;
   private long first;
   private long bytes;
 
-  HeapLog(RaftState state) {
+  HeapLog(RaftState state, Overflow overflow) {
+    this.overflow = overflow;
     this.state = state;
     this.first = state.log().snapshotIndex() + 1;
   }
@@ -51,11 +53,17 @@ final class HeapLog {
     long from = first;
     while (first < applied
         && (first < everyoneHas || bytes > budget || applied - first > MAX_KEPT_ENTRIES)) {
+      offerOldest();
       bytes -= size(first++);
+      offerOldest();
     }
     if (first > from) {
       state.log().setSnapshot(RaftModel.snapshot(checkpoint(applied)), first - 1);
     }
+  }
+
+  private void offerOldest() {
+    overflow.add(first, () -> RaftModel.toWire(state.log().getLogEntry(first)));
   }
 
   /** The oldest entry that an append can name as the one before its own. */

@@ -58,6 +58,7 @@ final class RaftDriver {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final HeapLog heapLog;
+  private final Overflow overflow;
 
   private boolean serving;
   private @Nullable Member leader;
@@ -69,9 +70,17 @@ final class RaftDriver {
     this.host = host;
     this.scheduler = new RaftScheduler(loop, this::observe);
     RaftStorage storage = new RaftStorage(services.log(), stored, scheduler, this::node);
+    this.overflow = new Overflow(services, stored.name());
     this.transport =
         new RaftTransport(
-            services, stored, scheduler, storage, this::node, this::heapLog, host::isFull);
+            services,
+            stored,
+            scheduler,
+            storage,
+            this::node,
+            this::heapLog,
+            overflow,
+            host::isFull);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -97,7 +106,7 @@ final class RaftDriver {
                 .build();
     this.state = node.state();
     state.halfMayCommit = !services.env().has(Defence.TRUE_MAJORITY);
-    this.heapLog = new HeapLog(state);
+    this.heapLog = new HeapLog(state, overflow);
   }
 
   private RaftNodeImpl node() {
@@ -108,6 +117,10 @@ final class RaftDriver {
     return heapLog;
   }
 
+  Overflow overflow() {
+    return overflow;
+  }
+
   void start() {
     node.start();
     scheduler.heartbeat();
@@ -116,6 +129,7 @@ final class RaftDriver {
   /** From here on the node writes, sends and applies nothing, and its futures never complete. */
   void stop() {
     scheduler.stop();
+    overflow.end();
   }
 
   private void observe() {
@@ -147,6 +161,7 @@ final class RaftDriver {
     } else if (node.isLeaderHeartbeatTimeoutElapsed()) {
       standInTurn();
     }
+    overflow.tick(state.role() == RaftRole.LEADER);
     heapLog.trim(transport.everyoneHas(), heapBudget);
   }
 

@@ -2,6 +2,7 @@ package io.freshet.consensus;
 
 import io.freshet.consensus.wire.Append;
 import io.freshet.consensus.wire.AppendReply;
+import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.runtime.NodeId;
 import io.microraft.RaftEndpoint;
@@ -16,6 +17,7 @@ import io.microraft.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class RaftTransport implements Transport {
   private final RaftStorage storage;
   private final Supplier<RaftNodeImpl> node;
   private final Supplier<HeapLog> heapLog;
+  private final Overflow overflow;
   private final BooleanSupplier machineIsFull;
 
   /** On a leader: the flow number of the last append to each follower that wants a reply. */
@@ -72,7 +75,9 @@ final class RaftTransport implements Transport {
       RaftStorage storage,
       Supplier<RaftNodeImpl> node,
       Supplier<HeapLog> heapLog,
+      Overflow overflow,
       BooleanSupplier machineIsFull) {
+    this.overflow = overflow;
     this.services = services;
     this.stored = stored;
     this.scheduler = scheduler;
@@ -86,17 +91,41 @@ final class RaftTransport implements Transport {
   public void send(RaftEndpoint target, RaftMessage message) {
     GroupMessage.Builder out = addressed(target, message.getTerm());
     if (message instanceof InstallSnapshotRequest request) {
-      BaseLogEntry oldest = heapLog.get().oldest();
-      out.setAppend(
-          Append.newBuilder()
-              .setOldest(true)
-              .setPreviousIndex(oldest.getIndex())
-              .setPreviousTerm(oldest.getTerm())
-              .setQuery(request.getQuerySequenceNumber())
-              .setFlow(request.getFlowControlSequenceNumber()));
+      // If no append comes of it, the answer to a ping frees the library to ask again.
+      awaited.put(target, request.getFlowControlSequenceNumber());
+      reachBack(
+          (Member) target,
+          append -> {
+            RaftState state = node.get().state();
+            if (state.leaderState() != null && state.term() == request.getTerm()) {
+              append
+                  .setQuery(request.getQuerySequenceNumber())
+                  .setFlow(request.getFlowControlSequenceNumber());
+              send(target, out.setAppend(append));
+            }
+          });
     } else {
       RaftMessages.encode(message, out);
+      send(target, out);
     }
+  }
+
+  /** Makes the append for a member that the entries on the heap do not reach. */
+  private void reachBack(Member member, Consumer<Append.Builder> sender) {
+    BaseLogEntry oldest = heapLog.get().oldest();
+    Checkpoint kept = overflow.start();
+    long match = matchIndex(member);
+    Append.Builder probe = Append.newBuilder().setOldest(true);
+    if (kept == null || kept.getIndex() >= oldest.getIndex() || match >= oldest.getIndex()) {
+      sender.accept(probe.setPreviousIndex(oldest.getIndex()).setPreviousTerm(oldest.getTerm()));
+    } else if (match < kept.getIndex()) {
+      sender.accept(probe.setPreviousIndex(kept.getIndex()).setPreviousTerm(kept.getTerm()));
+    } else {
+      overflow.read(match, sender);
+    }
+  }
+
+  private void send(RaftEndpoint target, GroupMessage.Builder out) {
     long batch = storage.lastWrite();
     switch (out.getKindCase()) {
       case APPEND -> {

@@ -15,7 +15,8 @@ record Services(
     DiskCheck check,
     Links links,
     CopySource copySource,
-    CopyTarget copyTarget) {
+    CopyTarget copyTarget,
+    DiskWorker overflowWorker) {
   /** Recovers the log, which blocks. */
   static Services start(Environment env) {
     RaftQuorum.requireTrueMajority();
@@ -32,6 +33,7 @@ record Services(
             group.name());
       }
     }
+    Overflow.deleteAll(env.disk());
     DiskCheck check = new DiskCheck(env, log, proof);
     return new Services(
         env,
@@ -42,7 +44,8 @@ record Services(
         check,
         new Links(env, log, check),
         new CopySource(env.loop(), stores, limits),
-        new CopyTarget(env, stores));
+        new CopyTarget(env, stores),
+        new DiskWorker(env, "raft-overflow"));
   }
 
   Loop loop() {

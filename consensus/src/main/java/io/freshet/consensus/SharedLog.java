@@ -389,6 +389,10 @@ final class SharedLog {
     return failing || freeBytes < limits.reserveBytes();
   }
 
+  long freeBytes() {
+    return freeBytes;
+  }
+
   boolean isBacklogged() {
     return openBytes > limits.pendingBytes();
   }

@@ -133,4 +133,25 @@ class BadDiskTest {
     cluster.assertConverges();
     assertThat(cluster.consensus(behind).problems()).isEmpty();
   }
+
+  @Test
+  void copyEndsAlthoughTheWritesMadeMeanwhileOutgrowTheKeptEntries() {
+    cluster.write(2000);
+    NodeId leader = cluster.leader();
+    NodeId wiped = cluster.followers().getFirst();
+    cluster.node(wiped).disk().wipe();
+    cluster.start(wiped);
+
+    // 50 KB a second for a copy of several seconds, where a leader keeps 128 KB.
+    for (int i = 0; i < 1500; i++) {
+      cluster.propose(leader, GROUP, 1000);
+      cluster.world.runFor(ofMillis(20));
+    }
+
+    assertThat(cluster.count(wiped, "copies")).isEqualTo(1);
+    assertThat(cluster.replica(leader).members().voters()).contains(wiped);
+    cluster.assertConverges();
+    cluster.world.runFor(ofSeconds(40));
+    assertThat(cluster.node(leader).disk().files()).allMatch(name -> name.startsWith("raft/log/"));
+  }
 }

@@ -17,7 +17,6 @@ import io.freshet.control.node.Reception;
 import io.freshet.control.node.ShardHost;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Usage;
-import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
@@ -25,7 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +40,8 @@ public final class Control {
   private final QuorumCuts cuts;
   private final Metadata metadata;
   private final Admin admin;
-  private Supplier<CompletableFuture<Fence>> heads =
-      () -> CompletableFuture.failedFuture(new UnavailableException("staging has not started"));
+  private IntFunction<CompletableFuture<Long>> heads =
+      _ -> CompletableFuture.failedFuture(new UnavailableException("staging has not started"));
 
   /**
    * Reads the last map from the disk, and starts to join or found the cluster.
@@ -64,7 +63,7 @@ public final class Control {
     ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
     Reception reception = new Reception(env, local, link, seat, deputy);
-    new ControlServer(env, seat, reception, cluster, () -> heads.get()).start();
+    new ControlServer(env, seat, reception, cluster, shard -> heads.apply(shard)).start();
     heartbeats =
         new Heartbeats(
             env,
@@ -108,9 +107,9 @@ public final class Control {
   /**
    * Gives the cut its way back after most of its keepers have restarted. Call it on every node.
    *
-   * @param stagingHeads reads each shard's last committed sequence, linearizably, without the cut
+   * @param stagingHeads reads a shard's last committed sequence, linearizably, without the cut
    */
-  public void recoverCutFrom(Supplier<CompletableFuture<Fence>> stagingHeads) {
+  public void recoverCutFrom(IntFunction<CompletableFuture<Long>> stagingHeads) {
     heads = stagingHeads;
   }
 

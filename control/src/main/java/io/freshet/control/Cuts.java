@@ -6,6 +6,12 @@ import java.util.concurrent.CompletableFuture;
 /** The cut: one sequence a shard, at which every query is answered. Use it on the loop. */
 public interface Cuts {
   /**
+   * Stands for a shard's cut when most keepers have restarted while it had no leader, and until it
+   * has one. No replica has a view there, and it covers no fence.
+   */
+  long UNKNOWN = -1;
+
+  /**
    * The cut, at or past every cut that any node read or released before this call. Concurrent calls
    * share one read. Fails with {@link io.freshet.runtime.UnavailableException}; it never hangs.
    */

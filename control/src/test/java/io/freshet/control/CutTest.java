@@ -253,4 +253,34 @@ class CutTest {
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("no majority");
   }
+
+  @Test
+  void aShardWithoutALeaderCostsOnlyItsOwnCutWhenMostKeepersRestart() {
+    cluster = TestCluster.unstarted(1, 5, ClusterSettings.of(5).withShards(2).withCopies(1, 1));
+    world = cluster.world;
+    List.of("n0", "n1", "n2").forEach(name -> cluster.add(name, "", EnumSet.of(Role.CONTROL)));
+    List.of("a", "b")
+        .forEach(name -> cluster.add(name, "", EnumSet.complementOf(EnumSet.of(Role.CONTROL))));
+    cluster.settle();
+    Cuts cuts = cluster.control("n0").cuts();
+    long served = world.await(cuts.release(0, cluster.commit(0)));
+    long lost = world.await(cuts.release(1, cluster.commit(1)));
+    String holder = cluster.map().placement(1).staging().getFirst().address();
+    world.node(holder).kill();
+    cluster.leaderless.add(1);
+
+    // The second time, the keepers know the other shard's cut, and still not this one's.
+    for (List<String> keepers : List.of(List.of("n1", "n2"), List.of("n1"))) {
+      keepers.forEach(name -> world.node(name).kill());
+      keepers.forEach(cluster::restart);
+      world.runFor(Duration.ofSeconds(5));
+      assertThat(world.await(cuts.read()).sequences().values())
+          .containsExactly(served, Cuts.UNKNOWN);
+    }
+
+    cluster.leaderless.clear();
+    cluster.restart(holder);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(world.await(cuts.read()).sequences().values()).containsExactly(served, lost);
+  }
 }

@@ -11,13 +11,16 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +33,10 @@ final class TestCluster {
 
   final World world;
   final SortedMap<String, Node> nodes = new TreeMap<>();
+
+  /** The shards whose heads cannot be read. */
+  final Set<Integer> leaderless = new HashSet<>();
+
   private final ClusterSettings settings;
   private final List<NodeId> seeds;
   private Fence heads = Fence.NONE;
@@ -80,8 +87,11 @@ final class TestCluster {
 
   private void start(String name, NodeSettings node, Environment env) {
     Control control = new Control(env, new Consensus(env), node, settings, TestCluster::validate);
-    control.recoverCutFrom(() -> {
-      Fence now = heads;
+    control.recoverCutFrom(shard -> {
+      if (leaderless.contains(shard)) {
+        return CompletableFuture.failedFuture(new UnavailableException("it has no leader"));
+      }
+      long now = heads.sequence(shard);
       return Futures.delay(env.loop(), Duration.ofMillis(5)).thenApply(_ -> now);
     });
     nodes.put(name, new Node(node, control, control.hostShards((_, store) -> new Tally(store))));

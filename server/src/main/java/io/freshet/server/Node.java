@@ -72,7 +72,7 @@ public final class Node {
     ClusterView view = control.view();
     shards = new StagingService(env, view, control::hostShards);
     staging = shards.client();
-    control.recoverCutFrom(shards::heads);
+    control.recoverCutFrom(shards::head);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging);

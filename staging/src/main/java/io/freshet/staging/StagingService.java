@@ -10,7 +10,6 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
-import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
@@ -144,10 +143,11 @@ public final class StagingService {
   }
 
   /**
-   * As {@link Staging#fence}, but it does not wait for a split, whose end may be waiting for it.
+   * As {@link Staging#fence} for one shard, but it does not wait for a split, whose end may be
+   * waiting for it.
    */
-  public CompletableFuture<Fence> heads() {
-    return client.heads(false);
+  public CompletableFuture<Long> head(int shard) {
+    return client.head(shard);
   }
 
   /** It replays its log at once, and so needs its share of the heap before the next tick. */

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.runtime.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,5 +69,33 @@ class RoutingTest {
     assertThat(writeToAllShards(Origin.bulk("job"), 1))
         .noneMatch(result -> result.outcome().isFailure());
     assertThat(cluster.world.now().minus(frozenAt)).isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  void aWriteThatLandedIsNotCalledThrottledWhenItsRepeatIsRefused() {
+    Change.Put put = new Change.Put(ItemId.of("slow"), 0, Version.of(1), Fields.of("rye"));
+    NodeId leader =
+        cluster.world.await(cluster.staging().status(cluster.map().shardOf(put.id()))).leader();
+    IntStream.range(0, 3)
+        .mapToObj(cluster::node)
+        .filter(node -> !node.id().equals(leader))
+        .forEach(node -> node.disk().hang());
+
+    CompletableFuture<List<WriteResult>> answer =
+        cluster.staging().write(cluster.configuration(), Origin.live("test"), List.of(put));
+    cluster.world.runFor(Duration.ofSeconds(4));
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).disk().heal());
+
+    assertThat(cluster.world.await(answer).getFirst().outcome()).isEqualTo(Outcome.UNAVAILABLE);
+    assertThat(
+            cluster
+                .world
+                .await(
+                    cluster
+                        .staging()
+                        .write(cluster.configuration(), Origin.live("test"), List.of(put)))
+                .getFirst()
+                .outcome())
+        .isEqualTo(Outcome.DUPLICATE);
   }
 }

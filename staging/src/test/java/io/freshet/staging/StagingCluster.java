@@ -79,7 +79,7 @@ final class StagingCluster {
             _ -> {});
     controls[node] = control;
     services[node] = new StagingService(env, control.view(), control::hostShards);
-    control.recoverCutFrom(services[node]::heads);
+    control.recoverCutFrom(services[node]::head);
     consensus[node] = groups;
     control
         .view()

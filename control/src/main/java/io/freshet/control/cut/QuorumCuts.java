@@ -65,7 +65,12 @@ public final class QuorumCuts implements Cuts {
     return registers
         .get(shard / KeeperPlanner.SHARDS_A_RANGE)
         .join(round -> round.raise(place, sequence))
-        .thenApply(sequences -> sequences.get(place));
+        .thenApply(sequences -> {
+          if (sequences.get(place) == UNKNOWN) {
+            throw new UnavailableException("the cut of shard " + shard + " is being recovered");
+          }
+          return sequences.get(place);
+        });
   }
 
   private static <T> CompletableFuture<T> notPlaced() {

@@ -3,6 +3,7 @@ package io.freshet.control.cut;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import io.freshet.control.Cuts;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
@@ -18,6 +19,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -135,7 +137,9 @@ final class Round {
 
   private void finish(List<Long> sequences) {
     requireNonNull(timer).cancel();
-    result.complete(sequences);
+    List<Long> known = new ArrayList<>(sequences);
+    epoch.getUnknownList().forEach(place -> known.set(place, Cuts.UNKNOWN));
+    result.complete(known);
   }
 
   private void resend() {

@@ -1,5 +1,6 @@
 package io.freshet.control.cut;
 
+import io.freshet.control.Cuts;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
@@ -7,13 +8,14 @@ import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.KeeperCall;
 import io.freshet.control.wire.KeeperReply;
 import io.freshet.control.wire.KeeperReply.Standing;
-import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Ends an epoch, and finds a floor for the next: at or above every cut that it gave out. */
@@ -23,7 +25,7 @@ public final class Sealing {
 
   private final Environment env;
   private final Epoch epoch;
-  private final Supplier<CompletableFuture<Fence>> heads;
+  private final IntFunction<CompletableFuture<Long>> heads;
   private final int majority;
   private final CompletableFuture<List<Long>> result = new CompletableFuture<>();
   private List<Long> floor;
@@ -31,7 +33,7 @@ public final class Sealing {
   private int restarted;
   private int silent;
 
-  private Sealing(Environment env, Epoch epoch, Supplier<CompletableFuture<Fence>> heads) {
+  private Sealing(Environment env, Epoch epoch, IntFunction<CompletableFuture<Long>> heads) {
     this.env = env;
     this.epoch = epoch;
     this.heads = heads;
@@ -40,11 +42,12 @@ public final class Sealing {
   }
 
   /**
-   * @param heads reads each shard's last committed sequence, linearizably
-   * @return the floor, or an {@link UnavailableException} after which it may be tried again
+   * @param heads reads a shard's last committed sequence, linearizably
+   * @return the floor, with {@link Cuts#UNKNOWN} where none was found, or an {@link
+   *     UnavailableException} after which it may be tried again
    */
   public static CompletableFuture<List<Long>> seal(
-      Environment env, Epoch epoch, Supplier<CompletableFuture<Fence>> heads) {
+      Environment env, Epoch epoch, IntFunction<CompletableFuture<Long>> heads) {
     Sealing sealing = new Sealing(env, epoch, heads);
     for (Keeper keeper : epoch.getKeepersList()) {
       Callbacks.whenDone(
@@ -64,9 +67,17 @@ public final class Sealing {
       restarted++;
     }
     if (intact == majority) {
-      result.complete(floor);
+      takeHeads(epoch.getRecoveringList(), epoch.getUnknownList());
     } else if (intact + restarted == majority) {
-      env.loop().schedule(WAIT_FOR_THE_REST, this::takeHeads);
+      env.loop()
+          .schedule(
+              WAIT_FOR_THE_REST,
+              () -> {
+                if (intact < majority) {
+                  List<Integer> all = IntStream.range(0, floor.size()).boxed().toList();
+                  takeHeads(all, all);
+                }
+              });
     }
   }
 
@@ -76,22 +87,24 @@ public final class Sealing {
     }
   }
 
-  /** Only now, with a majority sealed or gone, can no later change get into this epoch's cut. */
-  private void takeHeads() {
-    if (result.isDone()) {
-      return;
-    }
+  /**
+   * Only now, with a majority sealed or gone, can no later change get into this epoch's cut. A
+   * shard without a leader must not keep the others from being queried, so its cut stays unknown.
+   *
+   * @param unknown the places of which the keepers know too little
+   */
+  private void takeHeads(List<Integer> asked, List<Integer> unknown) {
     int first = epoch.getRange() * KeeperPlanner.SHARDS_A_RANGE;
-    Callbacks.whenDone(
-        env.loop(),
-        heads.get(),
-        fence ->
-            result.complete(
-                Sequences.max(
-                    floor,
-                    IntStream.range(first, first + floor.size())
-                        .mapToObj(fence::sequence)
-                        .toList())),
-        result::completeExceptionally);
+    List<Long> next = new ArrayList<>(floor);
+    unknown.forEach(place -> next.set(place, Cuts.UNKNOWN));
+    List<CompletableFuture<Long>> reads =
+        asked.stream()
+            .map(place ->
+                heads
+                    .apply(first + place)
+                    .thenApply(head -> next.set(place, Math.max(head, floor.get(place))))
+                    .exceptionally(_ -> Cuts.UNKNOWN))
+            .toList();
+    Futures.guard(env.loop(), Futures.all(reads).thenApply(_ -> result.complete(next)));
   }
 }

@@ -11,8 +11,8 @@
  * so that nothing more can complete in it, and takes the highest sequences as the new floor. A
  * keeper that has restarted counts as sealed, but knows nothing. If that leaves fewer than a
  * majority that know, the floor is staging's heads, read after the sealing: only committed changes
- * are ever released, so no cut was past them. No keeper reads a disk, so an empty or an old disk
- * cannot take the cut back.
+ * are ever released, so no cut was past them. A shard without a leader has no cut until it has one.
+ * No keeper reads a disk, so an empty or an old disk cannot take the cut back.
  *
  * <p>Everything runs on the loop.
  */

@@ -14,7 +14,6 @@ import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
 import io.freshet.control.wire.StoredValue;
-import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -22,7 +21,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests for the control group: as its leader, or by leaving them to the node's desk. */
@@ -58,7 +57,7 @@ public final class ControlServer {
   private final Seat seat;
   private final Desk desk;
   private final ClusterSettings settings;
-  private final Supplier<CompletableFuture<Fence>> heads;
+  private final IntFunction<CompletableFuture<Long>> heads;
   private @Nullable Controller controller;
   private @Nullable NodeId formerLeader;
 
@@ -67,7 +66,7 @@ public final class ControlServer {
       Seat seat,
       Desk desk,
       ClusterSettings settings,
-      Supplier<CompletableFuture<Fence>> heads) {
+      IntFunction<CompletableFuture<Long>> heads) {
     this.heads = heads;
     this.env = env;
     this.seat = seat;

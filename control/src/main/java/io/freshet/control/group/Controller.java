@@ -17,7 +17,6 @@ import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Split;
-import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -30,7 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +67,7 @@ final class Controller {
       Replica<ControlMachine, Reply> replica,
       ControlMachine machine,
       ControlServer.Seat seat,
-      Supplier<CompletableFuture<Fence>> heads,
+      IntFunction<CompletableFuture<Long>> heads,
       @Nullable NodeId formerLeader) {
     this.env = env;
     this.replica = replica;

@@ -1,11 +1,8 @@
 package io.freshet.control.group;
 
 import io.freshet.control.cut.Sealing;
-import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
-import io.freshet.model.Fence;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +20,12 @@ final class EpochEnder {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   private final Environment env;
-  private final Supplier<CompletableFuture<Fence>> heads;
+  private final IntFunction<CompletableFuture<Long>> heads;
   private final Runnable replan;
   private final Set<Epoch> begun = new HashSet<>();
   private final Map<Epoch, List<Long>> floors = new HashMap<>();
 
-  EpochEnder(Environment env, Supplier<CompletableFuture<Fence>> heads, Runnable replan) {
+  EpochEnder(Environment env, IntFunction<CompletableFuture<Long>> heads, Runnable replan) {
     this.env = env;
     this.heads = heads;
     this.replan = replan;
@@ -49,7 +46,7 @@ final class EpochEnder {
   private void seal(Epoch epoch) {
     Callbacks.whenDone(
         env.loop(),
-        Sealing.seal(env, epoch, () -> heads.get().thenApply(fence -> covering(epoch, fence))),
+        Sealing.seal(env, epoch, heads),
         floor -> {
           floors.put(epoch, floor);
           replan.run();
@@ -63,14 +60,5 @@ final class EpochEnder {
   private void retry(Epoch epoch) {
     begun.remove(epoch);
     replan.run();
-  }
-
-  /** This node's own map may not have the latest split yet. */
-  private static Fence covering(Epoch epoch, Fence heads) {
-    if (heads.sequences().size()
-        < epoch.getRange() * KeeperPlanner.SHARDS_A_RANGE + epoch.getFloorCount()) {
-      throw new UnavailableException("this node has not heard of every shard yet");
-    }
-    return heads;
   }
 }

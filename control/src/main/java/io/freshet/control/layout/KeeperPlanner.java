@@ -2,6 +2,7 @@ package io.freshet.control.layout;
 
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
+import io.freshet.control.Cuts;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Heartbeat;
@@ -80,9 +81,7 @@ public final class KeeperPlanner {
         affected.stream().allMatch(epoch -> epoch.getEnding() || planner.canSeal(epoch));
     return layout.epochs().stream()
         .map(epoch ->
-            ending && affected.contains(epoch)
-                ? epoch.toBuilder().setEnding(true).build()
-                : planner.step(epoch))
+            ending && affected.contains(epoch) ? planner.ending(epoch) : planner.step(epoch))
         .filter(epoch -> !epoch.equals(layout.epochs().get(epoch.getRange())))
         .toList();
   }
@@ -126,8 +125,25 @@ public final class KeeperPlanner {
       List<Long> floor = seen.floors().get(epoch);
       return floor == null ? epoch : successor(epoch, floor);
     }
-    boolean ends = canSeal(epoch) && !keepers(epoch).equals(epoch.getKeepersList());
-    return epoch.toBuilder().setEnding(ends).build();
+    boolean ends =
+        canSeal(epoch)
+            && (!keepers(epoch).equals(epoch.getKeepersList()) || !recovering(epoch).isEmpty());
+    return ends ? ending(epoch) : epoch;
+  }
+
+  private Epoch ending(Epoch epoch) {
+    return epoch.getEnding()
+        ? epoch
+        : epoch.toBuilder().setEnding(true).addAllRecovering(recovering(epoch)).build();
+  }
+
+  /** The places with an unknown cut whose shards have a leader again. */
+  private List<Integer> recovering(Epoch epoch) {
+    int first = epoch.getRange() * SHARDS_A_RANGE;
+    return epoch.getUnknownList().stream()
+        .filter(place ->
+            seen.heartbeats().values().stream().anyMatch(beat -> beat.containsLed(first + place)))
+        .toList();
   }
 
   /**
@@ -143,7 +159,12 @@ public final class KeeperPlanner {
         .setRange(epoch.getRange())
         .setNumber(epoch.getNumber() + 1)
         .addAllKeepers(keepers(epoch))
-        .addAllFloor(floor)
+        .addAllFloor(floor.stream().map(least -> Math.max(0, least)).toList())
+        .addAllUnknown(
+            IntStream.range(0, floor.size())
+                .filter(place -> floor.get(place) == Cuts.UNKNOWN)
+                .boxed()
+                .toList())
         .build();
   }
 

@@ -29,7 +29,8 @@ class QuorumCutsTest {
     QuorumCuts late = new QuorumCuts(world.node("late").environment());
     late.follow(List.of(beforeSplit));
     world.await(
-        Sealing.seal(world.node("informed").environment(), beforeSplit, CompletableFuture::new));
+        Sealing.seal(
+            world.node("informed").environment(), beforeSplit, _ -> new CompletableFuture<>()));
     world.runFor(Duration.ofMillis(10));
     informed.follow(List.of(afterSplit));
     world.network().block(new NodeId("informed"), new NodeId("k3"));

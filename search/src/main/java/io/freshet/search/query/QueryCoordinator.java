@@ -305,7 +305,15 @@ public final class QueryCoordinator {
 
   /** Gives a cut that covers the fence. From then on, every query reflects the fence. */
   public CompletableFuture<Fence> await(Fence fence, Duration timeout) {
-    return atCut(fence, timeout, attempt -> completedFuture(attempt.cut()));
+    return atCut(
+        fence,
+        timeout,
+        attempt ->
+            attempt.cut().sequences().containsValue(Cuts.UNKNOWN)
+                ? failedFuture(
+                    new UnavailableException(
+                        "the cut of a shard is unknown until it has a leader again"))
+                : completedFuture(attempt.cut()));
   }
 
   private CompletableFuture<ItemLookup> lookUp(

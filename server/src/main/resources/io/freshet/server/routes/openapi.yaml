@@ -1099,6 +1099,7 @@ components:
               zone: {type: string}
               alive: {type: boolean}
               draining: {type: boolean}
+              duties_left: {type: array, items: {type: string}, description: "Only for a draining node. It may be stopped once there are none."}
               speed: {type: integer, description: "How fast one of its cores is, to compare with other nodes."}
               slow: {type: boolean, description: "It is much slower than most nodes, and is given less."}
         shards:

@@ -164,7 +164,12 @@ final class HubRoutes {
     private boolean giveUp() {
       if (underWay.remove(this)) {
         failedAtNanos.put(hub, loop.nanoTime());
-        sendDirect(parts);
+        parts.forEach(part ->
+            Futures.forward(
+                direct
+                    .send(part.request(), true)
+                    .thenApply(reply -> WriteSender.afterDoubt(part.request(), reply)),
+                part.reply()));
       }
       return false;
     }

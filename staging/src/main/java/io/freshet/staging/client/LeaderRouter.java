@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a call to a shard's leader, whoever that is by now. This is the one place that retries. */
@@ -79,9 +80,18 @@ final class LeaderRouter {
 
   /** Any thread may call. Fails with {@link UnavailableException}. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(Call<Q, R> call) {
+    return call(call, UnaryOperator.identity());
+  }
+
+  /**
+   * @param afterDoubt sees an answer that follows an attempt of unknown fate, and may throw
+   */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      Call<Q, R> call, UnaryOperator<R> afterDoubt) {
     Delivery<Q, R> delivery = new Delivery<>(call);
     env.loop().execute(delivery::attempt);
-    return delivery.result;
+    return delivery.result.thenApply(
+        answer -> delivery.mayHaveArrivedBefore ? afterDoubt.apply(answer) : answer);
   }
 
   /**
@@ -127,6 +137,7 @@ final class LeaderRouter {
     private NodeId target = env.self();
     private NodeId meant = env.self();
     private boolean relayFailed;
+    private boolean mayHaveArrivedBefore;
     private boolean inDoubt;
     private @Nullable NodeId unreachable;
     private @Nullable NodeId leaderWhenSent;
@@ -182,6 +193,7 @@ final class LeaderRouter {
             if (failure == null && redirect == null) {
               return result.complete(answer);
             }
+            mayHaveArrivedBefore |= failure != null;
             unreachable = failure != null && !relay ? target : unreachable;
             relayFailed = relay;
             guessAgain(redirect, replicas);

@@ -148,7 +148,7 @@ public final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<Fence> fence() {
-    return heads(true)
+    return heads()
         .thenCompose(heads ->
             heads.sequences().size() == requireNonNull(cluster.map()).shards().size()
                 ? completedFuture(heads)
@@ -156,9 +156,13 @@ public final class StagingClient implements Staging {
   }
 
   /**
-   * @param checked whether to wait for the end of a split that has sealed a shard
+   * A shard's last committed sequence. It does not wait for the end of a split that has sealed it.
    */
-  public CompletableFuture<Fence> heads(boolean checked) {
+  public CompletableFuture<Long> head(int shard) {
+    return call(StagingMethods.HEAD, about(shard, null)).thenApply(ReadReply::getSequence);
+  }
+
+  private CompletableFuture<Fence> heads() {
     ClusterMap map = cluster.map();
     if (map == null) {
       return failedFuture(notJoined());
@@ -166,8 +170,7 @@ public final class StagingClient implements Staging {
     List<CompletableFuture<ReadReply>> heads =
         map.shards().stream()
             .map(shard -> about(shard.shard(), null))
-            .map(request ->
-                checked ? ask(StagingMethods.HEAD, request) : call(StagingMethods.HEAD, request))
+            .map(request -> ask(StagingMethods.HEAD, request))
             .toList();
     return CompletableFuture.allOf(heads.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {

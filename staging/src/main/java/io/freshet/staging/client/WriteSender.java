@@ -1,6 +1,11 @@
 package io.freshet.staging.client;
 
+import io.freshet.model.ByteReader;
+import io.freshet.model.Outcome;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -43,7 +48,32 @@ final class WriteSender {
             () -> request.toBuilder().setRelay(true).build(),
             timeout,
             repeatable,
-            WriteSender::redirectOf));
+            WriteSender::redirectOf),
+        reply -> afterDoubt(request, reply));
+  }
+
+  /**
+   * The answer to a request of which an earlier copy may have been applied. A refusal says that
+   * nothing was, and speaks only for the last copy, so it becomes an {@link UnavailableException}.
+   */
+  static WriteReply afterDoubt(WriteRequest request, WriteReply reply) {
+    Batch batch = request.getBatch();
+    boolean refused = !reply.getThrottled().isEmpty();
+    if (batch.hasLinks() || batch.hasSplit()) {
+      return reply; // No user hears of these, and their senders repeat them.
+    }
+    ByteReader decisions = new ByteReader(reply.getDecisions());
+    while (!refused && decisions.hasMore()) {
+      Outcome outcome = ChangeCodec.readResult(decisions, 0, 0).outcome();
+      refused = outcome == Outcome.THROTTLED || outcome == Outcome.INVALID;
+    }
+    if (refused) {
+      throw new UnavailableException(
+          "shard "
+              + request.getShard()
+              + " gave no answer to a first attempt, and refused the next");
+    }
+    return reply;
   }
 
   private static @Nullable Redirect redirectOf(WriteReply reply) {
