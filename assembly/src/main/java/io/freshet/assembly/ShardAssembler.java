@@ -47,6 +47,9 @@ final class ShardAssembler {
 
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
 
+  /** A leader that hears nothing for four times as long turns to another assembler. */
+  private static final Duration ANSWER_PERIOD = Duration.ofMillis(200);
+
   private final Environment env;
   private final ClusterView cluster;
   private final LongFunction<CompletableFuture<Long>> releases;
@@ -71,6 +74,9 @@ final class ShardAssembler {
   private long waitingSinceNanos;
   private boolean fetching;
   private boolean releasing;
+  private boolean releasesFail;
+  private long indexed;
+  private long toldAtNanos;
   private long wakeAtNanos;
   private Loop.@Nullable Timer wake;
   private boolean stopped;
@@ -91,6 +97,7 @@ final class ShardAssembler {
     this.leader = leader;
     this.source = new GenerationSource(env, cluster, shard, leader);
     this.front = first.getSequence();
+    this.toldAtNanos = env.loop().nanoTime();
     this.generations = new GenerationPace(env.loop().nanoTime());
     followPlacement();
   }
@@ -108,7 +115,7 @@ final class ShardAssembler {
       if (notices.getHurry()) {
         generations.hurry();
       }
-      if (repeated) {
+      if (repeated || noticedAtNanos - toldAtNanos >= ANSWER_PERIOD.toNanos()) {
         tellLeader();
       }
     }
@@ -179,6 +186,15 @@ final class ShardAssembler {
               .orElse(front);
     }
     boolean frontIsApplied = inEveryIndex(link -> link.follows(front) && link.hasApplied(front));
+    if (releasesFail && frontIsApplied && front > indexed) {
+      // Writes go on without the keepers, at the pace of the index.
+      indexed = front;
+      env.rpc()
+          .send(
+              leader,
+              StagingMethods.INDEXED,
+              Released.newBuilder().setShard(shard).setSequence(front).build());
+    }
     boolean awaitsTheRest = frontIsApplied && awaitsTheRest();
     release(awaitsTheRest ? front - 1 : Long.MAX_VALUE);
     if (frontIsApplied && !awaitsTheRest) {
@@ -225,7 +241,7 @@ final class ShardAssembler {
   private void closeGeneration() {
     if (fetching
         || noticed <= front
-        || (releasing && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)) {
+        || (releasing && !releasesFail && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)) {
       return;
     }
     long now = env.loop().nanoTime();
@@ -265,7 +281,7 @@ final class ShardAssembler {
       }
     }
     front = reply.getThrough();
-    if (front == reply.getAsOf() && front > cut) {
+    if (front == reply.getAsOf() && front > cut && !releasesFail) {
       unreleased.add(front);
     }
   }
@@ -309,6 +325,7 @@ final class ShardAssembler {
             .apply(highest)
             .handle((released, failure) -> {
               releasing = false;
+              releasesFail = failure != null;
               // After a failure, the next tick or reply tries again.
               if (failure == null) {
                 cut = Math.max(cut, released);
@@ -322,6 +339,9 @@ final class ShardAssembler {
   }
 
   private void tellLeader() {
+    toldAtNanos = env.loop().nanoTime();
+    // That signal may have been lost, or the leader may be new.
+    indexed = 0;
     env.rpc()
         .send(
             leader,

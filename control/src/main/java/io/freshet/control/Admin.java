@@ -21,6 +21,9 @@ public interface Admin {
   /** The present configuration, read linearizably. */
   CompletableFuture<Configuration> configuration();
 
+  /** Brings this node's map up to every change made before the call, or fails within seconds. */
+  CompletableFuture<Void> catchUp();
+
   /**
    * Makes this the configuration, if it is the present one or has the next version. Completes once
    * every live node has it.

@@ -34,6 +34,11 @@ public final class StagingMethods {
       new Rpc.Signal<>("staging.noticed", Noticed.parser());
   public static final Rpc.Signal<Released> RELEASED =
       new Rpc.Signal<>("staging.released", Released.parser());
+
+  /** In place of a release, while the cut's keepers do not answer: how far search has come. */
+  public static final Rpc.Signal<Released> INDEXED =
+      new Rpc.Signal<>("staging.indexed", Released.parser());
+
   public static final Rpc.Signal<Shortage> SHORTAGE =
       new Rpc.Signal<>("staging.shortage", Shortage.parser());
 

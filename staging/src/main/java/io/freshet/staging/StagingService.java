@@ -95,6 +95,14 @@ public final class StagingService {
             splits.step(released.getShard());
           }
         });
+    rpc.listen(
+        StagingMethods.INDEXED,
+        (_, indexed) -> {
+          ShardLeader leader = leader(indexed.getShard());
+          if (leader != null) {
+            leader.indexed(indexed.getSequence());
+          }
+        });
     serveRead(StagingMethods.ROWS, LeaderReads::rows);
     serveRead(StagingMethods.LETTERS, LeaderReads::letters);
     serveRead(StagingMethods.LETTER_COUNT, LeaderReads::letters);
@@ -258,6 +266,7 @@ public final class StagingService {
     // A leader that has not heard of the sender's configuration, or that it serves, soon will. So
     // the sender tries again.
     if (leader == null
+        || leader.shard().configuration() == null
         || leader.configurationVersion() < request.getConfiguration()
         || !map().placement(request.getShard()).serves()) {
       return completedFuture(

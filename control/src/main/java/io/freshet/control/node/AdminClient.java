@@ -41,6 +41,7 @@ public final class AdminClient implements Admin {
   private static final Duration POLL_PAUSE = Duration.ofMillis(20);
   private static final Duration SPREAD_LIMIT = Duration.ofSeconds(20);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
+  private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(2);
   private static final int MAX_ATTEMPTS = 20;
 
   private final Environment env;
@@ -48,6 +49,8 @@ public final class AdminClient implements Admin {
   private final LeaderLink link;
   private final ControlSeat seat;
   private final Consumer<Configuration> validator;
+  private CompletableFuture<?> lastCatchUp = completedFuture(true);
+  private @Nullable CompletableFuture<Void> nextCatchUp;
 
   public AdminClient(
       Environment env,
@@ -87,6 +90,31 @@ public final class AdminClient implements Admin {
   @Override
   public CompletableFuture<Plan> planRollback() {
     return plan(present -> existing(present).rollback());
+  }
+
+  /** One read runs at a time, and all who call meanwhile share the next. */
+  @Override
+  public CompletableFuture<Void> catchUp() {
+    return Futures.onLoop(
+        env.loop(),
+        () -> {
+          if (nextCatchUp == null) {
+            nextCatchUp =
+                lastCatchUp
+                    .handle((_, _) -> true)
+                    .thenComposeAsync(
+                        _ -> {
+                          nextCatchUp = null;
+                          return link.call(
+                                  Request.newBuilder().setDeltasAfter(local.latest().version()),
+                                  CATCH_UP_LIMIT)
+                              .thenRun(() -> {});
+                        },
+                        env.loop());
+            lastCatchUp = nextCatchUp;
+          }
+          return nextCatchUp.copy();
+        });
   }
 
   @Override

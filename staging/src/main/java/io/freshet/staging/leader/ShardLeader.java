@@ -56,6 +56,7 @@ public final class ShardLeader {
   private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
+  private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
   private final LargeBacklog largeBacklog = new LargeBacklog();
   private final CommitTick commitTick;
@@ -64,6 +65,7 @@ public final class ShardLeader {
   private final long headWhenElected;
   private final long electedAtNanos;
   private long released;
+  private long indexed;
   private long noticedAtNanos;
   private boolean proposing;
   private Loop.@Nullable Timer wake;
@@ -91,6 +93,7 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
+    this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
     this.bulkRate = new BulkRate(electedAtNanos);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
@@ -140,13 +143,22 @@ public final class ShardLeader {
   }
 
   public void released(long cut) {
-    if (cut > released) {
-      released = cut;
+    assemblerChoice.heard(cut > released);
+    released = Math.max(released, cut);
+    indexed(cut);
+  }
+
+  /**
+   * Search holds the changes up to here. It is ahead of the cut only while the keepers are away.
+   */
+  public void indexed(long sequence) {
+    if (sequence > indexed) {
+      indexed = sequence;
       boolean windowBinds =
           admission.hasFanOutWaiting()
               || (admission.hasBulkWaiting()
                   && bulkRate.room(env.loop().nanoTime()) >= pacer.bulkRoom());
-      pacer.released(cut, windowBinds, env.loop().nanoTime());
+      pacer.released(sequence, windowBinds, env.loop().nanoTime());
       proposeNext();
     }
   }
@@ -157,6 +169,7 @@ public final class ShardLeader {
     bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
     links.step();
     proposeNext();
+    assemblerChoice.tick(shard.sequence() > released, now);
     // Repeating the notice makes up for a lost one, and keeps the assembler at its work.
     if (now - noticedAtNanos >= NOTICE_REPEAT.toNanos()) {
       notifyAssembler(false);
@@ -216,7 +229,7 @@ public final class ShardLeader {
 
   /** The cut as far as pacing goes. A new leader has not heard of it yet, and assumes the best. */
   private long paced() {
-    return Math.max(released, headWhenElected);
+    return Math.max(indexed, headWhenElected);
   }
 
   private long lagNanos() {
@@ -377,7 +390,6 @@ public final class ShardLeader {
     return known != null && known.version() > shard.configurationVersion() ? known : null;
   }
 
-  /** This node assembles if it may, since then the fetch costs no round trip and no failover. */
   private void notifyAssembler(boolean hurry) {
     noticedAtNanos = env.loop().nanoTime();
     ClusterMap map = cluster.map();
@@ -389,13 +401,10 @@ public final class ShardLeader {
         || (split != null && split.getStage() == Split.Stage.STAGE_FOUNDING)) {
       return;
     }
-    NodeId assembler =
-        assemblers.contains(env.self())
-            ? env.self()
-            : assemblers.stream().filter(map::isAlive).findFirst().orElse(assemblers.getFirst());
+
     env.rpc()
         .send(
-            assembler,
+            assemblerChoice.among(assemblers, map),
             StagingMethods.NOTICED,
             Noticed.newBuilder()
                 .setShard(number)

@@ -56,7 +56,7 @@ final class Cluster {
   private @Nullable ClusterMap latestSeen;
 
   private Duration indexCost = Duration.ZERO;
-  private @Nullable SimulatedNode avoided;
+  private List<SimulatedNode> avoided = List.of();
 
   Cluster(World world, Referee referee, Checker checker, Shape shape) {
     this.world = world;
@@ -101,16 +101,20 @@ final class Cluster {
     return destroyed.contains(world.node(id));
   }
 
-  /** Any but the one that is avoided. */
+  /** Any but those that are avoided. */
   SimulatedNode anyMachine() {
     List<SimulatedNode> all = machines();
     SimulatedNode drawn = all.get(world.random().nextInt(all.size()));
-    return drawn.equals(avoided) ? anyMachine() : drawn;
+    return avoided.contains(drawn) ? anyMachine() : drawn;
   }
 
   /** Keeps clients away from one machine, as a load balancer would. */
   void avoid(@Nullable SimulatedNode machine) {
-    avoided = machine;
+    avoidAll(machine == null ? List.of() : List.of(machine));
+  }
+
+  void avoidAll(List<SimulatedNode> machines) {
+    avoided = machines;
   }
 
   /** The node that runs on a machine, paused or not. */

@@ -35,7 +35,10 @@ public enum Scenario {
    */
   REGROUP(9),
   /** Many searches go through hubs, and must be answered while one node at a time fails. */
-  SEARCHES(12);
+  SEARCHES(12),
+
+  /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
+  ONE_PART(5);
 
   private final int minimumNodes;
 
@@ -55,6 +58,7 @@ public enum Scenario {
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
+      case ONE_PART -> Shape.withRoles(nodes, random.nextBoolean(), random.nextBoolean() ? 3 : 1);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
     };
@@ -68,6 +72,7 @@ public enum Scenario {
       case OLD_DISK -> scripts.oldDisk();
       case SNAPSHOT -> scripts.snapshotUnderFire();
       case ONE_DOWN -> scripts.oneDown();
+      case ONE_PART -> scripts.eachPartInTurn();
       case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();

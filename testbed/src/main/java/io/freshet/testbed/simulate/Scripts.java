@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.runtime.NodeId;
 import io.freshet.simulation.DiskImage;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
@@ -95,6 +96,31 @@ final class Scripts {
       simulation.clients.expectFreshness(false);
       world.runFor(Duration.ofMillis(500));
     }
+  }
+
+  void eachPartInTurn() {
+    simulation.boot();
+    List<SimulatedNode> machines = cluster.machines();
+    for (int one = 0; one < machines.size(); one++) {
+      NodeId node = machines.get(one).id();
+      for (SimulatedNode other : machines.subList(one + 1, machines.size())) {
+        // A query has no way round a cut link to the only replica that holds the cut.
+        cluster.avoidAll(List.of(machines.get(one), other));
+        stayFresh(
+            "the link between " + node + " and " + other + " is cut",
+            () -> world.network().partition(List.of(node), List.of(other.id())));
+      }
+      cluster.avoid(null);
+      stayFresh("the disk of " + node + " fails", world.node(node).disk()::failSyncs);
+    }
+  }
+
+  private void stayFresh(String fault, Runnable cause) {
+    referee.tell(fault);
+    cause.run();
+    simulation.checkFreshness(Duration.ofSeconds(2));
+    world.runFor(Clients.FRESHNESS.plusSeconds(1));
+    simulation.heal();
   }
 
   String bringDown(SimulatedNode victim) {

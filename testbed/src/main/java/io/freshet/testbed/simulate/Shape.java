@@ -42,6 +42,11 @@ record Shape(
     return new Shape(nodes, shards, 3, 3, false, heapBytes, Duration.ofSeconds(20));
   }
 
+  /** Three shards, on nodes with shared or with separate roles. */
+  static Shape withRoles(int nodes, boolean separate, int searchCopies) {
+    return new Shape(nodes, 3, 3, searchCopies, separate, AMPLE_HEAP, Duration.ofSeconds(20));
+  }
+
   /** The cluster chooses its search copies, and its shards too if their number is 0. */
   static Shape growing(int nodes, int shards) {
     return new Shape(nodes, shards, 3, 0, false, 16 * TINY_HEAP, Duration.ofSeconds(20));

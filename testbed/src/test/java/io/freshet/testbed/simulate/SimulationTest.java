@@ -47,6 +47,16 @@ class SimulationTest {
   }
 
   @Test
+  void writesStayFreshWhicheverLinkIsCutOrDiskFails() {
+    assertThat(
+            LongStream.rangeClosed(1, 3)
+                .parallel()
+                .mapToObj(seed -> new Trial(Scenario.ONE_PART, 5, seed).run()))
+        .allSatisfy(
+            report -> assertThat(report.violation()).as(report.trial().replayCommand()).isNull());
+  }
+
+  @Test
   void theSeedThatOnceNeverConvergedDoes() {
     assertThat(new Trial(Scenario.RANDOM, 5, 801309).run().violation()).isNull();
   }

@@ -13,6 +13,7 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
+import io.freshet.server.routes.MapProof;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +51,8 @@ public final class QueryRoutes {
   }
 
   private CompletableFuture<Reply> search(Call call, JsonNode query) {
-    return call.whileClientWaits(backend.queries().search(query, call.memory()))
+    return new MapProof(backend.view(), backend.admin())
+        .guard(() -> call.whileClientWaits(backend.queries().search(query, call.memory())))
         .handle((result, failure) ->
             failure == null
                 ? Reply.list("hits", result.hits(), result::writeHit, result::writeRest)

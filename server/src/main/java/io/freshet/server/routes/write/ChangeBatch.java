@@ -20,6 +20,7 @@ import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
+import io.freshet.server.routes.MapProof;
 import io.freshet.server.security.Grant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,6 +110,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   private long storedValueBytes;
   private boolean outOfRoom;
   private boolean forbidden;
+  private final List<Line> misread = new ArrayList<>();
 
   /**
    * @param meant gives the change to send for one that was read
@@ -245,8 +247,24 @@ final class ChangeBatch implements BulkTurns.Rows {
     try {
       line.change = permitted(reader.read(bytes, offset, line.bytes));
     } catch (InvalidInputException e) {
+      misread.add(line);
       line.result = WriteResult.refused(Outcome.INVALID, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Completes once each line that this node found invalid is proved so, or is to be sent again. */
+  CompletableFuture<Void> proveRefusals(MapProof proof) {
+    return (misread.isEmpty() ? CompletableFuture.completedFuture(true) : proof.isCurrent())
+        .thenAcceptAsync(
+            current -> {
+              if (!current) {
+                misread.forEach(line ->
+                    line.result =
+                        WriteResult.refused(
+                            Outcome.UNAVAILABLE, MapProof.inDoubt(line.result.reason())));
+              }
+            },
+            call.eventLoop());
   }
 
   private Change permitted(Change change) {

@@ -16,6 +16,7 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
+import io.freshet.server.routes.MapProof;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
@@ -58,6 +59,11 @@ public final class ChangeRoutes {
   }
 
   private CompletableFuture<Reply> write(Call call) {
+    MapProof proof = new MapProof(backend.view(), backend.admin());
+    return proof.guard(() -> write(call, proof));
+  }
+
+  private CompletableFuture<Reply> write(Call call, MapProof proof) {
     Configuration configuration = backend.configuration();
     Origin origin = origin(call);
     Fence asOf = Fences.read(backend.map(), call.parameter("as_of"));
@@ -83,6 +89,7 @@ public final class ChangeRoutes {
                     ? submitBulk(call, configuration, origin, batch)
                     : submit(call, configuration, origin, batch),
             call.eventLoop())
+        .thenCompose(_ -> batch.proveRefusals(proof))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
   }
 
