@@ -386,12 +386,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
             ? WriterWindows.Standing.NEW
             : writers.standing(once, change.id(), fingerprint);
     if (standing == WriterWindows.Standing.APPLIED) {
-      return Decision.unchanged(Outcome.DUPLICATE, row.cell(change.group()).version());
+      return Resends.answer(change, held);
     }
     if (standing == WriterWindows.Standing.DELETED) {
       return row.isDeleted()
           ? Decision.unchanged(Outcome.DELETED, row.deletedAt())
-          : Decision.unchanged(Outcome.SUPERSEDED, row.cell(change.group()).version());
+          : Decision.unchanged(Outcome.SUPERSEDED, null);
     }
     if (standing == WriterWindows.Standing.TAKEN) {
       return Decision.invalid(

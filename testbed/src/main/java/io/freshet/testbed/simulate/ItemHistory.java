@@ -20,6 +20,17 @@ final class ItemHistory {
    */
   record Answer(
       Change change, boolean bulk, Duration sentAt, Duration answeredAt, WriteResult result) {
+    /** A resend whose group was written since has the group's version at the end of its reason. */
+    Answer {
+      String reason = result.reason();
+      if (result.outcome() == Outcome.DUPLICATE && reason != null) {
+        Version present = Version.of(Long.parseLong(reason.substring(reason.lastIndexOf(' ') + 1)));
+        result =
+            new WriteResult(
+                result.outcome(), present, result.shard(), result.sequence(), null, reason);
+      }
+    }
+
     /** Whether this very change took effect. */
     boolean took() {
       return result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.DUPLICATE;
