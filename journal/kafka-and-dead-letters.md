@@ -23,6 +23,8 @@ Assigning partitions by hand avoids that, but gives up the group's tools and new
 connector is a static member under one fixed name: the control group picks the node, and the broker
 hands the partitions to the newcomer at once and fences the old one.
 
+That held up to 0.3.0. A static member can be handed an outdated assignment, so the reader now [assigns itself every partition](places.md#whose-offsets-count).
+
 ## A bad event with no version
 
 "Never leave an older value served as if current" is easy when the version can be read: announce it.

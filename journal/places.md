@@ -34,3 +34,12 @@ too, and the source is `paused` while one exists. So none needs a store of its o
 
 A place takes about 12 bytes for each value from Kafka, and about 24 with Debezium's two numbers. A creation keeps a second one.
 A creation is no longer folded with its next update, which adds a call to staging for such a batch.
+
+One run each of `bench-sources --connectors 200000`, on 2 cores of a busy machine, shared with the broker. It measures all the connector's changes together,
+among them polls of 16 records in place of 4,000, and exact decimals. Which of them costs most was not traced. PostgreSQL's rates differed by up to 40% either way between
+the same two runs, so the figures are rough.
+
+| Kafka's events | 0.3.0 | Now |
+|---|---|---|
+| engagement | 102,700 a second, 18 µs of CPU each | 66,100, 26 µs |
+| catalog | 66,000 a second, 20 µs | 43,300, 39 µs |

@@ -25,3 +25,4 @@ a time, and lose their large values at once.
 ## The cost
 
 Many more polls, each from the client's buffer. One record must still fit in the heap, as the client unpacks it whole.
+[The connector's rate](../places.md#the-cost) fell by about a third, with this and the other fixes together.

@@ -169,8 +169,10 @@ class EventsTest extends KafkaFixture {
     change(0, "c", 1, "here", "'rev':5,'title':'old'");
     change(1, "c", 2, "there", "'rev':5,'title':'old'");
     change(1, "c", 3, "again", "'rev':5,'title':'old'");
+    producer.flush();
     send(0, null, "{'op':'t','source':{'lsn':4,'ts_ms':4}}");
     change(1, "c", 5, "again", "'rev':1,'title':'new'");
+    settle();
 
     rig.expectState("events", "paused", "resume the source");
     assertThat(rig.shown("here", "catalog")).isEqualTo("withdrawn");
