@@ -27,5 +27,9 @@ A cursor of records names the index under which it was given. Under a later one,
 
 ## The cost
 
-Every reader of records gets all items again after each second index. Such a cursor is no longer a plain fence. One of 0.3.0 counts for the
-index that serves when it is first used.
+Every reader of records gets all items again after each second index. A cursor of 0.3.0 counts for the index that serves when it is
+first used.
+
+## What was tried
+
+At first such a cursor was no longer taken as a fence, which `BackupTest` caught. A fence may now end in the same mark.

@@ -18,8 +18,12 @@ import java.util.stream.Collectors;
 public record Fence(SortedMap<Integer, Long> sequences) {
   public static final Fence NONE = new Fence(new TreeMap<>());
 
+  /** What a cursor of the feed's records ends in, before a number. As a fence it means nothing. */
+  public static final String INDEX_MARK = "~i";
+
   private static final Pattern PAIR =
-      Pattern.compile("([0-9a-f]{1,16}-|)([0-9]{1,9})\\.([0-9]{1,18})");
+      Pattern.compile(
+          "([0-9a-f]{1,16}-|)([0-9]{1,9})\\.([0-9]{1,18})(?:" + INDEX_MARK + "[0-9]{1,18})?");
 
   public Fence {
     sequences = com.google.common.collect.ImmutableSortedMap.copyOf(sequences);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * so every item is then given again. Its text is the place, followed by {@code ~i} and the index.
  */
 record RecordsCursor(FeedCursor place, long index) {
-  private static final String MARK = "~i";
-  private static final Pattern TEXT = Pattern.compile("(.*)" + MARK + "([0-9]{1,18})");
+
+  private static final Pattern TEXT = Pattern.compile("(.*)" + Fence.INDEX_MARK + "([0-9]{1,18})");
 
   /** A text that names no index, such as a fence, counts for the one that serves. */
   static RecordsCursor parse(@Nullable String text, Configuration serving) {
@@ -37,6 +37,6 @@ record RecordsCursor(FeedCursor place, long index) {
   }
 
   String toString(long epoch) {
-    return place.toString(epoch) + MARK + index;
+    return place.toString(epoch) + Fence.INDEX_MARK + index;
   }
 }
