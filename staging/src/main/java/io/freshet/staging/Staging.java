@@ -53,6 +53,7 @@ public interface Staging {
    * @param head the sequence of its last change
    * @param released its cut
    * @param unservedFor by group id, how long its oldest acknowledged change has been unsearchable
+   * @param undated whether its leader took over changes that may have been so for longer
    * @param owed by group id, how many items owe it
    * @param owedFor by group id, about how long its oldest live debt has stood
    * @param noRoom why it refuses new items or bulk rows; empty if it takes them
@@ -67,6 +68,7 @@ public interface Staging {
       long items,
       long configuration,
       Map<Integer, Duration> unservedFor,
+      boolean undated,
       Map<Integer, Long> owed,
       Map<Integer, Duration> owedFor,
       String noRoom,

@@ -16,6 +16,7 @@ import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -197,6 +198,24 @@ class RoomTest {
 
     assertThat(cluster.world.await(cluster.staging().status(shard)).unservedFor().values())
         .allMatch(age -> age.compareTo(Duration.ofSeconds(5)) < 0);
+  }
+
+  @Test
+  void aNewLeaderSaysThatItCannotDateWhatItTookOverUntilThatIsServed() {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    int shard =
+        IntStream.range(0, SHARDS).filter(n -> cluster.leaderOf(n) != 0).findFirst().orElseThrow();
+    BooleanSupplier undated = () -> cluster.world.await(cluster.staging().status(shard)).undated();
+    cluster.releases = false;
+    cluster.write(IntStream.range(0, 20).mapToObj(n -> takedown("item-" + n)).toList());
+    assertThat(undated.getAsBoolean()).isFalse();
+
+    cluster.node(cluster.leaderOf(shard)).crash();
+    cluster.world.runFor(Duration.ofSeconds(10));
+    assertThat(undated.getAsBoolean()).isTrue();
+
+    cluster.releases = true;
+    cluster.eventually(() -> !undated.getAsBoolean());
   }
 
   @Test

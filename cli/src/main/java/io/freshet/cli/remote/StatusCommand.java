@@ -34,7 +34,8 @@ public final class StatusCommand extends RemoteCommand {
                 status.path("configuration").asLong()));
     status.path("problems").forEach(problem -> say("  ! " + problem.asString()));
     if (status.path("partial").asBoolean()) {
-      say("  ! the figures leave out the shards that did not answer");
+      say(
+          "  ! the figures leave out the shards that did not answer, or what a new leader cannot date");
     }
     List<ObjectNode> groups =
         status

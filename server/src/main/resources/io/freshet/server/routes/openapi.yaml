@@ -1057,7 +1057,7 @@ components:
       additionalProperties: false
       properties:
         healthy: {type: boolean}
-        partial: {type: boolean, description: The items and groups leave out a shard that did not answer.}
+        partial: {type: boolean, description: The items and groups leave out a shard that did not answer or changes that a new leader cannot date.}
         problems: {$ref: "#/components/schemas/Names"}
         cluster: {type: string}
         configuration: {type: integer}

@@ -69,6 +69,7 @@ public final class ReadReplies {
         standing.getItems(),
         standing.getConfiguration(),
         durations(standing.getUnservedNanosMap()),
+        standing.getUndated(),
         standing.getOwedMap(),
         durations(standing.getOwedNanosMap()),
         standing.getNoRoom(),

@@ -189,6 +189,8 @@ public final class ShardLeader {
         Standing.newBuilder()
             .setLeader(env.self().address())
             .setReleased(released)
+            // It may have applied what it took over late, in a replay or a catch-up.
+            .setUndated(released < headWhenElected)
             .setItems(Math.max(0, shard.items() - lineage.getLeftoverItems()))
             .setConfiguration(shard.configurationVersion());
     Map<Integer, Long> unserved = new HashMap<>();
@@ -209,6 +211,7 @@ public final class ShardLeader {
           oldest.sequence() > shard.changes().tail()
               ? shard.changes().appliedAtNanos(oldest.sequence())
               : electedAtNanos;
+      standing.setUndated(standing.getUndated() || oldest.sequence() <= headWhenElected);
       unserved.merge(Parents.groupOf(oldest.parent()), now - since, Math::max);
     }
     // Unreleased changes that the log of changes does not hold could be of any group.

@@ -189,6 +189,7 @@ public class MemoryStaging implements Staging {
             rows.size(),
             version,
             Map.of(),
+            false,
             Map.of(),
             Map.of(),
             "",

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The reply of {@code /v1/status}.
  *
  * @param healthy whether there are no problems
- * @param partial whether a shard did not answer, so that the items and groups leave it out
+ * @param partial whether a shard did not answer, so that the items and groups leave it out, or
+ *     cannot tell how far behind it is
  * @param configuration the version in force; 0 if there is none
  */
 record ClusterStatus(
@@ -125,6 +126,14 @@ record ClusterStatus(
         map.shards().stream()
             .map(placement -> shard(placement, statuses.get(placement.shard()).orElse(null)))
             .toList();
+    List<String> undated =
+        answered.stream()
+            .filter(Staging.ShardStatus::undated)
+            .map(status ->
+                "shard "
+                    + status.shard()
+                    + " has a new leader, which cannot tell yet whether earlier changes are searchable")
+            .toList();
     List<String> problems =
         Stream.of(
                 ownProblems,
@@ -140,6 +149,7 @@ record ClusterStatus(
                     .distinct()
                     .toList(),
                 groupProblems(groups),
+                undated,
                 sourceProblems(Objects.requireNonNullElse(sources, List.of())),
                 missingCopies)
             .flatMap(List::stream)
@@ -148,7 +158,7 @@ record ClusterStatus(
             .toList();
     return new ClusterStatus(
         problems.isEmpty(),
-        answered.size() < statuses.size(),
+        answered.size() < statuses.size() || !undated.isEmpty(),
         problems,
         map.clusterId(),
         configuration == null ? 0 : configuration.version(),

@@ -79,7 +79,7 @@ function freshness(status) {
   });
   const chart = "Last minute (log scale; dashes at 5 s)";
   return card("Freshness", "the oldest change or lookup that search lacks",
-    status.partial ? styled("bad", "These figures leave out the shards that do not answer.") : null,
+    status.partial ? styled("bad", "These figures leave out the shards that do not answer, or what a new leader cannot date.") : null,
     table(["Source", chart, "Now", "Worst", "Owed"], rows, chart));
 }
 
