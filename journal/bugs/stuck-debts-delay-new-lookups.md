@@ -32,5 +32,5 @@ A new debt may be asked for twice.
 
 ## What remains, and what was tried
 
-A debt that arose just before the first such wait is left to the sweep. So are a linked group's parents, which have no
-notices.
+The sweep after the first such wait skips the retries that have no room, so it also finds the debts from just before. A
+linked group's parents are left to the sweep, since they have no notices.

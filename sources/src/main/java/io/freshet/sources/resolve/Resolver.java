@@ -111,6 +111,7 @@ public final class Resolver implements Running {
   private int pageSize = 1;
 
   private long sweepStartedAt;
+  private long recentSince = Long.MIN_VALUE;
   private long heldUpUntil = System.nanoTime();
   private long sweeps;
   private long nextRoundAt = System.nanoTime();
@@ -250,6 +251,10 @@ public final class Resolver implements Running {
         return false;
       }
       noteHeldUp();
+      // A debt from just before the recent ones is left to the sweep, so one whole sweep hurries.
+      if (sweeps <= recentSince + 1 && crowdedSweep < sweeps - 1) {
+        return false;
+      }
     }
     room.acquire();
     payer.inputRoom().take(claim);
@@ -298,6 +303,7 @@ public final class Resolver implements Running {
         && scope.lane() != Lane.BULK
         && scope.lane() != Lane.RECENT
         && !context.isLinked(scope.group())) {
+      recentSince = sweeps;
       Scope recent = new Scope(scope.group(), scope.shard(), Lane.RECENT);
       ofRecentDebts =
           new Resolver(context, recent, payer, activity, new RecentDebts(context, recent));
