@@ -25,7 +25,8 @@ out of the others' batches.
 
 ## Test
 
-`DerivationTest.resultThatIsNoJsonFailsAlone`.
+`ResolverLimitsTest.resultThatSpoilsItsReplyFailsAlone`. A first test, with one bad input among 300, passed without
+the fix, since jitter soon parts the retries.
 
 ## Cost
 

@@ -23,7 +23,8 @@ For a derived group it follows the input group's notices.
 
 ## Test
 
-`ManyDebtsTest.newDerivationIsPaidWhileTheSweepIsStuckAmongTheOld`.
+`ManyDebtsTest.newDerivationIsPaidWhileTheSweepIsStuckAmongTheOld`. At first it passed without the fix: the staging in
+memory gives a notice for the derived group too, which the test now takes away.
 
 ## Cost
 

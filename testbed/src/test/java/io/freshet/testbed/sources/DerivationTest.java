@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.util.RawValue;
 
 class DerivationTest {
   private static final String CATALOG =
@@ -36,7 +35,6 @@ class DerivationTest {
   private final CountDownLatch slowMayAnswer = new CountDownLatch(1);
   private final JsonServer service = new JsonServer(this::derive);
   private final AtomicInteger largestBatch = new AtomicInteger();
-  private final AtomicInteger unreadableBatches = new AtomicInteger();
   private Rig rig;
 
   @AfterEach
@@ -107,17 +105,6 @@ class DerivationTest {
   }
 
   @Test
-  void resultThatIsNoJsonFailsAlone() {
-    rig = new Rig(byService(0), folder);
-    List<Change> changes =
-        IntStream.range(0, 300).mapToObj(n -> title("item" + n, 1, n == 0 ? "nan" : "t")).toList();
-    rig.staging.write(rig.node.configuration(), Origin.live("test"), changes).join();
-    rig.start();
-    IntStream.range(1, 300).forEach(n -> rig.expect("item" + n, "tokens", "{'tokens':'t/0'}"));
-    assertThat(unreadableBatches).hasValueLessThan(9);
-  }
-
-  @Test
   void backlogOfLongInputsGoesInSmallRequests() {
     rig = new Rig(byService(0), folder);
     Fields inputs = Fields.of("t" + " ".repeat(900_000));
@@ -138,10 +125,6 @@ class DerivationTest {
       String title = item.path("inputs").path("title").asString().strip();
       if (title.equals("poison")) {
         return new Reply(500, "cannot");
-      }
-      if (title.equals("nan")) {
-        unreadableBatches.addAndGet(request.body().path("items").size() > 1 ? 1 : 0);
-        return new Reply(200, new RawValue("{\"items\":[NaN]}"));
       }
       if (title.equals("slow")) {
         slowAsked.countDown();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.UnavailableException;
@@ -20,6 +21,7 @@ import io.freshet.staging.Origin;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +39,20 @@ class ManyDebtsTest {
           "groups: {catalog: {fields: {title: text}}, tokens: {fields: {tokens: keyword}, derive: {from: [catalog.title], builtin: tokens}}}\nowner: catalog");
   private int group = configuration.owner();
   private int debts = DEBTS;
-  private final MemoryStaging staging = new MemoryStaging(() -> configuration);
+  private final MemoryStaging staging =
+      new MemoryStaging(() -> configuration) {
+        /** A real shard gives no notice of a derived group's debt. */
+        @Override
+        public synchronized CompletableFuture<Optional<List<Notice>>> notices(
+            int shard, long after, int limit) {
+          return super.notices(shard, after, limit)
+              .thenApply(found ->
+                  found.map(all ->
+                      all.stream()
+                          .filter(notice -> notice.group() == configuration.owner())
+                          .toList()));
+        }
+      };
   private final Set<ItemId> tried = ConcurrentHashMap.newKeySet();
   private Resolver resolver;
 

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.json.Json;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Budget;
@@ -26,9 +28,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What fails, or is cut short, costs the other items nothing. */
 @Timeout(120)
@@ -70,6 +74,28 @@ class ResolverLimitsTest {
       allAsked.countDown();
       assertThat(good.join().join()).isEqualTo("good");
       assertThat(requests.getFirst()).contains("good");
+    }
+  }
+
+  @Test
+  void resultThatSpoilsItsReplyFailsAlone() {
+    CountDownLatch allAsked = new CountDownLatch(1);
+    Endpoint.Transport<String, String> server =
+        results -> {
+          allAsked.await();
+          JsonNode reply = Json.readTree(results.toString().getBytes(UTF_8));
+          return reply.valueStream().<Supplier<String>>map(result -> result::toString).toList();
+        };
+    try (Endpoint<String, String> endpoint =
+        new Endpoint<>("test", server, new Endpoint.Limits(64, 1), Budget.UNLIMITED)) {
+      List<CompletableFuture<String>> answers =
+          Stream.of("NaN", "1", "NaN", "2")
+              .map(result ->
+                  endpoint.ask(result, Endpoint.Priority.FIRST_TRY, Duration.ofMinutes(1)))
+              .toList();
+      allAsked.countDown();
+      assertThat(answers.stream().map(answer -> answer.exceptionally(_ -> "failed").join()))
+          .containsExactly("failed", "1", "failed", "2");
     }
   }
 
