@@ -1,17 +1,19 @@
 package io.freshet.sources;
 
-import io.freshet.control.Metadata;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import io.freshet.sources.kafka.Checkpoint;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -22,15 +24,17 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SourceBackups {
   private static final int LETTERS_PER_PAGE = 500;
 
-  private final Metadata metadata;
+  private final Context context;
   private final Configuration configuration;
-  private final Function<String, DeadLetters> letters;
 
-  SourceBackups(
-      Metadata metadata, Configuration configuration, Function<String, DeadLetters> letters) {
-    this.metadata = metadata;
-    this.configuration = configuration;
-    this.letters = letters;
+  SourceBackups(Context context) {
+    this.context = context;
+    configuration = context.configuration();
+  }
+
+  /** The first source above a name that has letters, also if it has been removed; or null. */
+  public @Nullable String nextWithLetters(String after) throws InterruptedException {
+    return DeadLetters.sources(context).higher(after);
   }
 
   /** Everything before it is in staging, or a dead letter. So read it before those. */
@@ -53,7 +57,7 @@ public final class SourceBackups {
    */
   public List<JsonNode> letters(String source, String after) throws InterruptedException {
     List<JsonNode> page = new ArrayList<>();
-    for (Letter letter : letters.apply(source).list(after, LETTERS_PER_PAGE)) {
+    for (Letter letter : lettersOf(source).list(after, LETTERS_PER_PAGE)) {
       GroupSpec group = configuration.group(letter.group());
       page.add(
           Json.MAPPER
@@ -73,10 +77,14 @@ public final class SourceBackups {
             Json.MAPPER.treeToValue(((ObjectNode) value).put("group", group.id()), Letter.class));
       }
     }
-    letters.apply(source).restore(page);
+    lettersOf(source).restore(page);
+  }
+
+  private DeadLetters lettersOf(String source) {
+    return new DeadLetters(context, new Activity(source, "backup", new SimpleMeterRegistry()));
   }
 
   private Stored<Checkpoint.Saved> stored(String source) {
-    return new Stored<>(metadata, Checkpoint.PREFIX + source, Checkpoint.Saved.class);
+    return new Stored<>(context.metadata(), Checkpoint.PREFIX + source, Checkpoint.Saved.class);
   }
 }

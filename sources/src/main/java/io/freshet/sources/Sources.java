@@ -24,7 +24,6 @@ import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -201,12 +200,7 @@ public final class Sources implements AutoCloseable {
   }
 
   public SourceBackups backups() {
-    Context context = deployed().context;
-    return new SourceBackups(
-        metadata,
-        context.configuration(),
-        source ->
-            new DeadLetters(context, new Activity(source, "backup", new SimpleMeterRegistry())));
+    return new SourceBackups(deployed().context);
   }
 
   private void supervise() throws InterruptedException {

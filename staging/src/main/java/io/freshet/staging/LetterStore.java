@@ -31,4 +31,7 @@ public interface LetterStore {
   CompletableFuture<List<Entry>> list(String source, String after, int limit);
 
   CompletableFuture<Size> size(String source);
+
+  /** Those that have letters, whether they are still configured or not. */
+  CompletableFuture<List<String>> sources();
 }

@@ -61,9 +61,14 @@ public final class ShardBackups {
    * Part of a shard. All pages of one export show it at the same sequence.
    *
    * @param next where the next page starts, or null after the last
+   * @param diverged the export that this one was to build on is of another history, so it is empty
    */
   public record Page(
-      long sequence, List<Staging.Item> items, List<Window> windows, @Nullable String next) {}
+      long sequence,
+      List<Staging.Item> items,
+      List<Window> windows,
+      @Nullable String next,
+      boolean diverged) {}
 
   private final StagingClient client;
 
@@ -74,14 +79,17 @@ public final class ShardBackups {
   /**
    * The rows changed after a sequence, parents among them, and then every window.
    *
+   * @param buildsOn any page's {@code next} of the export that holds the earlier changes, or null
    * @param from null to begin an export
    * @return empty if the export has to begin again, as after a change of leader
    */
   public CompletableFuture<Optional<Page>> export(
-      int shard, long changedAfter, @Nullable String from) {
+      int shard, long changedAfter, @Nullable String buildsOn, @Nullable String from) {
     ReadRequest.Builder request = ReadRequest.newBuilder().setShard(shard).setAfter(changedAfter);
     if (from != null) {
       request.setCursor(parse(from));
+    } else if (buildsOn != null) {
+      request.setBuildsOn(parse(buildsOn));
     }
     return client
         .ask(StagingMethods.EXPORT, request)
@@ -123,7 +131,8 @@ public final class ShardBackups {
                     window.getFingerprintsList(),
                     window.hasRange() ? window.getRange() : null))
             .toList(),
-        reply.hasCursor() ? HexFormat.of().formatHex(reply.getCursor().toByteArray()) : null);
+        reply.hasCursor() ? HexFormat.of().formatHex(reply.getCursor().toByteArray()) : null,
+        reply.getDiverged());
   }
 
   private static ExportCursor parse(String cursor) {

@@ -80,6 +80,8 @@ public final class StagingMethods {
   public static final Rpc.Method<ReadRequest, ReadReply> LETTERS = read("staging.letters", true);
   public static final Rpc.Method<ReadRequest, ReadReply> LETTER_COUNT =
       read("staging.letter-count", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> LETTER_SOURCES =
+      read("staging.letter-sources", false);
   public static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
 
   public static final Rpc.Method<ReadRequest, ReadReply> PULL = read("staging.pull", true);

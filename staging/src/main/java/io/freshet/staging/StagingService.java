@@ -106,6 +106,7 @@ public final class StagingService {
     serveRead(StagingMethods.ROWS, LeaderReads::rows);
     serveRead(StagingMethods.LETTERS, LeaderReads::letters);
     serveRead(StagingMethods.LETTER_COUNT, LeaderReads::letters);
+    serveRead(StagingMethods.LETTER_SOURCES, (leader, _) -> LeaderReads.letterSources(leader));
     serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
     serveRead(StagingMethods.LINKED, LeaderReads::linkedThrough);
     serveRead(

@@ -80,7 +80,7 @@ class ShardBackupsTest {
   }
 
   private Optional<ShardBackups.Page> export(@Nullable String from) {
-    return cluster.world.await(backups.export(shard(), 0, from));
+    return cluster.world.await(backups.export(shard(), 0, null, from));
   }
 
   private int shard() {

@@ -7,7 +7,6 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
-import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import java.io.IOException;
@@ -20,7 +19,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -72,9 +73,16 @@ public final class BackupCommand extends RemoteCommand {
           continue;
         }
         Optional<Manifest> base = whole.filter(last -> canAddTo(last, start));
-        Optional<Manifest> taken = take(patient, takenAt, start, base, state);
-        if (taken.isPresent()) {
-          return finish(taken.get(), base);
+        try {
+          Optional<Manifest> taken = take(patient, takenAt, start, base, state);
+          if (taken.isPresent()) {
+            return finish(taken.get(), base);
+          }
+        } catch (ShardCopier.DivergedException e) {
+          err()
+              .println(
+                  "The cluster's history is not known to lead through the last point, as after a data folder was put back. This run copies everything again.");
+          whole = Optional.empty();
         }
       }
       throw new CommandException("the configuration keeps changing; run the backup again");
@@ -128,6 +136,8 @@ public final class BackupCommand extends RemoteCommand {
    */
   private boolean canAddTo(Manifest last, JsonNode start) {
     return last.format() == Manifest.FORMAT
+        && last.cursors() != null
+        && last.yaml().equals(start.get("yaml").asString())
         && last.configuration() == start.get("configuration").asLong()
         && start.get("shards").equals(last.shards());
   }
@@ -140,17 +150,18 @@ public final class BackupCommand extends RemoteCommand {
       Optional<Manifest> base,
       List<Manifest.Part> sourcesState)
       throws IOException {
-    Fence after = base.map(manifest -> Fence.parse(manifest.fence())).orElse(Fence.NONE);
-    Optional<List<ShardCopier.Copy>> copies =
-        new ShardCopier(client, folder).copyShards(start, after);
+    Optional<List<ShardCopier.Covered>> copies =
+        new ShardCopier(client, folder).copyShards(start, base);
     if (copies.isEmpty()) {
       return Optional.empty();
     }
     List<Manifest.Part> parts = new ArrayList<>();
     List<Manifest.Part> state = new ArrayList<>(sourcesState);
-    for (ShardCopier.Copy copy : copies.get()) {
-      parts.addAll(copy.rows());
-      state.addAll(copy.state());
+    Map<Integer, String> cursors = new TreeMap<>();
+    for (ShardCopier.Covered covered : copies.get()) {
+      parts.addAll(covered.copy().rows());
+      state.addAll(covered.copy().state());
+      cursors.put(covered.shard(), covered.copy().cursor());
     }
     List<List<Manifest.Part>> runs = new ArrayList<>(base.map(Manifest::runs).orElse(List.of()));
     runs.add(parts);
@@ -164,6 +175,7 @@ public final class BackupCommand extends RemoteCommand {
             client.call(START).get("epoch").asString(),
             takenAt,
             start.get("shards"),
+            cursors,
             itemsOf(client),
             runs,
             state));

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param fence the parts hold every write up to here
  * @param epoch of the connectors, at or past that of every row
  * @param shards the hash ranges under which the fence was taken
+ * @param cursors by shard, one from its last export, by which it tells whether a run may build on
+ *     this
  * @param items about how many the cluster had; null if the backup does not say
  * @param runs the parts of change lines that each run added, the oldest run first
  * @param state checkpoints, keys, dead letters and writers' windows, all from the last run
@@ -42,6 +45,7 @@ record Manifest(
     String epoch,
     Instant takenAt,
     JsonNode shards,
+    @Nullable Map<Integer, String> cursors,
     @Nullable Long items,
     List<List<Part>> runs,
     List<Part> state) {

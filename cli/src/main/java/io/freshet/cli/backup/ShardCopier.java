@@ -1,5 +1,6 @@
 package io.freshet.cli.backup;
 
+import com.google.common.base.Strings;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
@@ -17,9 +18,17 @@ record ShardCopier(FreshetClient client, Path folder) {
   static final Request START = Request.of("GET", "/v1/backup");
   static final int TRIES = 5;
 
-  record Copy(List<Manifest.Part> rows, List<Manifest.Part> state) {}
+  /** The cluster's history is not the one that the earlier run holds. */
+  static final class DivergedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
-  private record Covered(JsonNode hashes, Copy copy) {
+  /**
+   * @param cursor the last that its pages gave
+   */
+  record Copy(List<Manifest.Part> rows, List<Manifest.Part> state, String cursor) {}
+
+  record Covered(int shard, JsonNode hashes, Copy copy) {
     boolean covers(JsonNode range) {
       return hashes.get("first").asLong() <= range.get("first").asLong()
           && range.get("last").asLong() <= hashes.get("last").asLong();
@@ -30,10 +39,10 @@ record ShardCopier(FreshetClient client, Path folder) {
    * Copies every range of hashes once. A shard that is split meanwhile is copied again as its
    * halves, and the others' copies stand, so a run ends also while the cluster grows.
    *
-   * @param after for the shards of {@code start}, what an earlier run holds
+   * @param base an earlier run of the shards of {@code start}, whose changes are left out
    * @return empty if the configuration changed meanwhile
    */
-  Optional<List<Copy>> copyShards(JsonNode start, Fence after) throws IOException {
+  Optional<List<Covered>> copyShards(JsonNode start, Optional<Manifest> base) throws IOException {
     List<Covered> done = new ArrayList<>();
     for (JsonNode now = start; now.get("configuration").equals(start.get("configuration")); ) {
       Fence through = Fence.parse(now.get("fence").asString());
@@ -41,13 +50,13 @@ record ShardCopier(FreshetClient client, Path folder) {
       for (int at = 0; at < now.get("shards").size(); at++) {
         int shard = at;
         JsonNode hashes = now.get("shards").get(shard);
-        long held = hashes.equals(start.get("shards").path(shard)) ? after.sequence(shard) : 0;
+        Optional<Manifest> held = base.filter(_ -> hashes.equals(start.get("shards").path(shard)));
         if (done.stream().noneMatch(covered -> covered.covers(hashes))) {
           copies.add(() -> copyUnlessSplit(shard, hashes, held, through.sequence(shard)));
         }
       }
       if (copies.isEmpty()) {
-        return Optional.of(done.stream().map(Covered::copy).toList());
+        return Optional.of(done);
       }
       InParallel.run(copies).forEach(covered -> covered.ifPresent(done::add));
       now = client.call(START);
@@ -55,16 +64,19 @@ record ShardCopier(FreshetClient client, Path folder) {
     return Optional.empty();
   }
 
-  private Optional<Covered> copyUnlessSplit(int shard, JsonNode hashes, long after, long through)
-      throws IOException {
+  private Optional<Covered> copyUnlessSplit(
+      int shard, JsonNode hashes, Optional<Manifest> base, long through) throws IOException {
+    long after = base.map(run -> Fence.parse(run.fence()).sequence(shard)).orElse(0L);
+    String buildsOn = base.map(Manifest::cursors).map(cursors -> cursors.get(shard)).orElse(null);
     Copy copy =
         copyShard(
             Request.of("GET", "/v1/backup/rows")
                 .with("shard", shard)
                 .with("after", Fence.of(shard, after))
+                .with("builds_on", buildsOn)
                 .with("through", Fence.of(shard, through)));
     return hashes.equals(client.call(START).get("shards").get(shard))
-        ? Optional.of(new Covered(hashes, copy))
+        ? Optional.of(new Covered(shard, hashes, copy))
         : Optional.empty();
   }
 
@@ -90,17 +102,22 @@ record ShardCopier(FreshetClient client, Path folder) {
     try (PartFile rows = new PartFile(folder);
         PartFile state = new PartFile(folder)) {
       String from = null;
-      do {
+      while (true) {
         JsonNode page = client.call(pages.with("from", from));
+        if (page.path("diverged").asBoolean(false)) {
+          throw new DivergedException();
+        }
         for (JsonNode line : page.path("lines")) {
           rows.add(line.stringValue());
         }
         for (JsonNode entry : page.get("state")) {
           state.add(entry.toString());
         }
-        from = page.path("next").stringValue(null);
-      } while (from != null);
-      return new Copy(rows.finish(), state.finish());
+        if (!page.path("next").isString()) {
+          return new Copy(rows.finish(), state.finish(), Strings.nullToEmpty(from));
+        }
+        from = page.get("next").stringValue();
+      }
     }
   }
 }

@@ -620,6 +620,7 @@ paths:
         - {name: shard, in: query, schema: {type: integer, default: 0}}
         - {name: after, in: query, schema: {type: string}, description: Only what changed after this fence.}
         - {name: through, in: query, schema: {type: string}, description: A fence that the page must reflect.}
+        - {name: builds_on, in: query, schema: {type: string}, description: "Any next of the run that holds the changes up to after. If the shard's history does not lead through it, the page is empty and diverged."}
         - {name: from, in: query, schema: {type: string}, description: The next of the last page.}
       responses:
         "200":
@@ -629,7 +630,7 @@ paths:
               schema:
                 type: object
                 required: [lines]
-                properties: {lines: {type: array, items: {type: string}}, state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}}
+                properties: {lines: {type: array, items: {type: string}}, state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}, diverged: {type: boolean}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/keys:

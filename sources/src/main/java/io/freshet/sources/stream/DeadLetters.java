@@ -22,8 +22,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -50,6 +52,14 @@ public final class DeadLetters {
     this.activity = activity;
     source = activity.name();
     earlier = new MetadataLetters(context.metadata(), source);
+  }
+
+  /** Every source that has letters. They outlast its removal from the configuration. */
+  public static NavigableSet<String> sources(Context context) throws InterruptedException {
+    // Letters move from the first place to the second, so in this order none is missed.
+    NavigableSet<String> sources = new TreeSet<>(MetadataLetters.sources(context.metadata()));
+    sources.addAll(Task.await(context.staging().letters().sources()));
+    return sources;
   }
 
   /** Empty if the letters' shard does not answer soon, so that status still comes. */

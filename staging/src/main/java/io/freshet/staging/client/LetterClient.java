@@ -13,12 +13,14 @@ import io.freshet.staging.LetterStore;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LetterBatch;
+import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Reaches the shard that holds a source's dead letters. */
 final class LetterClient implements LetterStore {
@@ -80,6 +82,34 @@ final class LetterClient implements LetterStore {
   @Override
   public CompletableFuture<Size> size(String source) {
     return read(source, "", 0).thenApply(LetterClient::readSize);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> sources() {
+    int shards = shardCount();
+    List<CompletableFuture<ReadReply>> replies =
+        IntStream.range(0, shards)
+            .mapToObj(shard ->
+                staging.ask(
+                    StagingMethods.LETTER_SOURCES, ReadRequest.newBuilder().setShard(shard)))
+            .toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        // A split may have moved some letters meanwhile.
+        .thenCompose(_ -> shards == shardCount() ? completedFuture(names(replies)) : sources());
+  }
+
+  private static List<String> names(List<CompletableFuture<ReadReply>> replies) {
+    List<String> names = new ArrayList<>();
+    for (CompletableFuture<ReadReply> reply : replies) {
+      for (ByteReader in = new ByteReader(reply.join().getPayload()); in.hasMore(); ) {
+        names.add(in.string());
+      }
+    }
+    return names;
+  }
+
+  private int shardCount() {
+    return requireNonNull(cluster.map()).shards().size();
   }
 
   private CompletableFuture<List<Entry>> from(String source, String position, int limit) {

@@ -61,6 +61,13 @@ public final class LeaderReads {
                 .build());
   }
 
+  public static CompletableFuture<ReadReply> letterSources(ShardLeader leader) {
+    Shard shard = leader.shard();
+    return leader
+        .readBarrier()
+        .thenApply(_ -> reply(shard).setPayload(shard.letters().sources()).build());
+  }
+
   public static CompletableFuture<ReadReply> head(ShardLeader leader) {
     return leader.readBarrier().thenApply(_ -> reply(leader.shard()).build());
   }

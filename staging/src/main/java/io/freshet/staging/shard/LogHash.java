@@ -52,6 +52,12 @@ public final class LogHash {
     return Collections.unmodifiableMap(marks.tailMap(first));
   }
 
+  /** The mark that stands for a sequence; 0 if none is kept. */
+  static long markAt(LogHashState state, long sequence) {
+    Map.Entry<Long, Long> mark = new TreeMap<>(state.getMarksMap()).floorEntry(sequence);
+    return mark == null ? 0 : mark.getValue();
+  }
+
   /**
    * Takes in an entry before it is applied.
    *

@@ -10,6 +10,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.staging.wire.ExportCursor;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.ShardState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,17 +71,34 @@ public final class ShardExports {
   public CompletableFuture<ReadReply> page(Shard shard, ReadRequest request) {
     return request.hasCursor()
         ? read(shard, request, request.getCursor())
-        : shard.writeBack().thenCompose(_ -> read(shard, request, pin(shard, request.getShard())));
+        : shard.writeBack().thenCompose(_ -> begin(shard, request));
   }
 
-  private ExportCursor pin(Shard shard, int number) {
+  private CompletableFuture<ReadReply> begin(Shard shard, ReadRequest request) {
     Pinned pinned = new Pinned(shard);
-    long sequence = ShardFormat.stateOf(pinned.get(ShardFormat.STATE_KEY)).getSequence();
-    release(snapshots.put(new Key(number, sequence), pinned));
+    ShardState state = ShardFormat.stateOf(pinned.get(ShardFormat.STATE_KEY));
+    if (request.hasBuildsOn() && !leadsThrough(state, request.getBuildsOn())) {
+      release(pinned);
+      return completedFuture(ReadReply.newBuilder().setDiverged(true).build());
+    }
+    long sequence = state.getSequence();
+    keep(new Key(request.getShard(), sequence), pinned);
+    long mark = LogHash.markAt(state.getLogHash(), sequence);
+    return read(
+        shard, request, ExportCursor.newBuilder().setSequence(sequence).setMark(mark).build());
+  }
+
+  /** A folder that was put back from an older copy uses the same sequences for other writes. */
+  private static boolean leadsThrough(ShardState state, ExportCursor earlier) {
+    return earlier.getSequence() <= state.getSequence()
+        && earlier.getMark() == LogHash.markAt(state.getLogHash(), earlier.getSequence());
+  }
+
+  private void keep(Key key, Pinned pinned) {
+    release(snapshots.put(key, pinned));
     if (snapshots.size() > MAX_SNAPSHOTS) {
       release(snapshots.pollFirstEntry().getValue());
     }
-    return ExportCursor.newBuilder().setSequence(sequence).build();
   }
 
   private CompletableFuture<ReadReply> read(Shard shard, ReadRequest request, ExportCursor at) {

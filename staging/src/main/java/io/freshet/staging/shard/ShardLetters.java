@@ -12,6 +12,7 @@ import io.freshet.model.RowKeys;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.wire.LetterBatch;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The dead letters in one replica of a shard. A source's letters live in the shard that an item of
@@ -64,7 +65,7 @@ public final class ShardLetters {
     // A scan of nothing would still step over every letter that was lately removed.
     int wanted = (int) Math.min(limit, size.letters());
     if (wanted > 0) {
-      for (byte[] key : keys.keys(key(home, from), Bytes.concat(home, new byte[] {-1}), wanted)) {
+      for (byte[] key : keys.keys(key(home, from), pastLetters(home), wanted)) {
         out.sized(Arrays.copyOfRange(key, home.length, key.length))
             .sized(requireNonNull(keys.get(key)));
         if (out.size() > MAX_REPLY_BYTES) {
@@ -73,6 +74,27 @@ public final class ShardLetters {
       }
     }
     return out.toByteString();
+  }
+
+  /** The names of the sources that have letters here. */
+  public ByteString sources() {
+    ByteWriter out = new ByteWriter(64);
+    byte[] from = {PREFIX};
+    while (true) {
+      List<byte[]> next = keys.keys(from, new byte[] {PREFIX + 1}, 1);
+      if (next.isEmpty()) {
+        return out.toByteString();
+      }
+      byte[] home = next.getFirst();
+      if (size(home).letters() > 0) {
+        out.sized(RowKeys.idAfter(1, Arrays.copyOf(home, home.length - 1)).utf8());
+      }
+      from = pastLetters(home);
+    }
+  }
+
+  private static byte[] pastLetters(byte[] home) {
+    return Bytes.concat(home, new byte[] {-1});
   }
 
   private LetterStore.Size size(byte[] home) {

@@ -45,6 +45,11 @@ class MemoryLetters implements LetterStore {
     return completedFuture(new Size(of(source).size(), 0));
   }
 
+  @Override
+  public synchronized CompletableFuture<List<String>> sources() {
+    return completedFuture(bySource.keySet().stream().filter(name -> !of(name).isEmpty()).toList());
+  }
+
   private NavigableMap<String, Entry> of(String source) {
     return bySource.computeIfAbsent(source, _ -> new TreeMap<>());
   }

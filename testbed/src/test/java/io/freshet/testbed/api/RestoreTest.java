@@ -4,6 +4,7 @@ import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.sources.JsonServer;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,71 @@ class RestoreTest {
 
       node.write("{'id':'a','delete':true,'version':2}");
       assertThat(node.command("restore", backup).err()).contains("has been written to");
+    }
+  }
+
+  @Test
+  void runDoesNotBuildOnWritesThatAFolderPutBackHasLost() throws Exception {
+    Path backup = dir.resolve("backup");
+    Path copy = dir.resolve("copy");
+    try (LocalCluster cluster = start("old", Caller.YAML)) {
+      Caller node = new Caller(cluster.url(0));
+      node.write(put("a", "catalog", 1, "{'title':'rye'}"));
+      node.command("backup", backup);
+      restart(cluster, () -> copy(cluster.data(0), copy));
+      node.write(put("lost", "catalog", 1, "{'title':'rye'}"));
+      assertThat(node.command("backup", backup).out()).contains("incremental backup of 1 changes");
+
+      restart(
+          cluster,
+          () -> {
+            MoreFiles.deleteRecursively(cluster.data(0));
+            return copy(copy, cluster.data(0));
+          });
+      node.write(put("b", "catalog", 1, "{'title':'rye'}"), put("c", "catalog", 1, "{}"));
+      assertThat(node.command("backup", backup).out()).contains("A full backup of 3 changes");
+      assertThat(node.command("backup", backup).out()).contains("incremental backup of 0 changes");
+    }
+  }
+
+  private static void restart(LocalCluster cluster, Callable<Integer> meanwhile) throws Exception {
+    cluster.kill(0);
+    assertThat(meanwhile.call()).isZero();
+    cluster.restart(0);
+    cluster.awaitServing();
+  }
+
+  private static int copy(Path from, Path to) throws Exception {
+    return new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start().waitFor();
+  }
+
+  @Test
+  void lettersOfARemovedSourceComeBack() throws Exception {
+    Path backup = dir.resolve("backup");
+    String groups = "owner: catalog\ngroups: {catalog: {fields: {n: long}}}\n";
+    try (PostgresServer postgres = PostgresServer.start("fsync=off")) {
+      String database = PostgresServer.DATABASE;
+      postgres.execute(
+          database,
+          "CREATE TABLE v (id text PRIMARY KEY, n numeric); INSERT INTO v VALUES ('a', 1e30)");
+      String source =
+          "sources: {db: {type: postgres, url: '%s', tables: [{table: v, group: catalog}]}}"
+              .formatted(postgres.url(database));
+      try (LocalCluster old = start("old", groups + source)) {
+        Caller node = new Caller(old.url(0));
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .until(() -> node.get("/v1/status").body().contains("has 1 dead letters"));
+        Path without = Files.writeString(dir.resolve("groups.yaml"), groups);
+        assertThat(node.command("config", "apply", without, "--yes").exitCode()).isZero();
+        assertThat(node.command("backup", backup).err()).isEmpty();
+      }
+    }
+    try (LocalCluster fresh = start("new", groups)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      assertThat(node.get("/v1/backup/state?from=db/").json().findValuesAsString("kind"))
+          .contains("letter");
     }
   }
 

@@ -61,7 +61,8 @@ public final class BackupRoutes {
       String epoch,
       List<BackupState.Range> shards) {}
 
-  private record Page(List<String> lines, List<BackupState.Entry> state, @Nullable String next) {}
+  private record Page(
+      List<String> lines, List<BackupState.Entry> state, @Nullable String next, boolean diverged) {}
 
   private record State(@Nullable List<BackupState.Entry> state) {}
 
@@ -90,7 +91,8 @@ public final class BackupRoutes {
                 call.body(MAX_STATE_BYTES)
                     .thenCompose(body ->
                         Sources.inBackground(() -> restore(Bodies.read(body, State.class))))),
-        Route.get("/v1/backup/rows", this::rows).taking("shard", "after", "through", "from"));
+        Route.get("/v1/backup/rows", this::rows)
+            .taking("shard", "after", "through", "builds_on", "from"));
   }
 
   private CompletableFuture<Reply> start() {
@@ -133,7 +135,7 @@ public final class BackupRoutes {
     BackupState.Range hashes = BackupState.Range.of(backend.map(), shard);
     return backend
         .backups()
-        .export(shard, after, call.parameter("from"))
+        .export(shard, after, call.parameter("builds_on"), call.parameter("from"))
         .thenApplyAsync(
             found -> {
               ShardBackups.Page page =
@@ -141,7 +143,7 @@ public final class BackupRoutes {
                       new Refusal(
                           ErrorCode.CONFLICT,
                           "shard " + shard + " no longer has this snapshot; begin it again"));
-              if (page.sequence() < through) {
+              if (!page.diverged() && page.sequence() < through) {
                 throw new UnavailableException(
                     "shard " + shard + " has not reached the backup's fence");
               }
@@ -154,7 +156,8 @@ public final class BackupRoutes {
                       page.windows().stream()
                           .map(window -> BackupState.entry(hashes, window))
                           .toList(),
-                      page.next()));
+                      page.next(),
+                      page.diverged()));
             },
             backend.environment().workers().queries());
   }

@@ -15,10 +15,8 @@ import io.freshet.staging.wire.HashRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -92,20 +90,19 @@ final class BackupState {
    */
   Page read(@Nullable String from) throws InterruptedException {
     SourceBackups sources = backend.sources().backups();
-    NavigableSet<String> names = new TreeSet<>(backend.configuration().sources().keySet());
     List<Entry> entries = new ArrayList<>();
     if (from == null) {
-      for (String source : names) {
+      for (String source : backend.configuration().sources().keySet()) {
         sources
             .checkpoint(source)
             .ifPresent(value -> entries.add(new Entry(CHECKPOINT, source, value)));
       }
       Task.await(Keys.export(backend.metadata()))
           .forEach((name, value) -> entries.add(new Entry(KEY, name, value)));
-      return new Page(entries, startOf(names.ceiling("")));
+      return new Page(entries, startOf(sources.nextWithLetters("")));
     }
     String[] place = from.split("/", 2);
-    if (place.length < 2 || !names.contains(place[0])) {
+    if (place.length < 2) {
       throw new InvalidInputException("from must be the next of an earlier page");
     }
     sources
@@ -114,7 +111,7 @@ final class BackupState {
     return new Page(
         entries,
         entries.isEmpty()
-            ? startOf(names.higher(place[0]))
+            ? startOf(sources.nextWithLetters(place[0]))
             : startOf(place[0]) + entries.getLast().value().get("position").asString());
   }
 
