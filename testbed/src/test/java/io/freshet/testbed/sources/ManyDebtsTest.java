@@ -41,7 +41,7 @@ class ManyDebtsTest {
   private int debts = DEBTS;
   private final MemoryStaging staging =
       new MemoryStaging(() -> configuration) {
-        /** A real shard gives no notice of a derived group's debt. */
+        // A real shard gives no notice of a derived group's debt.
         @Override
         public synchronized CompletableFuture<Optional<List<Notice>>> notices(
             int shard, long after, int limit) {
