@@ -4,6 +4,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import io.freshet.sources.kafka.Checkpoint;
+import io.freshet.sources.postgres.IdSpelling;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
@@ -18,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The sources' part in a backup and a restore: checkpoints and dead letters, as JSON. Its methods
- * block. A restore calls them before the sources are configured.
+ * The sources' part in a backup and a restore: checkpoints, spellings of ids and dead letters, as
+ * JSON. Its methods block. A restore calls them before the sources are configured.
  */
 public final class SourceBackups {
   private static final int LETTERS_PER_PAGE = 500;
@@ -50,6 +51,15 @@ public final class SourceBackups {
   public void restoreCheckpoint(String source, JsonNode value) throws InterruptedException {
     Checkpoint.Saved saved = Json.MAPPER.treeToValue(value, Checkpoint.Saved.class);
     stored(source).update(_ -> saved);
+  }
+
+  public Optional<JsonNode> spelling(String source) throws InterruptedException {
+    return Optional.ofNullable(IdSpelling.of(context, source).get()).map(Json.MAPPER::valueToTree);
+  }
+
+  public void restoreSpelling(String source, JsonNode value) throws InterruptedException {
+    IdSpelling.Choice saved = Json.MAPPER.treeToValue(value, IdSpelling.Choice.class);
+    IdSpelling.of(context, source).update(_ -> saved);
   }
 
   /**

@@ -94,9 +94,13 @@ public final class RestoreCommand extends RemoteCommand {
       throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
     }
     JsonNode progress = requireEmptyOrResumed(client, backup);
+    boolean isLoaded = progress.path("loaded").asBoolean(false);
+    boolean hadEnded = isLoaded && !progress.get("closed").asBoolean();
+    if (hadEnded && opening.never) {
+      throw new InvalidInputException("this restore has ended, and the cluster is open already");
+    }
     try (FreshetClient patient = connect(PATIENCE)) {
       BackupLoader loader = new BackupLoader(patient, folder, backup);
-      boolean isLoaded = progress.path("loaded").asBoolean(false);
       if (!isLoaded) {
         prepare(patient, backup);
         load(patient, loader);
@@ -106,23 +110,35 @@ public final class RestoreCommand extends RemoteCommand {
               .collect(
                   Collectors.partitioningBy(
                       key -> key.get("name").asString().equals(Keys.FIRST_ADMIN)));
-      if (!isLoaded || progress.get("closed").asBoolean()) {
+      if (keys || !hadEnded) {
         restoreKeys(loader, requireNonNull(keysByFirstAdmin.get(false)));
+      }
+      if (!hadEnded) {
         catchUpAndOpen(patient, backup);
       }
       // This goes last, since the command may be running with that key.
       revokeFirstAdmin(patient, loader, requireNonNull(keysByFirstAdmin.get(true)));
     }
+    return report(backup, hadEnded);
+  }
+
+  private int report(Manifest backup, boolean hadEnded) {
     List<String> unsourced = backup.groupsWithoutConnector();
     JsonNode summary =
         Json.MAPPER
             .createObjectNode()
-            .put("lines", backup.lines())
+            .put("lines", hadEnded ? 0 : backup.lines())
+            .put("had_ended", hadEnded)
             .put("taken_at", backup.takenAt().toString())
             .putPOJO("groups_to_send_again", unsourced);
     return print(
         summary,
         _ -> {
+          if (hadEnded) {
+            say(
+                "This restore had ended already, so no row was loaded and later writes stand. To undo those, restore into a new cluster.");
+            return;
+          }
           say(
               "Restored %,d changes: everything acknowledged before %s."
                   .formatted(backup.lines(), backup.takenAt()));
@@ -266,7 +282,7 @@ public final class RestoreCommand extends RemoteCommand {
     } else if (!savedKeys.isEmpty()) {
       err()
           .println(
-              "No API key was restored, since a backup cannot know which were revoked after it. Only the first admin key works here; make others with `freshet keys create`.");
+              "No API key was restored, since a backup cannot know which were revoked after it. Only the first admin key works here; make others with `freshet keys create`, or run this again with --keys.");
     }
   }
 

@@ -60,6 +60,8 @@ public final class Keys {
    */
   private static final String LAST_REVOKED_ADMIN = Metadata.API_KEYS + "last-revoked-admin";
 
+  private static final String LAST_ADMIN = "this is the last admin key; create another one first";
+
   private record Stored(Grant grant, String digest, boolean revoked) {}
 
   private record Copy(Map<String, Grant> byDigest, long readAt, boolean reachable) {}
@@ -218,7 +220,7 @@ public final class Keys {
     if (keys.stream()
         .noneMatch(
             other -> other.grant().isAdmin() && !other.equals(key) && !other.equals(unfinished))) {
-      throw new InvalidInputException("this is the last admin key; create another one first");
+      throw new InvalidInputException(LAST_ADMIN);
     }
     if (unfinished != null) {
       return remove(unfinished).thenCompose(_ -> revoke(name));
@@ -260,7 +262,17 @@ public final class Keys {
     if (key.grant() == null || key.digest() == null) {
       throw new InvalidInputException("a key needs its grant and its digest");
     }
-    return metadata.compareAndSet(PREFIX + key.grant().name(), 0, encode(key));
+    return metadata
+        .list(PREFIX, "", 2 * MAX_KEYS)
+        .thenCompose(entries -> {
+          if (key.revoked()
+              && entries.stream()
+                  .map(Keys::decode)
+                  .noneMatch(other -> !other.revoked() && other.grant().isAdmin())) {
+            throw new InvalidInputException(LAST_ADMIN);
+          }
+          return metadata.compareAndSet(PREFIX + key.grant().name(), 0, encode(key));
+        });
   }
 
   private static Optional<Grant> find(Copy copy, String digest) {
@@ -316,15 +328,17 @@ public final class Keys {
     return metadata
         .list(PREFIX, "", 2 * MAX_KEYS)
         .thenApply(entries -> {
-          List<Stored> keys = new ArrayList<>();
-          entries.forEach(
-              entry -> keys.add(Json.MAPPER.readValue(entry.value().toByteArray(), Stored.class)));
+          List<Stored> keys = new ArrayList<>(entries.stream().map(Keys::decode).toList());
           if (keys.stream().noneMatch(key -> key.digest().equals(firstAdmin.digest()))) {
             keys.addFirst(firstAdmin);
           }
           keys.removeIf(Stored::revoked);
           return keys;
         });
+  }
+
+  private static Stored decode(Metadata.Entry entry) {
+    return Json.MAPPER.readValue(entry.value().toByteArray(), Stored.class);
   }
 
   private static ByteString encode(Stored key) {

@@ -852,7 +852,7 @@ components:
       items:
         type: object
         required: [kind, name, value]
-        properties: {kind: {enum: [checkpoint, key, letter, writer]}, name: {type: string}, value: {type: object}}
+        properties: {kind: {enum: [checkpoint, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
     Version:
       oneOf:
         - {type: integer, minimum: 0}

@@ -145,6 +145,7 @@ public final class KafkaSource implements Source {
   public Running start(Context context, Activity activity) {
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweep sweep = new Sweep(this, context, activity, gaps);
+    activity.isBusyWhile(() -> sweep.work() != null);
     Checkpoint checkpoint = new Checkpoint(context, name);
     Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
     Task sweeper = Task.heavy("kafka-sweep-" + name, activity, sweep::run);

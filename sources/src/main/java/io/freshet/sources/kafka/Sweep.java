@@ -78,6 +78,10 @@ final class Sweep {
   void run() throws InterruptedException {
     Stored<Approval> approval = approval(context, activity.name());
     mayBeApproved = true;
+    // A backup holds the letters that ask, and not the question.
+    if (truncations.needsApproval() || (isAskedAbout() && isWholeInTopics())) {
+      approval.update(now -> now == null ? Approval.WANTED : now);
+    }
     while (true) {
       Approval now = mayBeApproved ? approval.get() : null;
       mayBeApproved = now != null;

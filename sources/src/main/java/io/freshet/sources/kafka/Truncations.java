@@ -73,6 +73,10 @@ final class Truncations {
     }
   }
 
+  boolean needsApproval() throws InterruptedException {
+    return !letters.startingWith(Gaps.PREFIX + PREFIX, 1).isEmpty();
+  }
+
   /** The event is in one partition, and the rows that it ends may still be unread in the others. */
   private void awaitOtherPartitions() throws InterruptedException {
     long since = System.nanoTime();

@@ -12,18 +12,22 @@ import java.util.Optional;
  * tables, and a change gives every item whose id has a capital another id, apart from its takedowns
  * and its other writers' groups. So a change waits for the operator.
  */
-final class IdSpelling {
+public final class IdSpelling {
   /**
    * @param wanted what the tables call for now; the same if nothing is to be decided
    */
-  record Choice(CaseFolding inUse, CaseFolding wanted) {}
+  public record Choice(CaseFolding inUse, CaseFolding wanted) {}
 
   private final Stored<Choice> stored;
   private final String source;
 
   IdSpelling(Context context, String source) {
     this.source = source;
-    stored = new Stored<>(context.metadata(), "sources/id-spelling/" + source, Choice.class);
+    stored = of(context, source);
+  }
+
+  public static Stored<Choice> of(Context context, String source) {
+    return new Stored<>(context.metadata(), "sources/id-spelling/" + source, Choice.class);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class Activity {
   private final Counter problems;
   private State state = new State("starting", "");
   private boolean needsProof;
+  private BooleanSupplier hasWorkLeft = () -> false;
   private @Nullable Long currentAsOfNanos;
   private String problem = "";
   private long problemAt = System.nanoTime() - PROBLEM_SHOWN_NANOS;
@@ -115,7 +117,13 @@ public final class Activity {
     Duration lag = provenLag();
     return (state.name().equals("running") || state.name().equals("paused"))
         && lag != null
-        && lag.compareTo(PROMISED_FRESHNESS) <= 0;
+        && lag.compareTo(PROMISED_FRESHNESS) <= 0
+        && !hasWorkLeft.getAsBoolean();
+  }
+
+  /** Work that a pause may hide from the state. The test must not block. */
+  public synchronized void isBusyWhile(BooleanSupplier test) {
+    hasWorkLeft = test;
   }
 
   /** From now on it shows as running only while a {@link Lag} proves it current. */

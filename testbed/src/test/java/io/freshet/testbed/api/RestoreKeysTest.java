@@ -41,6 +41,17 @@ class RestoreKeysTest {
       assertThat(same.run(same.firstKey(), "restore", backup, "--keys").err())
           .contains("revoked here too");
     }
+    try (Secured late = start("late", "first")) {
+      assertThat(late.run(late.firstKey(), "restore", backup).err()).contains("No API key");
+      assertThat(late.run(late.firstKey(), "restore", backup, "--keys").out())
+          .contains("had ended already");
+      assertThat(late.run(dir.resolve("root.key"), "keys", "list").out()).contains("root");
+    }
+    try (Secured taken = start("taken", "first")) {
+      taken.run(taken.firstKey(), "keys", "create", "root", "--role", "monitor");
+      assertThat(taken.run(taken.firstKey(), "restore", backup, "--keys").err())
+          .contains("last admin key");
+    }
     try (Secured other = start("other", "second")) {
       assertThat(other.run(other.firstKey(), "restore", backup, "--keys").err())
           .contains("still works");

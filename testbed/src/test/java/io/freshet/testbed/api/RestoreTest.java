@@ -234,6 +234,41 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void migrationSinceTheBackupRenamesNoItemUnasked() throws Exception {
+    Path backup = dir.resolve("backup");
+    String groups =
+        "owner: catalog\ngroups: {catalog: {fields: {n: long}}, stats: {fields: {n: long}}}\n";
+    try (PostgresServer postgres = PostgresServer.start("fsync=off")) {
+      String database = PostgresServer.DATABASE;
+      postgres.execute(
+          database,
+          """
+          CREATE EXTENSION citext; CREATE TABLE v (id citext PRIMARY KEY, n int);
+          CREATE TABLE s (id text PRIMARY KEY, n int); INSERT INTO v VALUES ('Abc', 1)\
+          """);
+      String source =
+          "sources: {db: {type: postgres, url: '%s', tables: [{table: v, group: catalog}, {table: s, group: stats}]}}"
+              .formatted(postgres.url(database));
+      try (LocalCluster old = start("old", groups + source)) {
+        Caller node = new Caller(old.url(0));
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .until(() -> node.get("/v1/items/Abc").status() == 200);
+        assertThat(node.command("backup", backup).err()).isEmpty();
+      }
+      postgres.execute(database, "ALTER TABLE s ALTER id TYPE citext");
+      try (LocalCluster fresh = start("new", groups)) {
+        Caller node = new Caller(fresh.url(0));
+        assertThat(node.command("restore", backup, "--open-early").exitCode()).isZero();
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .until(() -> node.get("/v1/status").body().contains("would be in lower case"));
+        assertThat(node.get("/v1/items/abc").status()).isEqualTo(404);
+      }
+    }
+  }
+
   private LocalCluster start(String name, String yaml) throws IOException {
     return LocalCluster.builder(dir.resolve(name))
         .nodes(1)

@@ -10,6 +10,7 @@ import io.freshet.sources.DeadLetter;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** No event is dropped in silence or stops its source, and values arrive as they were sent. */
@@ -184,6 +185,27 @@ class EventsTest extends KafkaFixture {
     assertThat(rig.shown("again", "catalog")).isEqualTo("{'title':'new'}");
     change(0, "c", 6, "here", "'rev':1,'title':'new'");
     rig.expect("here", "catalog", "{'title':'new'}");
+  }
+
+  @Test
+  void pausedSourceHasNotCaughtUpUntilItsWithdrawalsAreDone() {
+    start(BY_REVISION);
+    put("by hand", Fields.EMPTY);
+    send(0, null, "{'op':'t','source':{'lsn':1,'ts_ms':1}}");
+    rig.expectState("events", "paused", "resume the source");
+    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+
+    CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
+    change(0, "c", 2, "here", "'rev':5,'title':'old'");
+    send(0, null, "{'op':'t','source':{'lsn':3,'ts_ms':3}}");
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+    assertThat(catchingUp()).containsKey("events");
+    gate.complete(null);
+    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+  }
+
+  private Map<String, String> catchingUp() {
+    return rig.sources.catchingUp(rig.node.map(), rig.node.configuration()).join();
   }
 
   @Test

@@ -23,13 +23,14 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What a backup holds beside its rows: checkpoints, API keys, dead letters and writers' windows.
- * Restoring an entry twice is harmless. The methods block.
+ * What a backup holds beside its rows: checkpoints, spellings of ids, API keys, dead letters and
+ * writers' windows. Restoring an entry twice is harmless. The methods block.
  */
 final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
   private static final String KEY = "key";
   private static final String LETTER = "letter";
+  private static final String SPELLING = "spelling";
   private static final String WRITER = "writer";
 
   /**
@@ -84,7 +85,7 @@ final class BackupState {
   }
 
   /**
-   * The first page has the checkpoints and the keys, and later ones the letters.
+   * The first page has the checkpoints, the spellings and the keys, and later ones the letters.
    *
    * @param from a source's name, a slash, and the position of its last letter so far
    */
@@ -96,6 +97,9 @@ final class BackupState {
         sources
             .checkpoint(source)
             .ifPresent(value -> entries.add(new Entry(CHECKPOINT, source, value)));
+        sources
+            .spelling(source)
+            .ifPresent(value -> entries.add(new Entry(SPELLING, source, value)));
       }
       Task.await(Keys.export(backend.metadata()))
           .forEach((name, value) -> entries.add(new Entry(KEY, name, value)));
@@ -131,10 +135,12 @@ final class BackupState {
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
+          case SPELLING -> sources.restoreSpelling(entry.name(), entry.value());
           case WRITER -> distribute(entry, windows);
           default ->
               throw new InvalidInputException(
-                  Names.unknown("kind", entry.kind(), List.of(CHECKPOINT, KEY, LETTER, WRITER)));
+                  Names.unknown(
+                      "kind", entry.kind(), List.of(CHECKPOINT, KEY, LETTER, SPELLING, WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {
