@@ -25,8 +25,8 @@ minute the first choice is tried again.
 
 ## The test
 
-The simulator's scenario `one-part` cuts each link in turn among five nodes, and holds to the 5 s every write through the
-other three. It found [query-has-no-detour](query-has-no-detour.md), which is why it leaves out the two ends. `SimulationTest` runs three seeds.
+The simulator's scenario `one-part` cuts each link in turn among five nodes, and holds to the 5 s every write through any
+of them. It found [query-has-no-detour](query-has-no-detour.md). `SimulationTest` runs three seeds.
 
 ## The cost
 

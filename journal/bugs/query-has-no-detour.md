@@ -1,9 +1,9 @@
 # query-has-no-detour
 
-Status: open
+Status: fixed
 Rank: 2
 
-With fewer than three search copies, a gateway whose link to the only replica at the cut is cut fails its queries for that shard.
+With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard.
 
 ## Who found it
 
@@ -16,12 +16,24 @@ happened, probably because only the assembler's own copy kept up. No answer was 
 
 ## The cause
 
-From reading: `Scatter` asks each replica itself, and uses a relay only to spread a search of over 48 calls.
+`Scatter` asked each replica itself, and used a relay only to spread a search of over 48 calls.
 
-## What was done
+## The fix
 
-Nothing yet. A later attempt could send what no replica has answered through `QueryRelay` on a third node.
+While a search node does not answer and the map calls it alive, the gateway probes it through one other node after another (`route/Detours`). A way
+that answers is offered as one more choice, behind the replicas that are reached directly. The direct link is probed meanwhile, and used again once it
+answers.
 
 ## The test
 
-Take the call of `avoidAll` out of `Scripts.eachPartInTurn`, and run seed 1 or 2.
+`ReadPathTest.aCutLinkToTheOnlyReplicaStallsNoQueryForAQuarterOfASecond`, for each direction. The simulator's `one-part` now sends its clients through
+both ends of each cut link too.
+
+## The cost
+
+The first queries after a cut wait about 100 ms. A `partial` search in that time may lack the shard, and says so.
+
+## What did not work
+
+A hub that reached no search node at all went on through one carrier, where it should make way for another hub (`HubTest`). A hub now takes a detour
+only for a search that another hub has declined already.

@@ -243,7 +243,11 @@ public final class QueryCoordinator {
             request.timeout(),
             attempt ->
                 attempt.index() == request.configuration().index()
-                    ? answer(request, attempt, ShardsInPlay::of, memory)
+                    ? answer(
+                        request,
+                        handed.getPersist() ? attempt : attempt.withoutDetours(),
+                        ShardsInPlay::of,
+                        memory)
                     : failedFuture(new UnavailableException("the index has changed")));
     query.batch(1 / replicas.largestShare(map));
     CompletableFuture<Answer> answer = start(query, Fence.NONE, () -> completedFuture(true));

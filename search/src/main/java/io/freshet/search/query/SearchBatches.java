@@ -149,7 +149,8 @@ final class SearchBatches {
         shards.or(member.shards());
         member.answer().whenComplete((_, _) -> left());
       }
-      Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls);
+      boolean mayDetour = members.stream().anyMatch(member -> member.attempt().mayDetour());
+      Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls, mayDetour);
       (members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards))
           .thenAccept(this::deal)
           .exceptionally(failure -> {

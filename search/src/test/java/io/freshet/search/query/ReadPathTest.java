@@ -13,6 +13,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.TestCluster.Node;
+import io.freshet.search.query.route.Scatter;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Network;
 import io.freshet.simulation.SimulatedNode;
@@ -342,6 +343,29 @@ class ReadPathTest {
     }
     assertThat(Collections.max(times)).isLessThan(Duration.ofMillis(250));
     assertThat(times.getLast()).as("the node is avoided by now").isLessThan(Duration.ofMillis(15));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"there", "back"})
+  void aCutLinkToTheOnlyReplicaStallsNoQueryForAQuarterOfASecond(String direction) {
+    start(1);
+    NodeId gateway = cluster.gateway().process.id();
+    for (Node node : cluster.nodes.subList(0, 3)) {
+      if (direction.equals("there")) {
+        cluster.world.network().block(gateway, node.process.id());
+      } else {
+        cluster.world.network().block(node.process.id(), gateway);
+      }
+      List<Duration> times = searchEvery(Duration.ofMillis(20), 150);
+      assertThat(Collections.max(times)).isLessThan(Duration.ofMillis(250));
+      assertThat(times.getLast()).as("it goes round at once").isLessThan(Duration.ofMillis(15));
+      cluster.world.network().heal();
+      searchEvery(Duration.ofMillis(100), 20);
+    }
+    List<String> sent = new ArrayList<>();
+    cluster.world.network().observe(message -> sent.add(message.header().name()));
+    cluster.search(EVERYTHING);
+    assertThat(sent).as("a whole link is used again").containsOnly(Scatter.QUERY.name());
   }
 
   @Test

@@ -56,7 +56,7 @@ final class Cluster {
   private @Nullable ClusterMap latestSeen;
 
   private Duration indexCost = Duration.ZERO;
-  private List<SimulatedNode> avoided = List.of();
+  private @Nullable SimulatedNode avoided;
 
   Cluster(World world, Referee referee, Checker checker, Shape shape) {
     this.world = world;
@@ -101,20 +101,16 @@ final class Cluster {
     return destroyed.contains(world.node(id));
   }
 
-  /** Any but those that are avoided. */
+  /** Any but the one that is avoided. */
   SimulatedNode anyMachine() {
     List<SimulatedNode> all = machines();
     SimulatedNode drawn = all.get(world.random().nextInt(all.size()));
-    return avoided.contains(drawn) ? anyMachine() : drawn;
+    return drawn.equals(avoided) ? anyMachine() : drawn;
   }
 
   /** Keeps clients away from one machine, as a load balancer would. */
   void avoid(@Nullable SimulatedNode machine) {
-    avoidAll(machine == null ? List.of() : List.of(machine));
-  }
-
-  void avoidAll(List<SimulatedNode> machines) {
-    avoided = machines;
+    avoided = machine;
   }
 
   /** The node that runs on a machine, paused or not. */

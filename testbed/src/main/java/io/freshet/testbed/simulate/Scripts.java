@@ -104,13 +104,10 @@ final class Scripts {
     for (int one = 0; one < machines.size(); one++) {
       NodeId node = machines.get(one).id();
       for (SimulatedNode other : machines.subList(one + 1, machines.size())) {
-        // A query has no way round a cut link to the only replica that holds the cut.
-        cluster.avoidAll(List.of(machines.get(one), other));
         stayFresh(
             "the link between " + node + " and " + other + " is cut",
             () -> world.network().partition(List.of(node), List.of(other.id())));
       }
-      cluster.avoid(null);
       stayFresh("the disk of " + node + " fails", world.node(node).disk()::failSyncs);
     }
   }

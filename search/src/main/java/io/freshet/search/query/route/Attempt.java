@@ -10,9 +10,25 @@ import io.freshet.search.query.wire.ShardCut;
  *
  * @param cut read after the query arrived
  * @param deadlineNanos on the loop's clock
+ * @param mayDetour whether a node that does not answer may be asked through another
  */
 public record Attempt(
-    ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures, OpenCalls calls) {
+    ClusterMap map,
+    Fence cut,
+    long deadlineNanos,
+    int earlierFailures,
+    OpenCalls calls,
+    boolean mayDetour) {
+  public Attempt(
+      ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures, OpenCalls calls) {
+    this(map, cut, deadlineNanos, earlierFailures, calls, true);
+  }
+
+  /** For a hub whose gateway can still turn to another, which is the shorter way round. */
+  public Attempt withoutDetours() {
+    return new Attempt(map, cut, deadlineNanos, earlierFailures, calls, false);
+  }
+
   /** The index that serves under this attempt's map. */
   public long index() {
     Configuration configuration = map.configuration();

@@ -31,6 +31,9 @@ public final class ReplicaChooser {
    */
   private static final double NOT_READY = 1e3;
 
+  /** Puts a node that is reached through another behind those that are reached directly. */
+  private static final double DETOUR = 1e2;
+
   /** Puts a node behind all that are not known to be in trouble. */
   private static final double LAST_RESORT = 1e6;
 
@@ -56,6 +59,7 @@ public final class ReplicaChooser {
   private final Environment environment;
   private final Deque<Plan> plans = new ArrayDeque<>();
   private final Counter hedges;
+  private final Detours detours;
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
   private Set<NodeId> hubs = Set.of();
@@ -67,6 +71,7 @@ public final class ReplicaChooser {
   public ReplicaChooser(Environment environment) {
     this.environment = environment;
     this.hedges = environment.meters().counter("freshet.query.hedges");
+    this.detours = new Detours(environment, seat());
   }
 
   /** The shards that take no writes or have no assembler, as far as the control group knows. */
@@ -107,7 +112,7 @@ public final class ReplicaChooser {
   Map<SearchNode, BitSet> choose(Attempt attempt, BitSet shards, List<NodeId> tried) {
     Map<SearchNode, BitSet> chosen = tried.isEmpty() ? shared(attempt, shards) : null;
     if (chosen == null) {
-      chosen = cover(attempt.map(), shards, tried);
+      chosen = cover(attempt, shards, tried);
       if (tried.isEmpty()
           && shards.cardinality() == attempt.map().shards().size()
           && isWide(attempt.map())) {
@@ -135,7 +140,8 @@ public final class ReplicaChooser {
    * Covers the shards greedily, the local ones first, each time with the node whose expected time
    * is lowest for each shard that it covers. A shard whose replicas were all tried is left out.
    */
-  private Map<SearchNode, BitSet> cover(ClusterMap map, BitSet shards, List<NodeId> tried) {
+  private Map<SearchNode, BitSet> cover(Attempt attempt, BitSet shards, List<NodeId> tried) {
+    ClusterMap map = attempt.map();
     follow(map);
     Map<SearchNode, BitSet> chosen = new LinkedHashMap<>();
     BitSet left = (BitSet) shards.clone();
@@ -146,7 +152,7 @@ public final class ReplicaChooser {
       int shard = (local.isEmpty() ? left : local).nextSetBit(0);
       Offer best = null;
       for (NodeId id : map.placement(shard).search()) {
-        Offer offer = tried.contains(id) ? null : offer(map, id, shard, left, now);
+        Offer offer = tried.contains(id) ? null : offer(attempt, id, shard, left, now);
         if (offer != null && (best == null || offer.price() < best.price())) {
           best = offer;
         }
@@ -173,8 +179,22 @@ public final class ReplicaChooser {
 
   private record Offer(SearchNode node, BitSet shards, double price) {}
 
-  private Offer offer(ClusterMap map, NodeId id, int shard, BitSet left, long now) {
+  private Offer offer(Attempt attempt, NodeId id, int shard, BitSet left, long now) {
+    ClusterMap map = attempt.map();
     SearchNode node = nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
+    SearchNode detour = null;
+    if (node.isDown()) {
+      node.probeIfQuietFor(REVIVAL_PERIOD);
+      detour = attempt.mayDetour() ? detours.to(id, map) : null;
+    }
+    return detour == null
+        ? offer(map, node, 1, shard, left, now)
+        : offer(map, detour, DETOUR, shard, left, now);
+  }
+
+  private Offer offer(
+      ClusterMap map, SearchNode node, double burden, int shard, BitSet left, long now) {
+    NodeId id = node.id();
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
     double price = node.expectedNanos(now) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
@@ -185,15 +205,12 @@ public final class ReplicaChooser {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
     }
     boolean gone = node.isDown() || !(node.isLocal() || map.isAlive(id));
-    if (node.isDown()) {
-      node.probeIfQuietFor(REVIVAL_PERIOD);
-    }
     if (gone || !shards.get(shard)) {
       price *= gone ? LAST_RESORT * LAST_RESORT : LAST_RESORT;
       shards.clear();
       shards.set(shard);
     }
-    return new Offer(node, shards, price / shards.cardinality());
+    return new Offer(node, shards, burden * price / shards.cardinality());
   }
 
   private BitSet placedOn(NodeId node, BitSet among) {
@@ -215,6 +232,7 @@ public final class ReplicaChooser {
       }
     }
     nodes.keySet().retainAll(placed.keySet());
+    detours.retain(placed.keySet());
     largestShare =
         placed.values().stream().mapToInt(BitSet::cardinality).max().orElse(0)
             / (double) map.shards().size();

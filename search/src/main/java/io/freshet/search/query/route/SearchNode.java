@@ -14,9 +14,11 @@ import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One search node as this gateway has lately found it: how fast, how busy, and whether it is up.
+ * One search node as this gateway has lately found it: how fast, how busy, and whether it is up. A
+ * way to it through another node is an object of its own, since either may fail alone.
  */
 final class SearchNode {
   /** The weight of the newest call in the averages. */
@@ -37,6 +39,7 @@ final class SearchNode {
   private record Lack(int streak, long untilNanos) {}
 
   private final NodeId id;
+  private final @Nullable NodeId carrier;
   private final Loop loop;
   private final Rpc rpc;
   private final SortedMap<Integer, Lack> lacks = new TreeMap<>();
@@ -57,12 +60,25 @@ final class SearchNode {
   private long probedNanos;
 
   SearchNode(NodeId id, Environment environment) {
+    this(id, null, environment);
+  }
+
+  private SearchNode(NodeId id, @Nullable NodeId carrier, Environment environment) {
     this.id = id;
+    this.carrier = carrier;
     this.loop = environment.loop();
     this.rpc = environment.rpc();
     this.heardNanos = loop.nanoTime();
     this.timedNanos = heardNanos;
     this.probedNanos = heardNanos;
+  }
+
+  /** The node as it is reached through another. It is down until it has answered a probe. */
+  static SearchNode through(NodeId carrier, NodeId id, Environment environment) {
+    SearchNode node = new SearchNode(id, carrier, environment);
+    node.down = true;
+    node.probeIfQuietFor(Duration.ZERO);
+    return node;
   }
 
   NodeId id() {
@@ -76,6 +92,11 @@ final class SearchNode {
   /** Whether its last call or probe failed. */
   boolean isDown() {
     return down;
+  }
+
+  /** Whether it is down, and no probe has been open for so long. */
+  boolean isGivenUpFor(Duration time) {
+    return down && !probing && loop.nanoTime() - probedNanos >= time.toNanos();
   }
 
   Duration usualCallTime() {
@@ -99,7 +120,7 @@ final class SearchNode {
   CompletableFuture<QueryReply> call(QueryRequest request, Duration timeout) {
     long sent = loop.nanoTime();
     int ahead = openCalls++;
-    CompletableFuture<QueryReply> call = rpc.call(id, Scatter.QUERY, request, timeout);
+    CompletableFuture<QueryReply> call = send(request, timeout);
     CompletableFuture<QueryReply> learnt =
         call.whenComplete((reply, failure) -> {
           if (failure == null) {
@@ -139,9 +160,7 @@ final class SearchNode {
       return;
     }
     probing = true;
-    rpc.call(
-            id,
-            Scatter.QUERY,
+    send(
             QueryRequest.getDefaultInstance(),
             down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT.plusNanos((long) roundTripNanos))
         .whenComplete((_, failure) -> {
@@ -153,6 +172,12 @@ final class SearchNode {
             down = true;
           }
         });
+  }
+
+  private CompletableFuture<QueryReply> send(QueryRequest request, Duration timeout) {
+    return carrier == null
+        ? rpc.call(id, Scatter.QUERY, request, timeout)
+        : Detours.call(rpc, carrier, id, request, timeout);
   }
 
   private void heard() {
