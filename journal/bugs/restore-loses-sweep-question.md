@@ -23,7 +23,7 @@ A sweep's thread asks again at its start if such a letter is there. That also me
 
 ## The test
 
-`CompactedTopicTest.itemWhoseTombstoneExpiredUnreadIsWithdrawnAndAnImportedOneNeedsApproval`.
+`EventsTest.letterOfATruncationIsEnoughForResume`. A first try with a compacted topic passed without the fix, probably because the restart swept again.
 
 ## The cost
 

@@ -1,7 +1,6 @@
 package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -55,12 +54,7 @@ class CompactedTopicTest extends KafkaFixture {
     Rig.eventually(() ->
         assertThat(rig.letters("events")).singleElement().asString().contains("resume the source"));
     assertThat(rig.shown("imported", "catalog")).isEqualTo("{}");
-    // As after a restore, which brings back the letter alone.
-    rig.stop();
-    rig.node.metadata().delete("sources/sweep/events").join();
-    rig.start();
-    Rig.eventually(
-        () -> assertThatCode(() -> rig.sources.resume("events").join()).doesNotThrowAnyException());
+    rig.sources.resume("events").join();
     rig.expect("imported", "catalog", "withdrawn");
     assertThat(rig.shown("kept", "catalog")).isEqualTo("{}");
     send(0, "gone", "{'version':2,'fields':{'title':'again'}}");

@@ -204,6 +204,24 @@ class EventsTest extends KafkaFixture {
     Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
   }
 
+  @Test
+  void letterOfATruncationIsEnoughForResume() {
+    start(BY_REVISION);
+    put("by hand", Fields.EMPTY);
+    send(0, null, "{'op':'t','source':{'lsn':1,'ts_ms':1}}");
+    awaitCommit(1);
+    rig.expectState("events", "paused", "resume the source");
+    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+    rig.stop();
+    // A restore brings back the letter alone.
+    rig.node.metadata().delete("sources/sweep/events").join();
+    rig.start();
+    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+
+    rig.sources.resume("events").join();
+    rig.expect("by hand", "catalog", "withdrawn");
+  }
+
   private Map<String, String> catchingUp() {
     return rig.sources.catchingUp(rig.node.map(), rig.node.configuration()).join();
   }

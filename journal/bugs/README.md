@@ -1,0 +1,294 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
+Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
+
+## Open
+
+| Rank | Bug | What happened |
+|---|---|---|
+| 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
+| 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
+| 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
+| 2 | [known-deleted-write-lands-on-new-item](known-deleted-write-lands-on-new-item.md) | A line that was answered `deleted` lands on the new item when a second copy of its request arrives, if the line and the creation went in different batches. |
+| 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut is cut fails its queries for that shard. |
+| 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passes for a torn write, so the acknowledged writes in them are lost. |
+| 3 | [hot-toast-row-stays-pending](hot-toast-row-stays-pending.md) | A row whose changes lack a value, and that changes faster than it can be read again, stays pending until it rests. |
+
+## Fixed
+
+| Rank | Bug | What happened |
+|---|---|---|
+| 1 | [added-partition-revives-deleted-rows](added-partition-revives-deleted-rows.md) | On a Debezium topic that had been given more partitions, deleted rows were served for good. |
+| 1 | [added-topic-never-read](added-topic-never-read.md) | A topic that was added to a Kafka source was never read. |
+| 1 | [announcement-swallows-ban](announcement-swallows-ban.md) | With `serve_stale`, a creator's ban that was followed at once by an announcement never reached its items. |
+| 1 | [background-audit-kills-idle-node](background-audit-kills-idle-node.md) | After a restart, the background audit ran an idle node with large items out of heap, at every start. |
+| 1 | [backup-succeeds-on-missing-base](backup-succeeds-on-missing-base.md) | `backup` went on reporting success when a file that it builds on was gone. |
+| 1 | [bad-byte-wedges](bad-byte-wedges.md) | One byte that has no UTF-8 form, in any column of a mapped table, stopped the source for good. |
+| 1 | [bad-sector-in-log-stops-node](bad-sector-in-log-stops-node.md) | One unreadable sector in the log kept a node from ever starting, where wrong bytes in the same sector healed. |
+| 1 | [bad-sector-never-heals](bad-sector-never-heals.md) | One unreadable sector in a store was never healed: each copy from a peer was abandoned, and the replica flapped every second. |
+| 1 | [ban-starved-by-later-parent-writes](ban-starved-by-later-parent-writes.md) | A ban did not reach a large creator's items for as long as the creator's row went on changing. |
+| 1 | [batch-of-adds-kills-all-nodes](batch-of-adds-kills-all-nodes.md) | One request of small `add` lines beside a 150 KB value ran every replica out of heap, again at each restart. |
+| 1 | [child-row-before-creation](child-row-before-creation.md) | Under a reused id, another table's row was dropped if it was written before the owner's, even in the same transaction. |
+| 1 | [column-to-array-wedges](column-to-array-wedges.md) | Changing a column from text to text[] stopped the source for good. |
+| 1 | [compressed-backlog-kills-every-node](compressed-backlog-kills-every-node.md) | A backlog of large, well compressed Kafka events exhausted the heap of one node after another. |
+| 1 | [copy-needs-room-for-two-stores](copy-needs-room-for-two-stores.md) | A node whose disk was half full never caught up after a restart: each copy filled the disk, was thrown away, and began again. |
+| 1 | [correction-serves-deleted-item](correction-serves-deleted-item.md) | After a corrected import, an item that the stream had deleted was served with the file's older row. |
+| 1 | [csv-json-list-becomes-one-keyword](csv-json-list-becomes-one-keyword.md) | In CSV, a JSON list was taken for one keyword unless it began with `["`, so a blocked item was served. |
+| 1 | [cut-link-to-assembler](cut-link-to-assembler.md) | With separate assemblers, one cut link stopped a shard's changes from becoming searchable. |
+| 1 | [cut-link-to-control-leader](cut-link-to-control-leader.md) | One cut link, to the control leader, stopped a shard's changes from ever becoming searchable. |
+| 1 | [debezium-changed-id-leaves-old-item](debezium-changed-id-leaves-old-item.md) | A Debezium update that changed the id column left the old item served for good. |
+| 1 | [debezium-delete-with-made-up-id](debezium-delete-with-made-up-id.md) | If the item's id was not the table's key, a Debezium delete removed the id `0`, and the real item stayed served. |
+| 1 | [debezium-ignores-deleted-path](debezium-ignores-deleted-path.md) | With `format: debezium`, `paths.deleted` was accepted and ignored, so soft-deleted rows stayed served. |
+| 1 | [debezium-reinserted-takedown-lost](debezium-reinserted-takedown-lost.md) | A takedown row that was inserted a second time, at revision 1, was dropped in silence. |
+| 1 | [debezium-resent-delete](debezium-resent-delete.md) | A Debezium delete that was delivered twice deleted the newer item under its id, with its other groups' values. |
+| 1 | [debezium-truncate-leaves-items-served](debezium-truncate-leaves-items-served.md) | After a Debezium truncation, all the table's items stayed served. |
+| 1 | [deferrable-fix-breaks-writes](deferrable-fix-breaks-writes.md) | The fix that `sources check` printed for a deferrable primary key made the application's UPDATE and DELETE fail. |
+| 1 | [delete-lifts-owed-ban](delete-lifts-owed-ban.md) | A ban that was a dead letter, or came late, was lifted when the parent's row was deleted. |
+| 1 | [delete-loses-to-import](delete-loses-to-import.md) | A DELETE that lost to an earlier import's version was dropped, and its item was served for ever. |
+| 1 | [delete-then-rollback-crashes-cluster](delete-then-rollback-crashes-cluster.md) | Deleting an imported item while its linked group was removed made `config rollback` stop the nodes, at every start. |
+| 1 | [deleted-banned-parent-serves-items](deleted-banned-parent-serves-items.md) | Deleting a banned creator's row served all his items again. |
+| 1 | [derivation-backlog-kills-node](derivation-backlog-kills-node.md) | After an outage of the derivation service, a backlog of long texts ran the node out of heap, again after a restart. |
+| 1 | [drain-status-hides-staging-copies](drain-status-hides-staging-copies.md) | `drain` said to stop a node once `status` listed no shard on it, but `status` never listed staging followers, so the shard lost its majority. |
+| 1 | [emptied-sole-seed-founds-second-cluster](emptied-sole-seed-founds-second-cluster.md) | A sole seed that returned with an empty folder founded a second cluster beside its own, and acknowledged writes. |
+| 1 | [facet-on-many-keywords-kills-node](facet-on-many-keywords-kills-node.md) | One facet or sort on a keyword field with many distinct values ran a node out of heap. |
+| 1 | [failing-log-looks-healthy](failing-log-looks-healthy.md) | A node whose every fsync failed counted as a sound voter: `status` was healthy, and the next orderly restart stopped all writes. |
+| 1 | [feed-notices-out-of-order](feed-notices-out-of-order.md) | After a scan the feed gave an item's notices out of order, and across a split a deleted item could end on an older put. |
+| 1 | [field-named-deleted-lifts-takedown](field-named-deleted-lifts-takedown.md) | In flat events, a field named `deleted` was taken for the delete flag, so a takedown emptied its group. |
+| 1 | [folded-creation-revives-deleted-item](folded-creation-revives-deleted-item.md) | An old creation and a later plain update in one poll brought a deleted item back. |
+| 1 | [foreign-commit-skips-events](foreign-commit-skips-events.md) | Offsets that another Kafka consumer committed were trusted, so takedowns were skipped for good. |
+| 1 | [foreign-gateway-writes](foreign-gateway-writes.md) | A node of another cluster was not refused by staging, so its writes were acknowledged into the wrong shards. |
+| 1 | [full-disk-deletes-search-index](full-disk-deletes-search-index.md) | A full disk made a search replica delete its sound index, so a node with the only copy stopped serving reads. |
+| 1 | [hung-disk-keeps-leading](hung-disk-keeps-leading.md) | A leader whose disk hung kept its leadership and refused every write, while `status` said healthy. |
+| 1 | [import-without-column-lifts-takedown](import-without-column-lifts-takedown.md) | An import whose file lacked a column cleared that field, lifted takedowns, and exited 0. |
+| 1 | [inferred-absence-lifts-ban](inferred-absence-lifts-ban.md) | A lookup's "not found", or a truncation, for the group with the link lifted the creator's ban. |
+| 1 | [kafka-delete-at-stored-version-dropped](kafka-delete-at-stored-version-dropped.md) | A Kafka delete that named the stored version was dropped in silence. |
+| 1 | [kafka-one-number-stops-source](kafka-one-number-stops-source.md) | One event with a number too large for a double stopped its source for good. |
+| 1 | [kafka-sweep-withdraws-http-writes](kafka-sweep-withdraws-http-writes.md) | A needless sweep of a compacted topic withdrew acknowledged HTTP writes. |
+| 1 | [large-delete-never-ends](large-delete-never-ends.md) | A DELETE that took over a minute to stage was read again for ever, and nothing after it was served. |
+| 1 | [large-fan-out-kills-all](large-fan-out-kills-all.md) | One write of a 900 KB parent with 1,500 items killed the cluster for good. |
+| 1 | [large-parent-wedges-shard](large-parent-wedges-shard.md) | A parent of 17 KB with 512 new items stopped all writes to the shard, takedowns too, and the items never got their parent. |
+| 1 | [marks-stall-shard](marks-stall-shard.md) | One legal text with a long run of combining marks stopped its shard's index for minutes, takedowns included. |
+| 1 | [moved-slot-after-crash](moved-slot-after-crash.md) | A slot that was advanced while Freshet was down, after a crash or a full stop, was not noticed, and the skipped changes were lost. |
+| 1 | [new-cluster-skips-events-of-named-group](new-cluster-skips-events-of-named-group.md) | A new cluster with a named `group.id` started at the old cluster's offsets, and missed every earlier takedown. |
+| 1 | [old-delete-wipes-imported-item](old-delete-wipes-imported-item.md) | After an import and a lookup that ran ahead, the stream's old delete wiped the living item's other groups. |
+| 1 | [old-stamp-erases-only-copy](old-stamp-erases-only-copy.md) | A node that was told that its disk is old erased the only copy of a shard. |
+| 1 | [older-release-wipes-cluster](older-release-wipes-cluster.md) | Starting 0.2.0 once on 0.3.0's folders made the nodes discard all their replicas when 0.3.0 was started again. |
+| 1 | [one-letter-prefix-kills-node](one-letter-prefix-kills-node.md) | A prefix with millions of completions, such as the first letter typed, ran a node out of heap. |
+| 1 | [oversize-rows-kill-node](oversize-rows-kill-node.md) | Many rows over the size limit ran the connector's node out of heap, where they should have been dead letters. |
+| 1 | [oversized-item-stops-source](oversized-item-stops-source.md) | Edits of one oversized item stopped a PostgreSQL or Kafka source, and all later takedowns with it. |
+| 1 | [parquet-nested-name-shadows-column](parquet-nested-name-shadows-column.md) | A Parquet struct member with a wanted column's name was read in its place, so data was dropped or the file refused. |
+| 1 | [partition-column-left-empty](partition-column-left-empty.md) | A folder such as `state=taken_down/part-0.parquet` imported with exit 0 and no `state`, so the item was served. |
+| 1 | [patch-outgrows-limits](patch-outgrows-limits.md) | `patch` grew a group past every size limit, until the nodes ran out of heap. |
+| 1 | [rederive-resume-skips-items](rederive-resume-skips-items.md) | A restart during a new derivation skipped a random part of the shard, for good and in silence. |
+| 1 | [reinsert-loses-groups](reinsert-loses-groups.md) | A row that was inserted under a deleted id lost every group that is listed before the owner. |
+| 1 | [repair-asks-one-donor](repair-asks-one-donor.md) | A replica with a damaged store asked only the peer that it had heard last for a copy, so a cluster with every node up could stay down for good. |
+| 1 | [repeatable-read-skips-rows](repeatable-read-skips-rows.md) | Under a default isolation of repeatable read, a migration during a snapshot ended it early, and the rest of the table was never served. |
+| 1 | [replay-drops-deletes](replay-drops-deletes.md) | After a mended path, `dead-letters replay` threw deletes away, and the deleted rows were served for good. |
+| 1 | [replay-runs-out-of-heap](replay-runs-out-of-heap.md) | After a crash, replaying a small log ran every node out of heap at each start, and so did catching up after an orderly stop. |
+| 1 | [replayed-tombstone-kills-newer-item](replayed-tombstone-kills-newer-item.md) | Replaying an old tombstone's dead letter deleted the newer item under that id. |
+| 1 | [required-row-gone-still-served](required-row-gone-still-served.md) | A required group whose row was gone counted as having a value, so items with no approval were served. Also found as `required-link-serves-without-parent`. |
+| 1 | [resent-patch-undoes-takedown](resent-patch-undoes-takedown.md) | A takedown passed a throttled earlier patch of its own group, whose resend then undid it. |
+| 1 | [restore-again-with-keys-locks-out](restore-again-with-keys-locks-out.md) | A second run of `restore`, now with `--keys`, restored no key but revoked the first admin key, so that no key worked. |
+| 1 | [restore-fails-on-deep-or-escaped-value](restore-fails-on-deep-or-escaped-value.md) | One legal value from a connector, 63 deep or full of control characters, made every backup unrestorable. |
+| 1 | [restore-fails-on-large-dead-letter](restore-fails-on-large-dead-letter.md) | One dead letter of about 1 MiB made every backup unrestorable, although `backup` reported success. |
+| 1 | [restore-fails-on-patched-group](restore-fails-on-patched-group.md) | Patches grew a group past 2 MiB, and then no backup of the cluster could be restored. Also found as `patched-group-breaks-restore`. |
+| 1 | [restore-into-emptied-cluster-restores-nothing](restore-into-emptied-cluster-restores-nothing.md) | `restore` accepted a cluster that held only tombstones, restored nothing, and reported success. |
+| 1 | [restore-uses-stale-kafka-checkpoint](restore-uses-stale-kafka-checkpoint.md) | A backup across a change of a Kafka source's group restored with the old offsets, and the new group's events were lost. |
+| 1 | [resume-serves-item-without-required-row](resume-serves-item-without-required-row.md) | After `TRUNCATE` and `sources resume`, a rejected item was served with no `required` row. |
+| 1 | [rollback-loses-ban-in-fan-out](rollback-loses-ban-in-fan-out.md) | A ban that was still spreading when its linked group was removed was lost for good after `config rollback`. |
+| 1 | [rollback-of-linked-group-crashes-cluster](rollback-of-linked-group-crashes-cluster.md) | `config rollback` of a removed linked group stopped the nodes, and they stopped again at every start. |
+| 1 | [second-citext-table-lifts-takedowns](second-citext-table-lifts-takedowns.md) | Mapping a second table with a `citext` id renamed every item, which lifted takedowns and lost the values of other writers. |
+| 1 | [second-index-exhausts-heap](second-index-exhausts-heap.md) | A change of configuration ran a well-filled node out of heap, and again after a restart. |
+| 1 | [short-headers-exhaust-heap](short-headers-exhaust-heap.md) | About 1,300 connections with legal headers, and no key, ran a node out of heap. |
+| 1 | [snapshot-chunk-kills-nodes](snapshot-chunk-kills-nodes.md) | The snapshot of a table whose later rows are larger ran node after node out of heap. |
+| 1 | [sole-store-tables-deleted](sole-store-tables-deleted.md) | A sole store that had lost its `CURRENT` file had all its tables deleted at the second start. |
+| 1 | [split-never-ends-after-removed-group](split-never-ends-after-removed-group.md) | After a derived group with open bulk debts was removed, a split never ended, and copies no longer moved to added nodes. |
+| 1 | [split-then-rollback-unlinks-items](split-then-rollback-unlinks-items.md) | A linked group that was rolled back after a split no longer reached the new shard's items, so bans missed half of them for good. |
+| 1 | [split-waits-for-room-for-ever](split-waits-for-room-for-ever.md) | A split that ran short of room waited for ever, and meanwhile no copy moved to the nodes that were added to make room. |
+| 1 | [sql-lookup-floods-connections](sql-lookup-floods-connections.md) | A SQL lookup whose queries timed out took every connection of the source's database. |
+| 1 | [truncate-lifts-owed-takedown](truncate-lifts-owed-takedown.md) | `TRUNCATE` lifted a takedown that was a dead letter, with no pause. |
+| 1 | [two-copies-never-heal](two-copies-never-heal.md) | With two staging copies, one damaged byte on one disk stopped the shard for good, though the other copy was whole. |
+| 1 | [two-sources-one-consumer-group](two-sources-one-consumer-group.md) | Two Kafka sources with one topic and one `group.id` each got half the events. |
+| 1 | [unmapped-blob-kills-nodes](unmapped-blob-kills-nodes.md) | One row with a large value in a column that was not even mapped took the cluster down, again after each restart. |
+| 1 | [write-key-fills-metadata](write-key-fills-metadata.md) | A write key could fill the control group's metadata, after which no admin could make a key or revoke the first one. |
+| 1 | [writer-close-drops-accepted-changes](writer-close-drops-accepted-changes.md) | `ChangeWriter.close()` returned normally after dropping changes that other threads had written while it flushed. |
+| 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
+| 2 | [add-across-type-change-is-dropped](add-across-type-change-is-dropped.md) | An `add` that was on its way during a change from `double` to `long` was answered `applied` and added nothing. |
+| 2 | [adding-a-field-hides-kafka-items](adding-a-field-hides-kafka-items.md) | Adding a field to a group that Kafka fills turned good events into dead letters, and hid their items. |
+| 2 | [announced-input-serves-old-derivation](announced-input-serves-old-derivation.md) | While an input or link group was pending, the tokens and the parent of its older version were still served and matched. |
+| 2 | [announcement-ignores-create](announcement-ignores-create.md) | With `format: announcements`, `create` was ignored, so a new item under a used id was never served. |
+| 2 | [approval-passes-throttled-edit](approval-passes-throttled-edit.md) | A line that lifted a takedown passed its item's throttled edit, so the offending version was served. |
+| 2 | [as-new-drops-update-with-placeholder](as-new-drops-update-with-placeholder.md) | `replay --as-new` threw away an update with a placeholder, and left the item pending for good. |
+| 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
+| 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
+| 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
+| 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
+| 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
+| 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
+| 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
+| 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
+| 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
+| 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
+| 2 | [copy-outrun-by-writes](copy-outrun-by-writes.md) | A copy of a store started again and again if the writes made meanwhile outgrew the entries that its leader kept. |
+| 2 | [corrupt-kafka-record-stops-source](corrupt-kafka-record-stops-source.md) | A record that failed its checksum stopped its source, and made no letter. |
+| 2 | [csv-joined-files-misread](csv-joined-files-misread.md) | In joined CSV files, a repeated header that differed at all became an item, and the rows after it were misread. |
+| 2 | [csv-one-cell-multiplies-by-1000](csv-one-cell-multiplies-by-1000.md) | One cell with a decimal comma made a comma-separated file's `4.125` mean 4125. |
+| 2 | [csv-utf16-without-mark-imported-as-garbage](csv-utf16-without-mark-imported-as-garbage.md) | A UTF-16 CSV without a byte-order mark was imported under garbled ids, with exit 0. |
+| 2 | [cursor-after-long-to-timestamp](cursor-after-long-to-timestamp.md) | A cursor skipped all further items, or repeated them, after its sort field changed from `long` to `timestamp`. |
+| 2 | [dead-letters-counted-as-none](dead-letters-counted-as-none.md) | While one shard had no leader, a source's dead letters were counted as 0, and the console said "None. Every event could be used." |
+| 2 | [debezium-hstore-placeholder-stored](debezium-hstore-placeholder-stored.md) | Debezium's placeholder for an unchanged `hstore` replaced the stored value. |
+| 2 | [debezium-incremental-snapshot-hides-all](debezium-incremental-snapshot-hides-all.md) | With `source.lsn` as the version, a Debezium incremental snapshot took every item out of search. |
+| 2 | [debezium-key-change-loses-large-value](debezium-key-change-loses-large-value.md) | After a change of key, Debezium's placeholder was filled from the new id's former row. |
+| 2 | [debezium-lsn-takedown-loses-to-snapshot](debezium-lsn-takedown-loses-to-snapshot.md) | With `source.lsn` as the version, a takedown whose transaction was open during Debezium's snapshot lost to it in silence. |
+| 2 | [debezium-null-vector-unchecked-on-reused-id](debezium-null-vector-unchecked-on-reused-id.md) | Under a reused id, Debezium's doubtful `null` cleared a vector with no letter. |
+| 2 | [debezium-numeric-array](debezium-numeric-array.md) | A Debezium `numeric[]` column was served as base64. |
+| 2 | [debezium-placeholder-overtakes-update](debezium-placeholder-overtakes-update.md) | On a topic that had been given another partition, a placeholder overtook the update before it, and an outdated large value was served. |
+| 2 | [decomposed-query-first-letter](decomposed-query-first-letter.md) | A query in half-width katakana, or in decomposed Japanese or Korean, was searched as its first character alone. |
+| 2 | [deep-keyword-sort-kills-all-nodes](deep-keyword-sort-kills-all-nodes.md) | Three legal searches, sorted by a long keyword at a deep offset, killed all three nodes. |
+| 2 | [deriver-gets-input-of-old-type](deriver-gets-input-of-old-type.md) | A derived group that was added after its input changed type was computed from values of the old type. |
+| 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
+| 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
+| 2 | [drain-of-last-assembler](drain-of-last-assembler.md) | The last assembler could be drained, and once it was stopped no change became searchable. |
+| 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
+| 2 | [expect-takedown-after-delete-is-lost](expect-takedown-after-delete-is-lost.md) | A takedown that was sent with `expect` after the delete was acknowledged and dropped, so the reused id was served. |
+| 2 | [feed-misses-new-hide-rule](feed-misses-new-hide-rule.md) | The feed of records said nothing when a change of configuration hid items, so a sink served them for good. |
+| 2 | [feed-records-show-banned-creators-items-visible](feed-records-show-banned-creators-items-visible.md) | `/v1/feed/records` called a banned creator's items `visible` after the ban was acknowledged. |
+| 2 | [filter-cuts-vector-recall](filter-cuts-vector-recall.md) | Vector recall fell to 39% under a filter that rejects the target's own cluster, and to 32% for a target unlike the stored vectors. |
+| 2 | [fork-below-commit-unseen](fork-below-commit-unseen.md) | After a wrong `vouch`, a leader could count a follower of the other history towards its majority, and no check fired. |
+| 2 | [fork-remedy-leaves-cluster-dead](fork-remedy-leaves-cluster-dead.md) | After "has forked" on three nodes, the surviving history was down for good, and the manual's remedy could not work. |
+| 2 | [garbled-debezium-takedown-served](garbled-debezium-takedown-served.md) | A Debezium event that could not be read did not withhold its item, although its key named it. |
+| 2 | [gzip-damaged-member-ends-import](gzip-damaged-member-ends-import.md) | One damaged bit between the members of a gzip file ended the import there, with exit 0. |
+| 2 | [hidden-row-flashes](hidden-row-flashes.md) | A row that was inserted as hidden was served for a moment, if its table fed the hiding group apart from the owner. |
+| 2 | [hidden-uploads-bypass-throttling](hidden-uploads-bypass-throttling.md) | Writes that matched a `hide_when` were never throttled, so a flood of drafts shut every other source out of a shard. |
+| 2 | [hiding-key-moves-out-of-fields](hiding-key-moves-out-of-fields.md) | An event whose `hide_when` key had moved out of `fields` lifted a takedown, with no letter. |
+| 2 | [highlight-page-never-answers](highlight-page-never-answers.md) | A page of highlights that was slow to make started over until its timeout, while writes went on. |
+| 2 | [hybrid-offset-pages](hybrid-offset-pages.md) | `offset` pages of words with a vector could repeat or skip an item. |
+| 2 | [hybrid-symbol-query-empty](hybrid-symbol-query-empty.md) | A search by words and a vector gave nothing, or 400, when the typed text had no word. |
+| 2 | [icu-citext-audit-withdraws-live-items](icu-citext-audit-withdraws-live-items.md) | In an ICU database, the audit withdrew a live item whose `citext` id had an `İ`. |
+| 2 | [icu-citext-snapshot-never-ends](icu-citext-snapshot-never-ends.md) | In an ICU database, the snapshot of a table with `citext` ids could go round for ever. |
+| 2 | [id-collation-skips-rows](id-collation-skips-rows.md) | Changing the id's collation during a snapshot made it skip rows in silence. |
+| 2 | [ids-page-never-answers](ids-page-never-answers.md) | On several search nodes, a slow search for ids alone started over until its timeout, while writes went on. |
+| 2 | [import-one-sentinel-date-flips-column](import-one-sentinel-date-flips-column.md) | One "no end" date such as `999912312359` made `import` read a column of compact dates as 1976. |
+| 2 | [import-resumes-into-a-new-group](import-resumes-into-a-new-group.md) | An import that was run again after its group was made anew skipped the earlier run's rows, and said that all were applied. |
+| 2 | [incremental-backup-after-folder-put-back](incremental-backup-after-folder-put-back.md) | After a data folder was put back from an older copy, `backup` built on points that held the lost writes, and left out the new ones. |
+| 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
+| 2 | [item-without-inputs-never-derived](item-without-inputs-never-derived.md) | An item that was created without a derivation's inputs was never derived; with `required` it was hidden for good. Also found as `restore-skips-derivation-without-input`. |
+| 2 | [jsonl-null-takes-other-keys-value](jsonl-null-takes-other-keys-value.md) | In JSON Lines, a `null` field was imported with the value of another key that differs only in punctuation. |
+| 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
+| 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
+| 2 | [known-bad-replica-answers](known-bad-replica-answers.md) | A search replica that the audit had found wrong went on answering until its turn, and an only copy was never repaired. |
+| 2 | [known-wait-for-succeeds-without-linked-item](known-wait-for-succeeds-without-linked-item.md) | `wait_for` with a link write's token succeeded without the item, if its parent could not be read soon. |
+| 2 | [lagging-voter-looks-healthy](lagging-voter-looks-healthy.md) | `status` was healthy while a voter was far behind in the log, which invited the restart that stops its shard. |
+| 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
+| 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
+| 2 | [lookup-ahead-loses-new-value](lookup-ahead-loses-new-value.md) | A lookup that ran ahead of a delete made the new item under that id lose its value for good. |
+| 2 | [lookup-lifts-ban-of-imported-link](lookup-lifts-ban-of-imported-link.md) | A lookup's reply at the stored version replaced an imported link, which lifted the ban. |
+| 2 | [lookup-lifts-imported-takedown](lookup-lifts-imported-takedown.md) | A lookup's reply at the stored version lifted a takedown, if that was imported. |
+| 2 | [lookup-overtakes-delete](lookup-overtakes-delete.md) | A lookup overtook a delete, so a new item under the id kept all the old item's values. |
+| 2 | [lookup-still-lifts-imported-takedown](lookup-still-lifts-imported-takedown.md) | A lookup's `deleted` reply at the stored version lifted an imported takedown. |
+| 2 | [loosening-change-reveals-without-yes](loosening-change-reveals-without-yes.md) | A loosening change of configuration revealed, with no yes, an item that was hidden during its build. |
+| 2 | [machine-lost-at-founding](machine-lost-at-founding.md) | A machine that was lost during the first placement left its shards unstarted. |
+| 2 | [many-parents-in-one-entry](many-parents-in-one-entry.md) | A round with many large parents, or a split's last fill with large dead letters, could pass the 8 MiB of a log entry and stop its leader. |
+| 2 | [many-shards-direct-memory](many-shards-direct-memory.md) | A node with over about 170 search replicas stopped for want of direct memory after a few small edits. |
+| 2 | [mapped-read-error-stops-node](mapped-read-error-stops-node.md) | A read error under a mapped index file stopped the whole node. |
+| 2 | [monitor-key-sees-hidden-values](monitor-key-sees-hidden-values.md) | `GET /v1/config/change` showed a `monitor` key the ids and values of items that did not convert, hidden ones included. |
+| 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
+| 2 | [old-backup-revives-lifted-takedown](old-backup-revives-lifted-takedown.md) | Restoring an incremental backup of 0.2.0 put a long-lifted takedown on a tombstone, where it hid the id's next item. |
+| 2 | [old-export-fills-new-item](old-export-fills-new-item.md) | An old export put a deleted item's value on the new item, below a version that had been served. |
+| 2 | [one-bad-result-fails-whole-batch](one-bad-result-fails-whole-batch.md) | One `NaN` in a deriver's reply failed its whole batch, so good inputs stayed pending for minutes. |
+| 2 | [one-upgraded-node-stops-the-others](one-upgraded-node-stops-the-others.md) | One node that was started with a newer release was not refused, and stopped the other two, again at each start. |
+| 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
+| 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
+| 2 | [parquet-null-in-nested-map-gets-other-value](parquet-null-in-nested-map-gets-other-value.md) | In a Parquet map of nested lists, a null value was imported as a number from another row. |
+| 2 | [partial-empties-slow-search](partial-empties-slow-search.md) | With `"partial": true`, a search that needed over a quarter of its timeout returned no hits from a healthy cluster. |
+| 2 | [partition-came-and-went](partition-came-and-went.md) | Rows of a partition that was added and dropped between two looks were served, though the table had none of them. |
+| 2 | [paused-hides-dead-source](paused-hides-dead-source.md) | A paused source that had since stopped still said "live changes go on", and never showed the reason. |
+| 2 | [phrase-misses-joined-word](phrase-misses-joined-word.md) | The phrase `"wifi setup"` missed `Wi-Fi setup`. |
+| 2 | [placeholder-letter-never-replays](placeholder-letter-never-replays.md) | A Debezium update with a placeholder could never be replayed, and its item stayed pending through all later updates. |
+| 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
+| 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
+| 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
+| 2 | [reread-after-as-new-serves-deleted-item](reread-after-as-new-serves-deleted-item.md) | After `--as-new`, reading the topic again put the deleted item's values on the new item. |
+| 2 | [reread-hides-item-by-discarded-letter](reread-hides-item-by-discarded-letter.md) | When a topic was read again, a garbled event that was long overtaken and discarded hid its item anew. |
+| 2 | [reread-of-lone-tombstone-kills-newer-item](reread-of-lone-tombstone-kills-newer-item.md) | Reading a compacted Debezium topic again let an old tombstone delete the newer item. |
+| 2 | [resend-after-type-change-is-invalid](resend-after-type-change-is-invalid.md) | After a change of type, the resend of an applied `add` was answered `invalid`, as a different write. |
+| 2 | [resent-as-of-row-replaces-newer](resent-as-of-row-replaces-newer.md) | A resent as-of row replaced the acknowledged row that came after it under the same fence. |
+| 2 | [restore-drops-letters-of-removed-source](restore-drops-letters-of-removed-source.md) | A backup left out the dead letters of a source that had been removed, so after a restore nothing was left to replay or discard. |
+| 2 | [restore-forgets-id-spelling](restore-forgets-id-spelling.md) | After a restore, a PostgreSQL source took a new spelling of its `citext` ids unasked, so a taken-down item was served under its new id. |
+| 2 | [restore-keys-says-admin-revoked-but-it-works](restore-keys-says-admin-revoked-but-it-works.md) | `restore --keys` said that the key admin "is revoked here too", and it went on working. |
+| 2 | [restore-loses-sweep-question](restore-loses-sweep-question.md) | A Kafka source that waited for `sources resume` refused it after a restore, so truncated or deleted rows stayed served. |
+| 2 | [restore-opens-before-paused-sweep](restore-opens-before-paused-sweep.md) | If a Kafka source was `paused` for a gap, `restore` opened the cluster during that source's sweep, and items that had been deleted since the backup were served until it ended. |
+| 2 | [restore-serves-items-hidden-by-derived-group](restore-serves-items-hidden-by-derived-group.md) | After a restore, items that a derived group had hidden were served, while `restore` and `status --check` both exited 0. |
+| 2 | [restore-serves-takedowns-while-loading](restore-serves-takedowns-while-loading.md) | While `restore` loaded, and until its sources had caught up, the cluster was ready and served items that were taken down. Also found as `restore-serves-before-sources-catch-up`. |
+| 2 | [restore-to-other-shape-refuses-resends](restore-to-other-shape-refuses-resends.md) | After a restore into shards of other ranges, writes that the backup lacked were refused as too old when they were sent again. |
+| 2 | [retried-rollback-undoes-itself](retried-rollback-undoes-itself.md) | A rollback that timed out asked to be sent again, and the second one put the bad configuration back. |
+| 2 | [revoked-key-acts-in-open-request](revoked-key-acts-in-open-request.md) | A revoked key still read new records, and still wrote, through a request that it had opened earlier. |
+| 2 | [rewind-misses-delete](rewind-misses-delete.md) | After the server was put back in time, a DELETE lost to an edit that the server had lost. |
+| 2 | [rollback-of-field-hides-kafka-items](rollback-of-field-hides-kafka-items.md) | `config rollback` of a removed field turned good Kafka events into dead letters. Also found as `restore-breaks-filling-a-field`. |
+| 2 | [rollback-of-field-loses-kafka-values](rollback-of-field-loses-kafka-values.md) | After a rollback that restored a field, a Kafka source did not catch up, and a takedown stayed lost. |
+| 2 | [rollback-of-hide-rule-loses-takedown](rollback-of-hide-rule-loses-takedown.md) | A takedown was erased if its item was deleted while the group's `hide_when` was missing, though the change was rolled back. |
+| 2 | [rollback-serves-former-parent](rollback-serves-former-parent.md) | After `config rollback` of a linked group, items were served with their former parent's value, also items of a banned creator. |
+| 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
+| 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
+| 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |
+| 2 | [split-waits-for-removed-linked-group](split-waits-for-removed-linked-group.md) | After the only linked group was removed while its source wrote, a split never ended. |
+| 2 | [sql-lookup-case-and-padding](sql-lookup-case-and-padding.md) | A SQL lookup served an item whose citext state was a takedown, and never found a char(n) id. |
+| 2 | [staging-read-keeps-old-type](staging-read-keeps-old-type.md) | After a change of type, `GET /v1/staging` gave values of the old type, and read-modify-write was refused for good. |
+| 2 | [staging-reads-exhaust-heap](staging-reads-exhaust-heap.md) | A burst of `GET /v1/staging`, or of the feed, for large items killed the shard's leader, and then the next. |
+| 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
+| 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
+| 2 | [text-to-double-loses-digits](text-to-double-loses-digits.md) | A change of type from `keyword` or `text` to `double` changed numbers in silence. |
+| 2 | [throttled-but-applied](throttled-but-applied.md) | A write that was answered `throttled` ("not applied") had been applied. |
+| 2 | [tie-changes-value-at-same-version](tie-changes-value-at-same-version.md) | A stream write that won a tie with a bulk row was served at the very same version, with other content. |
+| 2 | [tombstone-outbids-epoch](tombstone-outbids-epoch.md) | A row of a deleted item made the connector bid against another source's version, which cost a snapshot or ended the source for good. |
+| 2 | [tombstone-with-numeric-key-misses-item](tombstone-with-numeric-key-misses-item.md) | A lone Debezium tombstone with a `numeric` key deleted the key's base64, and the item stayed served. |
+| 2 | [tried-old-copy-condemns-true-disk](tried-old-copy-condemns-true-disk.md) | An old copy that only waited for its witnesses made them condemn the true disk, whose log was then deleted. |
+| 2 | [two-revocations-remove-last-admin](two-revocations-remove-last-admin.md) | Two revocations at once removed the last admin key. |
+| 2 | [unfit-takedown-at-stored-version-served](unfit-takedown-at-stored-version-served.md) | A garbled takedown at the stored version did not hide its item. |
+| 2 | [update-after-unfit-event-leaves-no-letter](update-after-unfit-event-leaves-no-letter.md) | A Debezium update with a placeholder that followed an unfit event in one poll was dropped with no letter. |
+| 2 | [update-changes-untouched-json](update-changes-untouched-json.md) | The Java client's `update` rounded long numbers in a `json` field that its function never touched. |
+| 2 | [upgrade-keeps-stale-split-copies](upgrade-keeps-stale-split-copies.md) | After the upgrade, copies that 0.2.0 had left in a split shard were served twice, and outlived a takedown. |
+| 2 | [vector-count-500](vector-count-500.md) | A vector search with `"limit": 0` answered 500 wherever no node had over a quarter of the shards. |
+| 2 | [vector-merge-hides-damage](vector-merge-hides-damage.md) | A merge gave a damaged vector file a new checksum, so the damage was never found and its items were missed for good. |
+| 2 | [version-overflow-poisons-log](version-overflow-poisons-log.md) | A staging version of 2^63-1 made the next patch a log entry that stopped every replica, at every start. |
+| 2 | [waits-for-drained-peer](waits-for-drained-peer.md) | A node that rebooted after a peer had been drained in its absence waited for that peer for ever. |
+| 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |
+| 2 | [without-cjk-drops-others](without-cjk-drops-others.md) | `without` with a Japanese, Korean or Chinese word also dropped items that lack the word. |
+| 2 | [woken-gateway-calls-new-field-invalid](woken-gateway-calls-new-field-invalid.md) | A gateway that had missed a change of configuration answered a good takedown `invalid`, which is final. |
+| 2 | [writer-close-outlasts-retry-for](writer-close-outlasts-retry-for.md) | While the cluster was away, `flush` and `close` of a full writer blocked for some 16 times `retryFor`. |
+| 2 | [writes-stop-without-control](writes-stop-without-control.md) | Without a majority of the control nodes, writes stopped after 10,000 changes a shard, though they are promised to go on. |
+| 3 | [audit-passes-with-unfit-rows](audit-passes-with-unfit-rows.md) | `audit --sources` exited 0 with "0 could not be checked" while most rows had no value. |
+| 3 | [backup-never-ends-during-growth](backup-never-ends-during-growth.md) | No backup completed during a long growth, unless an operator turned splits off. |
+| 3 | [bad-ids-hold-up-lookups](bad-ids-hold-up-lookups.md) | Ids that a SQL lookup refused used up the primary's budget ahead of good ones. |
+| 3 | [ban-waits-behind-parent-import](ban-waits-behind-parent-import.md) | A live ban waited for the fan-outs of a whole import of parents. |
+| 3 | [bulk-announcements-starve-live-lookups](bulk-announcements-starve-live-lookups.md) | A bulk job of announcements kept the items of live announcements hidden until its own lookups were done. |
+| 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
+| 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
+| 3 | [curl-example-fails-after-restore](curl-example-fails-after-restore.md) | `examples/curl.sh` failed with 400 on any restored cluster. |
+| 3 | [dead-letter-test-looked-too-early](dead-letter-test-looked-too-early.md) | On a busy machine `DeadLetterTest.eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt` could find item `a` pending after its version 2 had been sent. |
+| 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
+| 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
+| 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
+| 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
+| 3 | [feed-refuses-own-cursor](feed-refuses-own-cursor.md) | The feed refused its own cursor when a scan stopped at a parent with a name of 510 to 512 bytes. |
+| 3 | [generated-insert-slow](generated-insert-slow.md) | An INSERT into a table with a generated column took up to 10 s to be searchable, on an idle cluster. |
+| 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
+| 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
+| 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |
+| 3 | [pardon-cannot-be-replayed](pardon-cannot-be-replayed.md) | After `delete_pardons` was set as a dead letter advised, replaying that letter did not lift the ban. |
+| 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
+| 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |
+| 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
+| 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
+| 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
+| 3 | [restore-fails-on-long-configuration](restore-fails-on-long-configuration.md) | A cluster with a long but legal configuration could not be restored. |
+| 3 | [restore-rerun-refused-after-last-step](restore-rerun-refused-after-last-step.md) | A restore that was interrupted in its last step could not be run again. |
+| 3 | [restore-trips-over-its-own-index-build](restore-trips-over-its-own-index-build.md) | `restore` failed with "another change is under way", and that change was its own. |
+| 3 | [resumed-snapshot-false-letters](resumed-snapshot-false-letters.md) | A snapshot that resumed after a crash made dead letters of sound rows. |
+| 3 | [silent-replica-ignores-timeout](silent-replica-ignores-timeout.md) | When a SQL lookup's replica went silent, items stayed hidden for 10 s whatever `timeout_ms` said. |
+| 3 | [slot-creation-never-times-out](slot-creation-never-times-out.md) | If the server vanished while a slot was made, the connector waited for hours. |
+| 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
+| 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
+| 3 | [unserved-age-resets-on-restart](unserved-age-resets-on-restart.md) | After the restart of a shard's leader, `unserved_ms` called an old unserved takedown new. |
+| 3 | [way-back-closed-by-next-backup](way-back-closed-by-next-backup.md) | The first backup after the upgrade, into the usual folder, made 0.3.0 refuse that folder, and with it the backup that was taken as the way back. |
