@@ -31,12 +31,14 @@ final class HeldDeletes implements AutoCloseable {
 
   private final Session session;
   private final Context context;
+  private final HotItems hot;
   private final Map<Target, Long> ordinals = new LinkedHashMap<>();
   private final ScratchFile file;
   private long filed;
 
-  HeldDeletes(Session session) {
+  HeldDeletes(Session session, HotItems hot) {
     this.session = session;
+    this.hot = hot;
     context = session.context;
     file = new ScratchFile(context);
   }
@@ -73,6 +75,7 @@ final class HeldDeletes implements AutoCloseable {
    */
   void release(Sink sink, LongFunction<Version> versions) throws IOException, InterruptedException {
     if (!file.isEmpty()) {
+      hot.releaseAll();
       sink.flush();
       DataInputStream in = file.readFromStart();
       while (filed > 0) {
@@ -103,10 +106,12 @@ final class HeldDeletes implements AutoCloseable {
   }
 
   private void stage(Target target, Version version, Sink sink) throws InterruptedException {
+    Table table = session.tableOf(target.group());
+    hot.release(table, target.id().toString());
     Object[] onlyId = {target.id().toString()};
     sink.add(
         Context.removal(context.configuration(), target.id(), target.group(), version),
-        new Table.Tuple(session.tableOf(target.group()), version, onlyId, false));
+        new Table.Tuple(table, version, onlyId, false));
   }
 
   @Override

@@ -39,7 +39,7 @@ final class LogReader implements AutoCloseable {
   private static final Duration LOOK_PERIOD = Duration.ofMillis(3);
 
   /**
-   * What was read up to a commit's end.
+   * What was handed to the sink: every commit before a position.
    *
    * @param proven whether the log was known to be the true one by then
    */
@@ -50,6 +50,7 @@ final class LogReader implements AutoCloseable {
   private final Epoch epoch;
   private final Continuity continuity;
   private final Sink sink;
+  private final HotItems hot;
   private final Lookahead rows;
   private final HeldCreations creations;
   private final HeldDeletes deletes;
@@ -74,10 +75,11 @@ final class LogReader implements AutoCloseable {
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);
     sink = new Sink(context, Origin.live(session.activity.name()), session.activity);
-    rows = new Lookahead(session, sink);
+    hot = new HotItems(sink);
+    rows = new Lookahead(session, hot);
     creations = new HeldCreations(context);
-    deletes = new HeldDeletes(session);
-    removals = new HeldDeletes(session);
+    deletes = new HeldDeletes(session, hot);
+    removals = new HeldDeletes(session, hot);
     hasOtherGroups = session.tables.size() > 1;
   }
 
@@ -85,8 +87,9 @@ final class LogReader implements AutoCloseable {
   void run(LogStream stream, ServerText text)
       throws SQLException, IOException, InterruptedException {
     PgOutput log = new PgOutput(stream, text, oid -> requireNonNull(mappedColumns.get(oid)));
+    long handedOver = 0;
     while (true) {
-      PgOutput.Message message = log.next(sent.isEmpty());
+      PgOutput.Message message = log.next(sent.isEmpty() && hot.isEmpty());
       boolean idle = message == null;
       long began = System.nanoTime();
       while (message != null) {
@@ -95,10 +98,13 @@ final class LogReader implements AutoCloseable {
         message = System.nanoTime() - began < BATCH.toNanos() ? log.next(false) : null;
       }
       rows.drain();
+      hot.reached(committed);
       Future<?> staged = sink.send();
-      if (!idle) {
-        sent.add(new Sent(staged, committed, continuity.isProven()));
-      } else if (!sent.element().staged().isDone()) {
+      long through = Math.min(committed, hot.firstCommit());
+      if (!idle || through > handedOver) {
+        sent.add(new Sent(staged, through, continuity.isProven()));
+        handedOver = through;
+      } else if (sent.isEmpty() || !sent.element().staged().isDone()) {
         Thread.sleep(LOOK_PERIOD);
       }
       acknowledge();
@@ -167,6 +173,7 @@ final class LogReader implements AutoCloseable {
     deletes.release(sink, versions);
     removals.release(sink, versions);
     if (!truncations.isEmpty()) {
+      hot.releaseAll();
       sink.flush();
       for (Epoch.Truncation truncation : truncations.values()) {
         session.update(now -> now.truncated(truncation));
@@ -227,7 +234,8 @@ final class LogReader implements AutoCloseable {
 
     // What is stored under a new id, or from an earlier epoch, is not this row's unchanged value.
     boolean lacksBase = moved || inherited || !layout.isWhole() || !session.holdsOnlyThisEpoch();
-    boolean mustBeRead = row.isPartial() ? lacksBase : inherited && !row.isUsable();
+    boolean mustBeRead =
+        row.isPartial() ? lacksBase || session.owedRows.has(row) : inherited && !row.isUsable();
     if (mustBeRead || !held.isEmpty()) {
       Target target = targetOf(row);
       if (target == null) {

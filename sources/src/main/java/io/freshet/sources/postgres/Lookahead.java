@@ -2,11 +2,8 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.model.Change;
 import io.freshet.model.ItemId;
-import io.freshet.model.Version;
 import io.freshet.sources.sql.Database;
-import io.freshet.sources.stream.Sink;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -16,38 +13,37 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands the log's rows to the sink, in their order. A row that the log gives only in part is first
- * sought in its table, and is whole if the table still has it as the change left it. Otherwise its
- * version is announced, and the group is owed until {@link RowFetcher} has read it, which cannot be
- * before the stream has caught up.
+ * Hands the log's rows on, in their order. A row that the log gives only in part is first sought in
+ * its table, and is whole if the table still has it as the change left it. If it has changed again,
+ * it waits among the {@link HotItems}. Otherwise its version is announced, and the group is owed
+ * until {@link RowFetcher} has read it, which cannot be before the stream has caught up.
  */
 final class Lookahead {
   private static final int MAX_ROWS = 1000;
   private static final long REST_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * What a table showed.
-   *
-   * @param open the transactions that it did not show yet
-   */
-  private record Look(TableReader.Found found, Set<ItemId> asked, Set<Long> open) {}
+  /** How long a commit that is in the log may take to show, as behind a synchronous standby. */
+  private static final long SHOW_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** What a table showed. */
+  private record Look(TableReader.Found found, Set<ItemId> asked, Visibility visibility) {}
 
   private final Session session;
-  private final Sink sink;
+  private final HotItems next;
   private final Deque<LoggedRow> waiting = new ArrayDeque<>();
   private final Map<Integer, Look> looks = new HashMap<>();
   private @Nullable Connection connection;
   private long weight;
   private long restsUntil = System.nanoTime();
+  private long impatientUntil = System.nanoTime();
 
-  Lookahead(Session session, Sink sink) {
+  Lookahead(Session session, HotItems next) {
     this.session = session;
-    this.sink = sink;
+    this.next = next;
   }
 
   void add(LoggedRow row) throws InterruptedException {
@@ -60,63 +56,46 @@ final class Lookahead {
     }
   }
 
-  /** Hands over every row that waits. */
+  /** Hands on every row that waits. */
   void drain() throws InterruptedException {
     for (; !waiting.isEmpty(); waiting.remove()) {
-      stage(waiting.element());
+      LoggedRow logged = next.follow(waiting.element());
+      if (logged != null) {
+        handOn(logged);
+      }
     }
     looks.clear();
     weight = 0;
   }
 
-  private void stage(LoggedRow logged) throws InterruptedException {
-    Table.Tuple row = logged.row();
-    Version toRead = logged.versionToRead();
-    if (!logged.mustBeRead()) {
-      row.stage(sink, row.place(), toRead);
-      return;
-    }
-    Table.Tuple whole = session.epoch.inherits(row.place().part(1)) ? null : complete(logged);
-    int group = row.table().group().id();
-    if (whole != null) {
-      whole.stage(sink, toRead, toRead);
-    } else if (row.isCreation()) {
-      sink.add(new Change.AnnounceCreation(row.id(), group, toRead, null), row.abridged());
+  private void handOn(LoggedRow logged) throws InterruptedException {
+    Sighting sighting =
+        logged.mustBeRead() && !session.epoch.inherits(logged.commit()) ? sight(logged) : null;
+    if (sighting != null && sighting.completes(logged)) {
+      next.add(logged.completedBy(sighting.row()), null);
     } else {
-      sink.add(new Change.Announce(row.id(), group, toRead), row.abridged());
+      next.add(logged, sighting);
     }
   }
 
-  /**
-   * A value that the log left out is taken from a row of the change's own transaction. A generated
-   * one may also be taken from a later row that agrees with the log, since the log never gives an
-   * older one afterwards. That serves for savepoints, whose rows do not name their transaction.
-   */
-  private Table.@Nullable Tuple complete(LoggedRow logged) {
-    Table.Tuple row = logged.row();
-    Look look = lookFor(row);
-    Table.Tuple read = look == null ? null : look.found().rows().get(row.id());
-    if (look == null || read == null || look.open().contains(logged.xid())) {
+  /** The row as this change or a later one left it; null if that is not to be had. */
+  private @Nullable Sighting sight(LoggedRow logged) throws InterruptedException {
+    ItemId id = logged.row().id();
+    Look look = lookFor(logged);
+    Table.Tuple read = look == null ? null : look.found().rows().get(id);
+    if (look == null || read == null || !look.visibility().shows(logged)) {
       return null;
     }
-    boolean isOwn = requireNonNull(look.found().writers().get(row.id().toString())) == logged.xid();
-    for (int i = 0; i < read.values().length; i++) {
-      boolean agrees =
-          Table.UNCHANGED.equals(row.values()[i])
-              ? isOwn || row.table().columns().get(i).attribute().isGenerated()
-              : Objects.equals(row.values()[i], read.values()[i]);
-      if (!agrees) {
-        return null;
-      }
-    }
-    return new Table.Tuple(row.table(), row.place(), read.values(), row.isCreation());
+    long writer = requireNonNull(look.found().writers().get(id.toString()));
+    return new Sighting(read, writer, look.visibility());
   }
 
   /** Null if the table cannot be read at once, as under a lock, for which no stream may wait. */
-  private @Nullable Look lookFor(Table.Tuple row) {
-    Table table = row.table();
-    Look last = looks.get(table.group().id());
-    if (last != null && last.asked().contains(row.id())) {
+  private @Nullable Look lookFor(LoggedRow logged) throws InterruptedException {
+    Look last = looks.get(logged.group());
+    if (last != null
+        && last.asked().contains(logged.row().id())
+        && (last.visibility().shows(logged) || System.nanoTime() - impatientUntil < 0)) {
       return last;
     }
     if (System.nanoTime() - restsUntil < 0) {
@@ -124,25 +103,46 @@ final class Lookahead {
     }
     List<ItemId> ids =
         waiting.stream()
-            .filter(
-                each -> each.mustBeRead() && each.row().table().group().id() == table.group().id())
+            .filter(each -> each.mustBeRead() && each.group() == logged.group())
             .map(each -> each.row().id())
             .distinct()
             .toList();
     try {
-      if (connection == null || connection.isClosed()) {
-        connection = session.connect();
-        Database.column(connection, "select set_config('lock_timeout', '100ms', false)");
-      }
-      Set<Long> open = table.openWriters(connection);
-      TableReader.Found found = new TableReader(connection, table, row.place()).firstAsSpelled(ids);
-      Look look = new Look(found, new HashSet<>(found.asked()), open);
-      looks.put(table.group().id(), look);
+      Look look = look(logged, ids);
+      looks.put(logged.group(), look);
       return look;
     } catch (SQLException e) {
       // The fetcher meets the same trouble, and reports it.
+      if (connection != null) {
+        Database.abort(connection);
+      }
       restsUntil = System.nanoTime() + REST_NANOS;
       return null;
     }
+  }
+
+  /** Under repeatable read a rewritten table looks empty, but no missing row counts here. */
+  private Look look(LoggedRow first, List<ItemId> ids) throws SQLException, InterruptedException {
+    if (connection == null || connection.isClosed()) {
+      connection = session.connect();
+      Database.column(connection, "select set_config('lock_timeout', '100ms', false)");
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      connection.setAutoCommit(false);
+    }
+    long began = System.nanoTime();
+    Visibility visibility = Visibility.of(connection);
+    while (!visibility.shows(first) && System.nanoTime() - impatientUntil >= 0) {
+      connection.rollback();
+      Thread.sleep(1);
+      if (System.nanoTime() - began > SHOW_PATIENCE_NANOS) {
+        impatientUntil = System.nanoTime() + REST_NANOS;
+      }
+      visibility = Visibility.of(connection);
+    }
+    Table.Tuple row = first.row();
+    TableReader.Found found =
+        new TableReader(connection, row.table(), row.place()).firstAsSpelled(ids);
+    connection.rollback();
+    return new Look(found, new HashSet<>(found.asked()), visibility);
   }
 }

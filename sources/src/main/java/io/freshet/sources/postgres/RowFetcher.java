@@ -39,6 +39,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (connection == null || connection.isClosed()) {
       connection = session.connect();
     }
+    debts.forEach(debt -> session.owedRows.note(table, debt.id()));
     Set<Long> open = table.openWriters(connection);
     List<Supplier<Change>> answers;
     try {

@@ -36,6 +36,7 @@ final class Session {
   final List<Table> tables;
   final Rivals rivals;
   final Watermark watermark = new Watermark();
+  final OwedRows owedRows = new OwedRows();
 
   private final Connector connector;
 

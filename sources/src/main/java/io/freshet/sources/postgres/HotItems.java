@@ -1,0 +1,191 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.sources.stream.Sink;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items with a row that had changed again by the time it was read. Such an item's changes wait
+ * here, in their order, until the log has reached the change that left the row as it was read. That
+ * one is then whole, so a row that never rests is still served.
+ *
+ * <p>No value rests on the wait. If it grows too long or too large, or the item is deleted, the
+ * changes go on as they are, and the group is owed.
+ */
+final class HotItems {
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_WEIGHT = 4 << 20;
+
+  /**
+   * @param linkedGroup -1 unless the id is a parent's
+   */
+  private record Key(@Nullable String id, int linkedGroup) {
+    static Key of(Table table, @Nullable String id) {
+      return new Key(id, table.group().link() == null ? -1 : table.group().id());
+    }
+
+    static Key of(LoggedRow logged) {
+      return of(logged.row().table(), logged.row().idText());
+    }
+  }
+
+  private static final class Wait {
+    final Sighting sighting;
+    final long firstCommit;
+    final long since = System.nanoTime();
+    final List<LoggedRow> changes = new ArrayList<>();
+
+    /** The place among them of the sighted row's last change so far. */
+    int last;
+
+    long weight;
+
+    Wait(LoggedRow first, Sighting sighting) {
+      this.sighting = sighting;
+      firstCommit = first.commit();
+      changes.add(first);
+      weight = first.row().weight() + sighting.row().weight();
+    }
+
+    boolean isOfItsRow(LoggedRow logged) {
+      return logged.group() == changes.get(last).group();
+    }
+  }
+
+  private final Sink sink;
+
+  /** Oldest first. */
+  private final SequencedMap<Key, Wait> waits = new LinkedHashMap<>();
+
+  private long weight;
+
+  HotItems(Sink sink) {
+    this.sink = sink;
+  }
+
+  boolean isEmpty() {
+    return waits.isEmpty();
+  }
+
+  /** The position before which no commit has a change that waits. */
+  long firstCommit() {
+    return waits.isEmpty() ? Long.MAX_VALUE : waits.firstEntry().getValue().firstCommit;
+  }
+
+  /**
+   * Takes a change of a row whose sighting waits for it. The first change that the sighting did not
+   * show ends the wait instead, and is not taken.
+   *
+   * @return the change as it is to go on; null if it was taken
+   */
+  @Nullable LoggedRow follow(LoggedRow logged) throws InterruptedException {
+    Key key = waits.isEmpty() ? null : Key.of(logged);
+    Wait wait = key == null ? null : waits.get(key);
+    if (key == null || wait == null || !wait.isOfItsRow(logged)) {
+      return logged;
+    }
+    if (!wait.sighting.visibility().shows(logged)) {
+      settle(key, wait);
+      return logged;
+    }
+    LoggedRow unread = new LoggedRow(logged.row(), logged.xid(), logged.row().isPartial());
+    if (!unread.mustBeRead() || wait.sighting.completes(unread)) {
+      release(key);
+      return unread.mustBeRead() ? unread.completedBy(wait.sighting.row()) : unread;
+    }
+    if (wait.last == wait.changes.size() - 1
+        && !unread.row().isCreation()
+        && !wait.changes.getLast().row().isCreation()) {
+      // Both would only be announced.
+      weigh(wait, -wait.changes.removeLast().row().weight());
+    }
+    wait.last = wait.changes.size();
+    append(wait, unread);
+    return null;
+  }
+
+  /**
+   * Hands a change to the sink, unless it must wait.
+   *
+   * @param later its row as a later change may have left it; null if there is none to wait for
+   */
+  void add(LoggedRow logged, @Nullable Sighting later) throws InterruptedException {
+    Wait wait = waits.isEmpty() ? null : waits.get(Key.of(logged));
+    if (wait != null) {
+      append(wait, logged);
+    } else if (later == null) {
+      logged.stage(sink);
+    } else {
+      wait = new Wait(logged, later);
+      waits.put(Key.of(logged), wait);
+      weight += wait.weight;
+      shed();
+    }
+  }
+
+  /** Ends the waits that are over, now that every change before this position has been added. */
+  void reached(long position) throws InterruptedException {
+    while (!waits.isEmpty()) {
+      Key key = waits.firstEntry().getKey();
+      Wait wait = waits.firstEntry().getValue();
+      if (position >= wait.sighting.visibility().logEnd()) {
+        settle(key, wait);
+      } else if (System.nanoTime() - wait.since > LONGEST_WAIT_NANOS) {
+        release(key);
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Hands over what waits of an item, or of a parent, ahead of the delete of one of its rows. */
+  void release(Table table, String id) throws InterruptedException {
+    release(Key.of(table, id));
+  }
+
+  void releaseAll() throws InterruptedException {
+    while (!waits.isEmpty()) {
+      release(waits.firstEntry().getKey());
+    }
+  }
+
+  private void append(Wait wait, LoggedRow logged) throws InterruptedException {
+    wait.changes.add(logged);
+    weigh(wait, logged.row().weight());
+    shed();
+  }
+
+  private void weigh(Wait wait, long more) {
+    wait.weight += more;
+    weight += more;
+  }
+
+  private void shed() throws InterruptedException {
+    while (weight > MAX_WEIGHT) {
+      release(waits.firstEntry().getKey());
+    }
+  }
+
+  /** The row has no further change that the sighting showed. */
+  private void settle(Key key, Wait wait) throws InterruptedException {
+    LoggedRow last = wait.changes.get(wait.last);
+    if (wait.sighting.agreesWith(last)) {
+      wait.changes.set(wait.last, last.completedBy(wait.sighting.row()));
+    }
+    release(key);
+  }
+
+  private void release(Key key) throws InterruptedException {
+    Wait wait = waits.remove(key);
+    if (wait != null) {
+      weight -= wait.weight;
+      for (LoggedRow change : wait.changes) {
+        change.stage(sink);
+      }
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row whose changes lack a value is served even if it never rests. */
+class PostgresHotRowTest extends PostgresFixture {
+  private static final String NEXT = "update videos set name = (name::int + 1)::text; commit";
+  private static final String NEXT_IN_A_SAVEPOINT = "savepoint s; " + NEXT;
+
+  @ParameterizedTest
+  @ValueSource(strings = {NEXT, NEXT_IN_A_SAVEPOINT})
+  void largeValueDuringASnapshot(String update) throws Exception {
+    sql("insert into videos values ('a', '0', '" + LONG_TEXT + "')");
+    startWithSnapshotHeld();
+    whileRepeating(update, this::expectServedThroughout);
+    expectLongRow("a", query("select name from videos").getFirst());
+  }
+
+  @Test
+  void largeValueOfARowThatCameToBeOwed() throws Exception {
+    sql("insert into videos values ('a', '0', '" + LONG_TEXT + "')");
+    startWithoutAudit(yaml());
+    sql("update videos set body = repeat('x', 1500000)");
+    rig.expect("a", "catalog", "pending");
+    withNoEvent("update videos set body = '" + LONG_TEXT + "'");
+    rig.stop();
+    whileRepeating(
+        NEXT,
+        () -> {
+          rig.start();
+          expectServedThroughout();
+        });
+    expectLongRow("a", query("select name from videos").getFirst());
+  }
+
+  @Test
+  void generatedValueIsThatOfItsOwnRow() throws Exception {
+    sql("alter table videos add slug text generated always as ('s' || name) stored");
+    sql("insert into videos values ('a', '0')");
+    startWithoutAudit(yaml().replace("body: text}", "body: text, slug: keyword}"));
+    whileRepeating(NEXT, this::expectServedThroughout);
+    List<Object[]> rows = wholeRows();
+    assertThat(rows).allSatisfy(row -> assertThat(row[2]).asString().contains("s" + row[0]));
+    assertThat(rows.stream().map(row -> Integer.parseInt((String) row[0]))).isSorted();
+  }
+
+  @Test
+  void deleteAndOtherGroupsKeepTheirPlaceBehindARowThatWaits() {
+    String yaml = yamlWithVerdicts();
+    sql("alter table videos add slug text generated always as (lower(name)) stored");
+    sql("insert into videos values ('a', 'Bad'), ('b', 'Old')");
+    sql("insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml.replace("body: text}", "body: text, slug: keyword}"));
+    rig.stop();
+    rig.applied.clear();
+    sql("update videos set name = 'Mended'");
+    sql("update verdicts set state = 'fine'");
+    sql("delete from videos where id = 'b'");
+    sql("insert into videos values ('b', 'New')");
+    sql("update videos set name = 'Last'");
+    rig.start();
+    rig.expect("a", "verdict", "{'state':'fine'}");
+    rig.expect("a", "catalog", "{'title':'Last','slug':'last'}");
+    rig.expect("b", "catalog", "{'title':'Last','slug':'last'}");
+    assertThat(rig.appliedTo("a").getFirst().group()).isEqualTo(rig.group("catalog"));
+    assertThat(rig.appliedTo("b")).anyMatch(Change::deletes);
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  /** It shows twenty values, and is pending at no look between them. */
+  private void expectServedThroughout() {
+    Set<String> seen = new HashSet<>();
+    Rig.eventually(() -> {
+      String shown = rig.shown("a", "catalog");
+      if (shown.startsWith("{")) {
+        seen.add(shown);
+      } else {
+        seen.clear();
+      }
+      assertThat(seen.size()).isGreaterThan(20);
+    });
+  }
+
+  private List<Object[]> wholeRows() {
+    return rig.appliedTo("a").stream()
+        .filter(Change.Put.class::isInstance)
+        .map(put -> ((Change.Put) put).fields().toArray(3))
+        .toList();
+  }
+
+  /** The server repeats the update by itself, so that the row has no pause. */
+  private void whileRepeating(String update, Runnable check) throws Exception {
+    AtomicBoolean stop = new AtomicBoolean();
+    try (Connection connection = server.connect(database)) {
+      Thread updater =
+          Thread.ofPlatform()
+              .start(() -> {
+                try {
+                  while (!stop.get()) {
+                    connection.createStatement().execute(("begin; " + update + ";").repeat(200));
+                  }
+                } catch (SQLException e) {
+                  throw new AssertionError(e);
+                }
+              });
+      try {
+        check.run();
+        assertThat(updater.isAlive()).isTrue();
+      } finally {
+        stop.set(true);
+        updater.join();
+      }
+    }
+  }
+}
