@@ -23,8 +23,7 @@ A reply is a kind of its own, which names the announced version, and the cell re
 ends the earlier item, as it would have in order, and keeps the fetched value and whatever came after it. It is a rule of the new edition, so logs of
 0.3.0 replay as they did.
 
-A bulk row that is ahead of a delete is left as it was. A first import is usually followed by a topic that is read from its start, and its old deletes
-would erase the other groups' imported values.
+[import-overtakes-delete](import-overtakes-delete.md) later replaced this, for the owner's group, by one rule for lookups, imports and the audit.
 
 ## The test
 

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param fetched whether the value was read from the source, and so may be ahead of its stream
  * @param unsettledAt in an owed or withdrawn cell that a split has moved and that has not changed
  *     since, the sequence of its last change in the old shard; else 0
+ * @param inherited in an owner's cell whose value may be ahead of its stream, what other groups
+ *     held before that value came
  */
 public record Marks(
     @Nullable Version given,
@@ -41,7 +43,15 @@ public record Marks(
     boolean gone,
     boolean streamedDelete,
     boolean fetched,
-    long unsettledAt) {
+    long unsettledAt,
+    List<Inherited> inherited) {
+  /**
+   * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
+   *
+   * @param aliveAt a version of the owner's at which the item that had it was not yet deleted
+   */
+  public record Inherited(int group, Version version, Version aliveAt) {}
+
   public static final Marks NONE = new Draft().build();
 
   private static final int HAS_GIVEN = 1;
@@ -59,6 +69,7 @@ public record Marks(
   private static final int FETCHED = 4096;
   private static final int HAS_GAPS = 8192;
   private static final int HAS_UNSETTLED_AT = 16384;
+  private static final int HAS_INHERITED = 32768;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     return with(draft -> {
@@ -113,6 +124,10 @@ public record Marks(
     return sequence == unsettledAt ? this : with(draft -> draft.unsettledAt = sequence);
   }
 
+  public Marks withInherited(List<Inherited> values) {
+    return with(draft -> draft.inherited = values);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null
@@ -139,6 +154,7 @@ public record Marks(
         | (streamedDelete ? STREAMED_DELETE : 0)
         | (fetched ? FETCHED : 0)
         | (unsettledAt != 0 ? HAS_UNSETTLED_AT : 0)
+        | (inherited.isEmpty() ? 0 : HAS_INHERITED)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
@@ -168,6 +184,14 @@ public record Marks(
     if (unsettledAt != 0) {
       out.varint(unsettledAt);
     }
+    if (!inherited.isEmpty()) {
+      out.varint(inherited.size());
+      for (Inherited value : inherited) {
+        out.varint(value.group());
+        value.version().writeTo(out);
+        value.aliveAt().writeTo(out);
+      }
+    }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -194,6 +218,13 @@ public record Marks(
             ? Stream.generate(in::varint32).limit(in.varint32()).toList()
             : List.of();
     read.unsettledAt = (flags & HAS_UNSETTLED_AT) != 0 ? in.varint() : 0;
+    if ((flags & HAS_INHERITED) != 0) {
+      read.inherited =
+          Stream.generate(
+                  () -> new Inherited(in.varint32(), Version.readFrom(in), Version.readFrom(in)))
+              .limit(in.varint32())
+              .toList();
+    }
     read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
     read.gone = (flags & GONE) != 0;
@@ -218,6 +249,7 @@ public record Marks(
     draft.streamedDelete = streamedDelete;
     draft.fetched = fetched;
     draft.unsettledAt = unsettledAt;
+    draft.inherited = inherited;
     change.accept(draft);
     return draft.build();
   }
@@ -237,6 +269,7 @@ public record Marks(
     boolean streamedDelete;
     boolean fetched;
     long unsettledAt;
+    List<Inherited> inherited = List.of();
 
     Marks build() {
       return new Marks(
@@ -253,7 +286,8 @@ public record Marks(
           gone,
           streamedDelete,
           fetched,
-          unsettledAt);
+          unsettledAt,
+          inherited);
     }
   }
 }

@@ -11,8 +11,10 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class SavedCells {
       RecordWriter.writeVersion(out, "owed", cell.owed());
       writeFlag(out, "bulk", cell.bulk());
       writeMarks(out, cell.marks());
+      writeInherited(out, configuration, cell.marks().inherited());
       Fields value = cell.fields();
       if (value != null) {
         writeUnknownFields(out, group, cell.marks().known().orThoseOf(value));
@@ -65,6 +68,25 @@ public final class SavedCells {
     writePlace(out, "delete", marks.lastDelete());
     writePlace(out, "creation", marks.lastCreation());
     writePlace(out, "value", marks.valueAt());
+  }
+
+  /** Each is a list of the group's name, its version and the owner's. */
+  private static void writeInherited(
+      JsonGenerator out, Configuration configuration, List<Marks.Inherited> inherited) {
+    if (inherited.isEmpty()) {
+      return;
+    }
+    out.writeArrayPropertyStart("inherited");
+    for (Marks.Inherited value : inherited) {
+      GroupSpec group = configuration.group(value.group());
+      if (group != null) {
+        out.writeStartArray().writeString(group.name());
+        VersionJson.write(out, value.version());
+        VersionJson.write(out, value.aliveAt());
+        out.writeEndArray();
+      }
+    }
+    out.writeEndArray();
   }
 
   /** By name, since a new cluster gives out other ids. */
@@ -103,6 +125,7 @@ public final class SavedCells {
     ItemId id = null;
     Fields fields = null;
     KnownFields known = null;
+    List<Marks.Inherited> inherited = List.of();
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       switch (name) {
@@ -111,6 +134,7 @@ public final class SavedCells {
         case "deleted", "version", "owed", "given", "shown", "streamed", "absent_at" ->
             versions.put(name, VersionJson.read(in));
         case "unknown" -> known = readUnknownFields(in, group);
+        case "inherited" -> inherited = readInherited(in, configuration);
         case "width",
             "delete_millis",
             "delete_position",
@@ -153,7 +177,8 @@ public final class SavedCells {
             flags.contains("gone"),
             flags.contains("streamed_delete"),
             flags.contains("fetched"),
-            0);
+            0,
+            inherited);
     Cell cell =
         new Cell(
             group.id(),
@@ -180,6 +205,25 @@ public final class SavedCells {
         id ->
             group.fields().stream()
                 .anyMatch(field -> field.id() == id && !unknown.contains(field.name())));
+  }
+
+  private static List<Marks.Inherited> readInherited(JsonParser in, Configuration configuration) {
+    List<Marks.Inherited> inherited = new ArrayList<>();
+    boolean isList = in.isExpectedStartArrayToken();
+    while (isList && in.nextToken() == JsonToken.START_ARRAY) {
+      in.nextToken();
+      GroupSpec group = ChangeReader.group(configuration, text(in));
+      in.nextToken();
+      Version version = VersionJson.read(in);
+      in.nextToken();
+      inherited.add(new Marks.Inherited(group.id(), version, VersionJson.read(in)));
+      isList = in.nextToken() == JsonToken.END_ARRAY;
+    }
+    if (!isList || !in.hasToken(JsonToken.END_ARRAY)) {
+      throw new InvalidInputException(
+          "a saved cell's inherited values are lists of a group and two versions");
+    }
+    return List.copyOf(inherited);
   }
 
   private static String text(JsonParser in) {

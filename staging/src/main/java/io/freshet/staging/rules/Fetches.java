@@ -13,7 +13,7 @@ import io.freshet.staging.rules.WriteRules.Decision;
 /**
  * The rules for a lookup's reply, which may be ahead of its stream. Until the stream has caught up,
  * the cell remembers how far that has come: a delete on its way divides the versions there, and not
- * at the reply's.
+ * at the reply's. An owner's reply is a matter of {@link Inheritance}.
  */
 record Fetches(Step step, Cell cell) {
   Decision store(Change.Fetched reply) {
@@ -21,14 +21,12 @@ record Fetches(Step step, Cell cell) {
     if (source.revealsAtStoredVersion(reply.version(), reply.fields())) {
       return source.conflictWithTakedown(reply.version());
     }
-    Version before = cell.marks().fetched() ? cell.marks().streamed() : source.bar();
-    // Without an earlier value there is no sign that the other groups are an earlier item's.
-    boolean isFirst = before == null && cell.group() == step.configuration().owner();
-    Version streamed =
-        isFirst
-            ? reply.version()
-            : Version.max(reply.announced(), Version.max(before, cell.owed()));
     Decision decision = source.put(reply.version(), reply.fields());
+    if (cell.group() == step.configuration().owner()) {
+      return decision;
+    }
+    Version before = cell.marks().fetched() ? cell.marks().streamed() : source.bar();
+    Version streamed = Version.max(reply.announced(), Version.max(before, cell.owed()));
     Row row = decision.row();
     if (row == null || decision.outcome() != Outcome.APPLIED) {
       return noting(reply.announced(), decision);
@@ -51,19 +49,12 @@ record Fetches(Step step, Cell cell) {
         : decision;
   }
 
-  /** Whether the value is that of an item which was created after this delete. */
-  boolean hasOvertaken(Version delete) {
-    return cell.marks().fetched()
-        && delete.isAfter(cell.marks().streamed())
-        && requireNonNull(cell.sourceVersion()).isAfter(delete);
-  }
-
   /** Whether a deleted item's floor is a fetched version, which may be the next item's first. */
   boolean hasOpenFloor() {
     return cell.version() == null && cell.marks().fetched() && !step.bulk();
   }
 
-  Decision marked(Decision decision, Row row, Version streamed) {
+  private Decision marked(Decision decision, Row row, Version streamed) {
     Cell after = row.cell(cell.group());
     boolean isAhead = requireNonNull(after.sourceVersion()).isAfter(streamed);
     Marks marks = after.marks().withFetched(isAhead).withStreamed(isAhead ? streamed : null, false);

@@ -43,7 +43,7 @@ record Tombstones(Step step) {
    * A rollback may bring back a group or its {@code hide_when}, and with it a takedown, but no
    * other value.
    */
-  private boolean isKept(Cell cell) {
+  boolean isKept(Cell cell) {
     GroupSpec group = step.configuration().group(cell.group());
     if (group != null) {
       return outlives(group) || (isStated(group) && step.hidAtLastChange(cell));
@@ -64,31 +64,9 @@ record Tombstones(Step step) {
     if (version.isAfter(stored)) {
       return bury(owner, version);
     }
-    if (new Fetches(step, owner).hasOvertaken(version)) {
-      return endEarlierItem(owner, version);
-    }
     return step.isSince04()
-        ? source.lose(version, stored, true)
+        ? new Inheritance(step).afterDelete(version, source.lose(version, stored, true))
         : Decision.unchanged(Outcome.SUPERSEDED, stored);
-  }
-
-  /**
-   * A lookup has already fetched the next item's owner group. What was stored before that is the
-   * deleted item's.
-   */
-  private Decision endEarlierItem(Cell owner, Version version) {
-    Cell fetched = new SourceRules(step, owner).touched().withFields(step.valueOf(owner));
-    Step onTombstone = step.on(requireNonNull(bury(owner, version).row()));
-    Row fresh = new Tombstones(onTombstone).newItem();
-    Row row = step.on(fresh).withDependentsOwed(fresh.with(fetched), fetched);
-    for (Cell later : step.row().cellsChangedAfter(fetched.precedence())) {
-      GroupSpec group = step.configuration().group(later.group());
-      if (group != null && isStated(group) && later.version() != null) {
-        row = step.on(row).withDependentsOwed(row.with(later.at(step.sequence())), later);
-      }
-    }
-    return new Fetches(step, owner)
-        .marked(Decision.unchanged(Outcome.APPLIED, version), row, version);
   }
 
   Decision bury(Cell owner, Version version) {
@@ -206,10 +184,10 @@ record Tombstones(Step step) {
   }
 
   /** An export from before this step is of the old item, so the cell takes precedence over it. */
-  private Cell floor(Cell cell) {
+  Cell floor(Cell cell) {
     Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
     Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
-    if (cell.marks().fetched() && cell.group() != step.configuration().owner()) {
+    if (cell.marks().fetched()) {
       floor = floor.withFetched(true).withStreamed(cell.marks().streamed(), false);
     }
     return new Cell(cell.group(), step.sequence(), null, null, false, step.sequence(), null, floor);

@@ -109,6 +109,9 @@ public final class WriteRules {
       return decideForTombstone(change, deletedAt);
     }
     Decision decision = decideForGroup(change);
+    if (step.isSince04() && change.group() == step.configuration().owner()) {
+      return new Inheritance(step).after(change, decision);
+    }
     return switch (change) {
       case Change.Fetched _, Change.Found _, Change.Withhold _ -> decision;
       case Change.Versioned streamed when !step.bulk() ->

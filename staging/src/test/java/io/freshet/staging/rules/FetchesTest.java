@@ -92,6 +92,12 @@ class FetchesTest {
     item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)));
     fetched(CATALOG, 1, 3, "a first value");
     assertThat(delete(2)).isEqualTo(SUPERSEDED);
+    assertThat(item.cell(ENGAGEMENT).fields()).isEqualTo(Fields.of(1L));
+  }
+
+  @Test
+  void oldDeleteErasesNothingOfAnItemThatWasFirstImported() {
+    item.live(new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)));
     item.bulk(put(CATALOG, 8, "imported"));
     fetched(CATALOG, 3, 20, "ahead");
     assertThat(delete(4)).isEqualTo(SUPERSEDED);
