@@ -1,9 +1,9 @@
 # known-deleted-write-lands-on-new-item
 
-Status: open
+Status: fixed
 Rank: 2
 
-A line that was answered `deleted` lands on the new item when a second copy of its request arrives, if the line and the creation went in different batches.
+A line that was answered `deleted` landed on the new item when a second copy of its request arrived.
 
 ## Who found it
 
@@ -18,22 +18,23 @@ one.
 
 A line with a version that meets a tombstone left no trace, so its copy was above the floor of the new item.
 
-## The attempt
+## The fix
 
 `LinesBeforeCreations` names such a line, from its item, its group, its version and that of the creation that follows it in its
-batch. The name is remembered as a writer's seq is, so it moves in splits and goes into backups. A copy of the batch is
-`superseded`. The case's script now passes.
+request. The name is remembered as a writer's seq is, so it moves in splits and goes into backups. A copy of the line is
+`superseded`.
 
-What remains: a gateway cuts a request into slices of 8,192 lines or 2 MiB, and a shard's share of those into batches of 512 KiB.
-If such a cut falls between the line and the creation, the shard cannot tell the copy from a line that is meant for the new item.
+A first fix let the shard look for the creation in the line's batch. But a gateway cuts a request into slices of 8,192 lines or 2 MiB,
+and a shard's share of those into batches of 512 KiB, and a leader may throttle the creation alone. Now the sender finds such lines in the
+whole request, and each batch lists its own.
 
 ## The test
 
-`WriterWindowsTest.copyOfABatchDoesNotPutItsDeletedLineOnTheNewItem` shows the part that is fixed.
+`CopiedRequestTest`, and `WriterWindowsTest.copyOfABatchDoesNotPutItsDeletedLineOnTheNewItem`. Both kinds of cut were also tried on a real node.
 
 ## The cost
 
-One small key for each such line, for good.
+One small key for each such line, for good. A pass over each live request, and a second one if it has a creation.
 
 ## What was set aside
 

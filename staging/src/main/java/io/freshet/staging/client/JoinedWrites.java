@@ -18,7 +18,10 @@ final class JoinedWrites {
   private final List<Part> parts = new ArrayList<>();
   private int bytes;
 
-  /** Takedowns and deletes have a queue of their own at the leader, so they stay apart. */
+  /**
+   * Takedowns and deletes have a queue of their own at the leader, so they stay apart. So do lines
+   * before a creation, since the same line of another request may be meant for the new item.
+   */
   boolean takes(WriteRequest request) {
     if (parts.isEmpty()) {
       return true;
@@ -26,6 +29,8 @@ final class JoinedWrites {
     WriteRequest first = parts.getFirst().request();
     return first.getSource().equals(request.getSource())
         && first.getUrgent() + request.getUrgent() == 0
+        && first.getBatch().getLinesBeforeCreations().isEmpty()
+        && request.getBatch().getLinesBeforeCreations().isEmpty()
         && first.getConfiguration() == request.getConfiguration()
         && first.getBatch().getSplits() == request.getBatch().getSplits();
   }

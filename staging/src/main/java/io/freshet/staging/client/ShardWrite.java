@@ -14,6 +14,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.staging.Origin;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
@@ -45,11 +46,13 @@ final class ShardWrite {
       Configuration configuration,
       Origin origin,
       List<? extends Change> changes,
+      LinesBeforeCreations beforeCreations,
       WriteResult[] results) {}
 
   /** One request's changes, with their places in the whole. */
   private final class Part {
     final ByteWriter encoded = new ByteWriter(1024);
+    final ByteWriter beforeCreations = new ByteWriter(0);
     final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
     final Batch.Builder batch = Batch.newBuilder();
     int count;
@@ -62,6 +65,7 @@ final class ShardWrite {
       Change change = whole.changes().get(place);
       ChangeCodec.write(encoded, change);
       SenderFields.note(batch, whole.configuration(), change.group());
+      whole.beforeCreations().note(beforeCreations, change);
       places.add(place);
       count++;
       repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
@@ -70,7 +74,7 @@ final class ShardWrite {
     }
 
     boolean isFull() {
-      return encoded.size() >= MAX_REQUEST_BYTES
+      return encoded.size() + beforeCreations.size() >= MAX_REQUEST_BYTES
           || (whole.origin().bulk() && count == MAX_BULK_ROWS_PER_REQUEST);
     }
   }
@@ -279,6 +283,7 @@ final class ShardWrite {
                     .setBulk(whole.origin().bulk())
                     .setCount(part.count)
                     .setSplits(splits)
+                    .setLinesBeforeCreations(part.beforeCreations.toByteString())
                     .setChanges(part.encoded.toByteString()))
             .build();
     return whole

@@ -22,6 +22,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
+import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
@@ -267,8 +268,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         continue;
       }
       ByteWriter out = new ByteWriter(8 * batch.getCount());
-      LinesBeforeCreations named = new LinesBeforeCreations(batch);
-      int place = 0;
+      LinesBeforeCreations named = LinesBeforeCreations.notedIn(batch);
       boolean cut = false;
       for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
         List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
@@ -278,7 +278,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         rows.warm(next, Change::id);
         for (Change change : next) {
           Decision decision =
-              cut ? Rewrites.CUT : apply(change, batch, named, place++, edition, rewrites, now);
+              cut ? Rewrites.CUT : apply(change, batch, named, edition, rewrites, now);
           cut = decision.outcome() == Outcome.THROTTLED;
           ChangeCodec.write(out, conflicts.bounded(decision));
         }
@@ -366,7 +366,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
       Change change,
       Batch batch,
       LinesBeforeCreations named,
-      int place,
       Edition edition,
       Rewrites rewrites,
       long now) {
@@ -376,8 +375,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     Rows.Held held = rows.get(change.id());
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
-    if (once == null && edition.isSince04()) {
-      once = named.nameOf(change, place, row, current);
+    if (once == null) {
+      once = named.nameOf(change, row, current);
     }
     Fingerprint fingerprint =
         once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);

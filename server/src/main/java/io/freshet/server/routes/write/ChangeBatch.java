@@ -145,6 +145,11 @@ final class ChangeBatch implements BulkTurns.Rows {
     return lines.isEmpty() && outOfRoom;
   }
 
+  /** All of a live request's, in their order. */
+  List<Change> changes() {
+    return lines.stream().filter(line -> line.change != null).map(Slices::changeOf).toList();
+  }
+
   @Override
   public int left() {
     return slices.left();

@@ -87,7 +87,7 @@ public final class ChangeRoutes {
             _ ->
                 origin.bulk()
                     ? submitBulk(call, configuration, origin, batch)
-                    : submit(call, configuration, origin, batch),
+                    : submit(call, configuration, origin.slicing(batch.changes()), batch),
             call.eventLoop())
         .thenCompose(_ -> batch.proveRefusals(proof))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));

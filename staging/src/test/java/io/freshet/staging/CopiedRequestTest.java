@@ -1,0 +1,61 @@
+package io.freshet.staging;
+
+import static io.freshet.model.Outcome.APPLIED;
+import static io.freshet.model.Outcome.DELETED;
+import static io.freshet.model.Outcome.SUPERSEDED;
+import static io.freshet.staging.Fixtures.A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A request that has a line for a deleted id and then that id's creation, and arrives twice. */
+class CopiedRequestTest {
+  private static final Origin CLIENT = Origin.live("client");
+  private static final Change LINE = new Change.Put(A, 1, Version.of(2), Fields.of("late"));
+  private static final Change CREATION = new Change.Create(A, 0, Version.of(3), Fields.of("new"));
+
+  private final StagingCluster cluster =
+      new StagingCluster(1, "{owner: a, groups: {a: {fields: {f: text}}, b: {fields: {f: text}}}}");
+
+  @BeforeEach
+  void deleteTheOldItem() {
+    cluster.write(List.of(new Change.Delete(A, 0, Version.of(2))));
+  }
+
+  private List<Outcome> send(Origin origin, Change... changes) {
+    return cluster
+        .world
+        .await(cluster.staging().write(cluster.configuration(), origin, List.of(changes)))
+        .stream()
+        .map(WriteResult::outcome)
+        .toList();
+  }
+
+  @Test
+  void lineStaysOffTheNewItemThoughItsCreationGoesInALaterBatch() {
+    Change large = new Change.Put(A, 0, Version.of(1), Fields.of("x".repeat(600_000)));
+    assertThat(send(CLIENT, LINE, large, CREATION)).containsExactly(DELETED, DELETED, APPLIED);
+    assertThat(send(CLIENT, LINE, large, CREATION)).startsWith(SUPERSEDED);
+    assertThat(send(CLIENT, LINE)).containsExactly(APPLIED);
+  }
+
+  @Test
+  void lineStaysOffTheNewItemThoughItsCreationGoesInALaterSlice() {
+    Origin slicing = CLIENT.slicing(List.of(LINE, CREATION));
+    assertThat(send(slicing, LINE)).containsExactly(DELETED);
+    assertThat(send(slicing, CREATION)).containsExactly(APPLIED);
+    assertThat(send(slicing, LINE)).containsExactly(SUPERSEDED);
+  }
+
+  @Test
+  void lineThatIsRepeatedAfterTheCreationIsTheNewItems() {
+    assertThat(send(CLIENT, LINE, CREATION, LINE)).containsExactly(DELETED, APPLIED, APPLIED);
+  }
+}
