@@ -103,6 +103,21 @@ class SpellingsTest {
   }
 
   @Test
+  void anUnwantedWordMayMixScriptsAndDigits() {
+    titles("第3話 感想", "第5回", "話し方", "3 cats", "白いTシャツ", "T rex", "ワイシャツ", "ข้าวผัด", "ข้าว", "注意");
+    assertThat(ids(cluster.search("{'without':'第3話 Tシャツ、cats ข้าวผัด ネタバレ・注意'}")))
+        .containsOnly("第5回", "話し方", "T rex", "ワイシャツ", "ข้าว", "注意");
+  }
+
+  @Test
+  void aWordWhoseEndWasCutOffIsNotCompleted() {
+    titles("C++ tutorial", "C basics", "car repair", "Italy trip", "it works", "sourdough");
+    assertThat(completed("C++")).containsOnly("C++ tutorial", "C basics");
+    assertThat(completed("it's")).containsOnly("it works");
+    assertThat(completed("#sour")).containsOnly("sourdough");
+  }
+
+  @Test
   void aWordInHalfWidthOrDecomposedIsSearchedWhole() {
     titles("スポーツ", "ガラス", "한국어", "한강", "ﾊﾞｲｸの店");
     assertThat(found("ｽﾎﾟｰﾂ")).containsExactly("スポーツ");

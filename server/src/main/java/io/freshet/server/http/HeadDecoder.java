@@ -81,7 +81,8 @@ final class HeadDecoder extends VertxHttpRequestDecoder {
         headers = 0;
       }
     }
-    long unfinishedLine = out.isEmpty() ? in.readableBytes() : 0;
+    // After any progress Netty calls again, so what is left may still be a body.
+    long unfinishedLine = out.isEmpty() && in.readableBytes() == before ? before : 0;
     long held = waitingBytes + HEAP_PER_BYTE * unfinishedLine;
     if (held > weight) {
       weight = held;

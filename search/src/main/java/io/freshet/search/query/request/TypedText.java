@@ -18,6 +18,11 @@ final class TypedText {
   private static final UnicodeSet BY_DICTIONARY =
       new UnicodeSet("[:LineBreak=Complex_Context:]").freeze();
 
+  private static final UnicodeSet UNSPACED =
+      new UnicodeSet("[[:Han:][:Hiragana:][:Katakana:][:Hangul:]]").addAll(BY_DICTIONARY).freeze();
+
+  private static final CharMatcher BREAKS = CharMatcher.whitespace().or(CharMatcher.anyOf(",，、､"));
+
   private static final int MOST_PIECES_OF_A_WORD = 4;
 
   private final String text;
@@ -74,7 +79,9 @@ final class TypedText {
       Clause.Builder clause = stemmed(List.of(word)).setPrefix(prefix && endsText(word));
       for (Token variant : variants) {
         if (variant.kind() == TermKind.BARE && variant.position() == word.position()) {
-          clause.addVariants(plain(List.of(variant)).setPrefix(prefix && endsText(variant)));
+          // Of "C++" the bare "c" cannot go on, but of "#sour" the "sour" can.
+          boolean mayGoOn = prefix && endsText(variant) && word.term().endsWith(variant.term());
+          clause.addVariants(plain(List.of(variant)).setPrefix(mayGoOn));
         } else if (variant.kind() == TermKind.JOINED && overlap(variant, word)) {
           clause.addVariants(stemmed(List.of(variant)).setPrefix(prefix && endsText(variant)));
         }
@@ -112,24 +119,35 @@ final class TypedText {
    * script. Their parts do not meet it.
    */
   List<Clause> exactly() {
-    List<List<Token>> wholes = new ArrayList<>();
-    for (Token word : joined()) {
-      if (word.kind() != TermKind.PAIR
-          || wholes.isEmpty()
-          || !overlap(wholes.getLast().getLast(), word)) {
-        wholes.add(new ArrayList<>());
+    List<Clause> clauses = new ArrayList<>();
+    for (List<Token> run : runs()) {
+      if (run.size() > 1 && run.stream().anyMatch(word -> UNSPACED.containsSome(word.term()))) {
+        clauses.add(plain(run).setIsOneWord(true).build());
+      } else {
+        joined(run).forEach(word -> clauses.add(stemmed(List.of(word)).build()));
       }
-      wholes.getLast().add(word);
     }
-    return wholes.stream()
-        .map(whole ->
-            whole.size() == 1 ? stemmed(whole).build() : plain(whole).setIsOneWord(true).build())
-        .toList();
+    return clauses;
+  }
+
+  /** The words, parted at spaces and commas. */
+  private List<List<Token>> runs() {
+    List<List<Token>> runs = new ArrayList<>();
+    int end = 0;
+    for (Token word : words) {
+      if (runs.isEmpty()
+          || (end < word.start() && BREAKS.matchesAnyOf(text.substring(end, word.start())))) {
+        runs.add(new ArrayList<>());
+      }
+      runs.getLast().add(word);
+      end = word.end();
+    }
+    return runs;
   }
 
   Clause phrase() {
     Clause.Builder phrase = stemmed(words);
-    List<Token> joined = joined();
+    List<Token> joined = joined(words);
     if (!joined.equals(words)) {
       phrase.addVariants(stemmed(joined));
     }
@@ -141,10 +159,10 @@ final class TypedText {
   }
 
   /** The words as they would be, had those that punctuation joins been written as one. */
-  private List<Token> joined() {
+  private List<Token> joined(List<Token> run) {
     List<Token> joined = new ArrayList<>();
     int saved = 0;
-    for (Token word : words) {
+    for (Token word : run) {
       if (!joined.isEmpty()
           && joined.getLast().kind() == TermKind.JOINED
           && overlap(joined.getLast(), word)) {
