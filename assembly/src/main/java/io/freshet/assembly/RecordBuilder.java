@@ -128,11 +128,23 @@ public final class RecordBuilder {
           && cell.version() == null) {
         return "its parent in " + group.name() + ", which could hide it, has not been read yet";
       }
+      if (group.canHide() && awaitsFirstInput(group, row)) {
+        return "what " + group.name() + " follows from, which could hide it, has not been read yet";
+      }
       if (group.canHide() && cell.version() != null && group.hides(requireNonNull(cell.fields()))) {
         return "it matches the hide_when of " + group.name();
       }
     }
     return null;
+  }
+
+  /** With no stored value to go by, the group counts as owed while its link or its input is. */
+  private static boolean awaitsFirstInput(GroupSpec group, Row row) {
+    if (group.inputs().isEmpty() || (group.link() == null && group.serveStale())) {
+      return false;
+    }
+    Cell input = row.cell(group.inputs().getFirst().group());
+    return input.owed() != null && input.version() == null;
   }
 
   /** Up to release 0.3.0, a linked cell with no parent had no mark, but had heard of no value. */

@@ -130,4 +130,17 @@ class RecordBuilderTest {
     assertThat(List.of(served.cell(1).fields(), served.cell(2).fields()))
         .containsOnly(Fields.EMPTY);
   }
+
+  @Test
+  void anItemWhoseFirstLinkIsOwedIsHiddenIfItsParentCouldHideIt() {
+    RecordBuilder linked =
+        new RecordBuilder(
+            Configuration.parse(
+                "{owner: a, groups: {a: {fields: {t: text}}, b: {fields: {p: keyword}}, c: {link: b.p, fields: {f: keyword}, hide_when: {f: [banned]}}}}"));
+    Row item = Row.EMPTY.with(cell(0, "rye", null));
+
+    assertThat(linked.whyHidden(item)).isNull();
+    assertThat(linked.whyHidden(item.with(new Cell(1, 1, null, Version.of(7), false, 0, null))))
+        .contains("has not been read yet");
+  }
 }

@@ -2,6 +2,7 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -21,7 +22,7 @@ import java.util.function.LongFunction;
  * A transaction's deletes. They wait for its commit, since it may insert the same ids again.
  *
  * <p>Those that do not fit in memory go to a file. No insert looks for its delete there: at the
- * commit staging has all the inserts, and a delete is dropped if its group holds a higher version.
+ * commit staging has all the inserts, and a delete is dropped if its group holds a later change.
  */
 final class HeldDeletes implements AutoCloseable {
   private static final int MAX_IN_MEMORY = 20_000;
@@ -99,7 +100,8 @@ final class HeldDeletes implements AutoCloseable {
     for (Delete delete : page) {
       Target target = delete.target();
       Version version = versions.apply(delete.ordinal());
-      if (version.isAfter(requireNonNull(rows.get(target)).cell(target.group()).latest())) {
+      Cell cell = requireNonNull(rows.get(target)).cell(target.group());
+      if (!session.rivals.isOvertaken(version, cell)) {
         stage(target, version, sink);
       }
     }

@@ -132,6 +132,7 @@ final class LogReader implements AutoCloseable {
           throw new UnavailableException(
               "the log lacks a commit that was read, so the server was put back in time");
         }
+        session.recentCommits.note(begin);
         transaction = begin;
         ordinal = 0;
       }

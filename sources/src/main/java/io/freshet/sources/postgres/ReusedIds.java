@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Outcome;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Target;
@@ -17,28 +19,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a new item under a deleted id the rows that the source's other tables have for it. The
- * tombstone has refused those that came before the creation, so their groups are announced in the
- * creation's own request, and {@link RowFetcher} reads them. It goes by what staging holds, so it
- * holds after a crash too.
+ * tombstone has refused those that came before the creation, and what it kept may be from before a
+ * {@code hide_when}. So the creation's own request repeats the rows of its transaction, and
+ * announces the other groups, which {@link RowFetcher} then reads. It goes by what staging holds,
+ * so it holds after a crash too.
  *
- * @param groups those of the source's that a tombstone does not keep
+ * @param groups those of the source's that belong to an item, but for the owner
  * @param mayCreate whether a change of the owner group may be an item's first
  */
-record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCreate)
+record ReusedIds(
+    Context context, List<Integer> groups, Predicate<Change> mayCreate, RefusedPuts refused)
     implements WriteStep {
+  /** Above every change of a transaction, so that none of those ends the debt before it is read. */
+  private static final long LAST_ORDINAL = 1L << 52;
+
+  /** Whether a debt only asks for a new item's row, and stands for no change in the log. */
+  static boolean asked(Version debt) {
+    return debt.part(Epoch.ORDINAL_PART) == LAST_ORDINAL;
+  }
+
   /** The context whose writes do so. */
   static Context watch(Context context, List<Table> tables, Predicate<Change> mayCreate) {
     List<Integer> groups =
         tables.stream()
             .filter(table -> !table.mapping().owns())
             .map(Table::group)
-            .filter(group -> group.link() == null && !group.canHide())
+            .filter(group -> group.link() == null)
             .map(GroupSpec::id)
             .toList();
-    return groups.isEmpty() ? context : new ReusedIds(context, groups, mayCreate).before(context);
+    return groups.isEmpty()
+        ? context
+        : new ReusedIds(context, groups, mayCreate, new RefusedPuts()).before(context);
   }
 
   @Override
@@ -51,9 +66,18 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
             context, origin, changes.stream().filter(change -> !creates(change)).toList());
     Iterator<WriteResult> ofCreations = create(origin, creations).iterator();
     Iterator<WriteResult> ofOthers = Task.await(others).iterator();
-    return changes.stream()
-        .map(change -> (creates(change) ? ofCreations : ofOthers).next())
-        .toList();
+    List<WriteResult> results = new ArrayList<>();
+    for (Change change : changes) {
+      results.add((creates(change) ? ofCreations : ofOthers).next());
+      // A transaction's removals follow its creations.
+      if (results.getLast().outcome() == Outcome.DELETED
+          && groups.contains(change.group())
+          && change instanceof Change.Versioned row
+          && !(change instanceof Change.Remove)) {
+        refused.note(row);
+      }
+    }
+    return results;
   }
 
   private boolean creates(Change change) {
@@ -68,22 +92,51 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
       all.add(creation);
       Row row = requireNonNull(rows.get(Target.of(creation)));
       for (int group : groups) {
-        Cell cell = row.cell(group);
-        if (row.isDeleted() || (cell.changedAt() != 0 && cell.latest() == null)) {
-          all.add(
-              new Change.Announce(creation.id(), group, ((Change.Versioned) creation).version()));
+        Change filling = filling((Change.Versioned) creation, row, group);
+        if (filling != null) {
+          all.add(filling);
         }
       }
     }
     List<WriteResult> answers = Task.await(WriteStep.send(context, origin, all));
     List<WriteResult> results = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
+      WriteResult answer = answers.get(i);
       if (creates(all.get(i))) {
-        results.add(answers.get(i));
-      } else if (answers.get(i).outcome().asksForResend()) {
-        results.set(results.size() - 1, answers.get(i));
+        results.add(answer);
+      } else if (all.get(i) instanceof Change.Put put && isUnfit(answer)) {
+        // The next try announces the group, and its reading says what is wrong with the row.
+        refused.forget(put);
+        results.set(
+            results.size() - 1,
+            WriteResult.refused(Outcome.UNAVAILABLE, String.valueOf(answer.reason())));
+      } else if (answer.outcome().asksForResend() && !results.getLast().outcome().asksForResend()) {
+        results.set(results.size() - 1, answer);
       }
     }
     return results;
+  }
+
+  private static boolean isUnfit(WriteResult answer) {
+    return answer.findsItemTooLarge()
+        || (answer.outcome().isFailure() && !answer.outcome().asksForResend());
+  }
+
+  /** Null if the group needs nothing. */
+  private @Nullable Change filling(Change.Versioned creation, Row row, int group) {
+    Cell cell = row.cell(group);
+    if (!row.isDeleted() && (cell.changedAt() == 0 || cell.latest() != null)) {
+      return null;
+    }
+    Change.Put own = refused.before(creation, group);
+    if (own != null) {
+      return own;
+    }
+    // A debt that the tombstone has kept may be a takedown, which no missing row may end.
+    boolean isOwed =
+        cell.owed() != null && requireNonNull(context.configuration().group(group)).canHide();
+    Version created = creation.version();
+    Version afterAll = Version.of(created.part(0), created.part(1), LAST_ORDINAL);
+    return isOwed ? null : new Change.Announce(creation.id(), group, afterAll);
   }
 }

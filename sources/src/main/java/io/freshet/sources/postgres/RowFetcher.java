@@ -3,6 +3,7 @@ package io.freshet.sources.postgres;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.sql.Database;
@@ -24,6 +25,20 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
   static final int XID_PART = 3;
   static final Endpoint.Limits LIMITS = new Endpoint.Limits(200, 1);
 
+  /**
+   * A table's writers that queries do not show yet.
+   *
+   * @param firstCommit the position of the first that the log has delivered
+   */
+  private record Unshown(Set<Long> xids, long firstCommit) {
+    /** A debt that names no transaction may be for the row of any commit up to its own. */
+    boolean holdsUp(Version debt) {
+      return debt.part(XID_PART) != 0
+          ? xids.contains(debt.part(XID_PART))
+          : firstCommit != Long.MAX_VALUE && firstCommit <= debt.part(1);
+    }
+  }
+
   private final Session session;
   private final Table table;
   private @Nullable Connection connection;
@@ -40,7 +55,8 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
       connection = session.connect();
     }
     debts.forEach(debt -> session.owedRows.note(table, debt.id()));
-    Set<Long> open = table.openWriters(connection);
+    Set<Long> writers = table.openWriters(connection);
+    Unshown open = new Unshown(writers, session.recentCommits.firstAmong(writers));
     List<Supplier<Change>> answers;
     try {
       answers =
@@ -56,7 +72,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
   }
 
   /** Rows that cannot be used are not kept, so they take no room from the others. */
-  private List<Supplier<Change>> read(TableReader reader, List<Staging.Debt> debts, Set<Long> open)
+  private List<Supplier<Change>> read(TableReader reader, List<Staging.Debt> debts, Unshown open)
       throws SQLException {
     List<ItemId> ids = debts.stream().map(Staging.Debt::id).toList();
     List<Supplier<Change>> answers = new ArrayList<>();
@@ -85,15 +101,15 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     };
   }
 
-  private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Set<Long> open) {
-    if (open.contains(debt.version().part(XID_PART))) {
+  private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Unshown open) {
+    if (open.holdsUp(debt.version())) {
       throw new UnavailableException("its transaction is in the log, but does not show yet");
     }
     int group = table.group().id();
     if (row != null) {
       return new Change.Put(debt.id(), group, debt.version(), row.fields());
     }
-    if (table.group().canHide() && !table.mapping().owns()) {
+    if (table.group().canHide() && !table.mapping().owns() && !ReusedIds.asked(debt.version())) {
       // It may have been a takedown. The sweep asks the user.
       throw new UnavailableException("its row is gone without a DELETE");
     }

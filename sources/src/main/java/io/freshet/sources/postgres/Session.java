@@ -36,6 +36,7 @@ final class Session {
   final List<Table> tables;
   final Rivals rivals;
   final Watermark watermark = new Watermark();
+  final RecentCommits recentCommits = new RecentCommits();
   final OwedRows owedRows = new OwedRows();
 
   private final Connector connector;
@@ -116,6 +117,7 @@ final class Session {
     if (wasRewritten(catalog.storage())) {
       return;
     }
+    recentCommits.begin(replication, tables);
     int reader = replication.unwrap(PGConnection.class).getBackendPID();
     LogStream stream =
         new LogStream(
@@ -198,6 +200,7 @@ final class Session {
         firstHeartbeat = Math.min(firstHeartbeat, end);
         lag.logEndsAt(end, now);
         lag.pass(noted -> noted <= watermark.acknowledged());
+        recentCommits.forgetShown(connection);
         Thread.sleep(HEARTBEAT);
         stream.confirm(saveTrail(false));
       }

@@ -37,7 +37,10 @@ record Visibility(int firstUnended, Set<Integer> running, long logEnd) {
   }
 
   boolean shows(LoggedRow logged) {
-    int xid = (int) logged.xid();
-    return xid - firstUnended < 0 && !running.contains(xid);
+    return shows(logged.xid());
+  }
+
+  boolean shows(long xid) {
+    return (int) xid - firstUnended < 0 && !running.contains((int) xid);
   }
 }

@@ -176,4 +176,18 @@ abstract class PostgresFixture {
           where database = current_database()
         """);
   }
+
+  /** With a standby that never answers, a commit is in the log but shows to no query. */
+  void withSilentStandby(Runnable meanwhile) throws SQLException, InterruptedException {
+    sql("alter system set synchronous_standby_names = 'missing'");
+    try {
+      query("select pg_reload_conf()");
+      Rig.eventually(() -> assertThat(query("show synchronous_standby_names")).contains("missing"));
+      Thread.sleep(500);
+      meanwhile.run();
+    } finally {
+      sql("alter system reset synchronous_standby_names");
+      query("select pg_reload_conf()");
+    }
+  }
 }

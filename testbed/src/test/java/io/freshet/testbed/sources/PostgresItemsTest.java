@@ -8,6 +8,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.Stored;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -220,5 +221,99 @@ class PostgresItemsTest extends PostgresFixture {
     rig.node.metadata().put("sources/last-epoch", Stored.encode(Long.MIN_VALUE + 5)).join();
     startStreaming();
     assertThat(epochOf("a")).isEqualTo(2);
+  }
+
+  @Test
+  void itemUnderADeletedIdAppearsWithTheRowsOfItsTransaction() {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    rig.expect("a", "catalog", "deleted");
+    rig.applied.clear();
+    sql(
+        "begin; insert into videos values ('a', 'new'); insert into offers values ('a', 1); commit");
+    rig.expect("a", "offer", "{'price':1}");
+    assertThat(rig.appliedTo("a")).noneMatch(Change.Announce.class::isInstance);
+  }
+
+  @Test
+  void rowOfANewItemIsNotReadBeforeItsCommitShows() throws Exception {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    withSilentStandby(() -> {
+      Thread.startVirtualThread(() -> sql("insert into offers values ('a', 1)"));
+      Rig.eventually(() ->
+          assertThat(
+                  query(
+                      "select 1 from pg_stat_activity where wait_event = 'SyncRep' and query like 'insert%'"))
+              .isNotEmpty());
+      sql("set synchronous_commit = local; insert into videos values ('a', 'new')");
+      rig.expectState("db", "retrying", "does not show yet");
+    });
+    rig.expect("a", "offer", "{'price':1}");
+  }
+
+  @Test
+  void writerThatHasNotCommittedHoldsUpNoNewItem() throws SQLException {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('a', 'old'); insert into offers values ('a', 1)");
+    startWithoutAudit(yaml);
+    try (Connection _ = begin("insert into offers values ('b', 2)")) {
+      sql("delete from videos");
+      sql("insert into videos values ('a', 'new')");
+      expectTitle("a", "new");
+      rig.expect("a", "offer", "{'price':1}");
+    }
+  }
+
+  @Test
+  void largeReloadOfAnotherTableLeavesANewItemItsRow() {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('1', 'old')");
+    sql("insert into offers select n, 1 from generate_series(1, 45000) n");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    sql(
+        """
+        begin;
+        insert into videos values ('1', 'new');
+        delete from offers;
+        insert into offers select n, 2 from generate_series(1, 45000) n;
+        commit
+        """);
+    catchUp();
+    rig.expect("1", "offer", "{'price':2}");
+  }
+
+  @Test
+  void ruleThatCameAfterADeleteHoldsForTheNextItem() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    sql("insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml.replace(", hide_when: {state: [banned]}", ""));
+    sql("delete from videos");
+    rig.expect("b", "catalog", "deleted");
+    rig.stop();
+    startWithoutAudit(yaml);
+    sql("insert into videos values ('a', 'new'), ('b', 'new')");
+    rig.expect("a", "verdict", "{'state':'banned'}");
+    rig.expect("b", "verdict", "{}");
+  }
+
+  @Test
+  void largeDeleteThatLosesToAnImportStillCounts() {
+    sql("insert into videos select n, 'old' from generate_series(1, 21000) n");
+    startWithoutAudit(yaml());
+    for (String id : List.of("1", "2")) {
+      rig.write(new Change.Put(ItemId.of(id), rig.group("catalog"), Version.of(5), Fields.EMPTY));
+    }
+    sql("begin; delete from videos; insert into videos values ('2', 'again'); commit");
+    rig.expect("1", "catalog", "deleted");
+    expectTitle("2", "again");
+    rig.expectState("db", "running", "");
+    assertThat(rig.letters("db")).isEmpty();
   }
 }

@@ -151,19 +151,11 @@ class PostgresStreamTest extends PostgresFixture {
   void rowIsNotReadAgainBeforeItsCommitShows() throws Exception {
     sql("insert into videos values ('a', 'one', '" + LONG_TEXT + "')");
     startStreaming();
-    // With a standby that never answers, a commit is in the log but shows to no query.
-    sql("alter system set synchronous_standby_names = 'missing'");
-    try {
-      query("select pg_reload_conf()");
-      Rig.eventually(() -> assertThat(query("show synchronous_standby_names")).contains("missing"));
-      Thread.sleep(500);
+    withSilentStandby(() -> {
       Thread.startVirtualThread(() -> sql("update videos set id = 'b'"));
       rig.expectState("db", "retrying", "does not show yet");
       assertThat(rig.shown("b", "catalog")).isEqualTo("pending");
-    } finally {
-      sql("alter system reset synchronous_standby_names");
-      query("select pg_reload_conf()");
-    }
+    });
     expectLongRow("b", "one");
   }
 

@@ -1,0 +1,39 @@
+package io.freshet.sources.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The transactions that the log has delivered, until queries are known to show them. They tell an
+ * open writer that a read must wait for from one that has not committed. Any thread may call.
+ */
+final class RecentCommits {
+  private final Map<Long, Long> positionsByXid = new ConcurrentHashMap<>();
+
+  /** An earlier session may have been delivered any writer that is open as this one begins. */
+  void begin(Connection connection, List<Table> tables) throws SQLException {
+    for (Table table : tables) {
+      table.openWriters(connection).forEach(xid -> positionsByXid.put(xid, 0L));
+    }
+  }
+
+  void note(PgOutput.Begin transaction) {
+    positionsByXid.put(transaction.xid(), transaction.commit());
+  }
+
+  void forgetShown(Connection connection) throws SQLException {
+    positionsByXid.keySet().removeIf(Visibility.of(connection)::shows);
+  }
+
+  /** The position of the first commit among open writers, or the highest if none has one. */
+  long firstAmong(Set<Long> open) {
+    return open.stream()
+        .mapToLong(xid -> positionsByXid.getOrDefault(xid, Long.MAX_VALUE))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+}
