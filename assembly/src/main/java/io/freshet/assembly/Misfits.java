@@ -28,8 +28,8 @@ final class Misfits {
   void check(ItemId id, Row row) {
     for (GroupSpec group : reshaped) {
       Fields value = row.cell(group.id()).fields();
-      String misfit = value == null ? null : Conversions.misfit(group, value);
       GroupSpec was = present.group(group.id());
+      String misfit = value == null ? null : Conversions.misfit(was, group, value);
       if (misfit == null && value != null && was != null && present.isRetyped(was)) {
         misfit = Conversions.detour(was, group, value);
       }

@@ -74,6 +74,22 @@ class RetypedWritesTest {
   }
 
   @Test
+  void aValueThatAnEarlierReleaseLetBeRoundedStopsNoLaterChange() {
+    Change put = new Change.Put(ID, 0, Version.of(1), Fields.of("12345678901234567891"));
+    Row row = requireNonNull(decide(FIRST, Row.EMPTY, put).row());
+    String reals = YAML.replace("keyword", "double");
+    Configuration building = FIRST.next(reals).next();
+    Misfits now = new Misfits(FIRST, FIRST.next(reals).target());
+    now.check(ID, row);
+    assertThat(now.examples()).hasSize(1);
+
+    Configuration rounded = Transition.retire(Transition.switchOver(building));
+    Misfits later = new Misfits(rounded, rounded.next(reals.replace("long", "double")).target());
+    later.check(ID, row);
+    assertThat(later.examples()).isEmpty();
+  }
+
+  @Test
   void aSecondChangeOfTypeIsRefusedIfEqualValuesWouldPart() {
     Configuration reals = Configuration.parse(YAML.replace("long", "double"));
     Configuration whole = Transition.retire(Transition.switchOver(reals.next(YAML).next()));

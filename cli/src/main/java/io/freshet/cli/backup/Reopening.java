@@ -6,10 +6,12 @@ import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import tools.jackson.databind.JsonNode;
 
 /** Opens a restored cluster, once it would serve nothing that its sources have taken down since. */
@@ -18,9 +20,16 @@ record Reopening(FreshetClient client, PrintWriter progress) {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final long REPORT_GAP_NANOS = Duration.ofSeconds(15).toNanos();
 
+  /** Debts that stand so long may never be paid, such as those under a parent's dead letter. */
+  private static final long STALL_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** The fewest items that a group has kept hidden, and since when. */
+  private record Fewest(long items, long sinceNanos) {}
+
   /** Each source must have reached the end of its log once, and not all at the same moment. */
   void awaitCatchUp() {
     Set<String> behind = null;
+    Map<String, Fewest> fewest = new HashMap<>();
     long reportedAt = System.nanoTime();
     while (true) {
       JsonNode state = client.call(CATCH_UP);
@@ -31,7 +40,14 @@ record Reopening(FreshetClient client, PrintWriter progress) {
         waits.keySet().removeIf(name -> name.startsWith("source ") && !stillBehind.contains(name));
       }
       behind = new HashSet<>(waits.keySet());
-      if (waits.isEmpty()) {
+      Set<String> stalled = stalled(state.get("hidden"), fewest);
+      if (stalled.containsAll(waits.keySet())) {
+        stalled.forEach(name ->
+            progress.println(
+                state.get("hidden").get(name)
+                    + " items stay hidden while they are owed "
+                    + name
+                    + "; see `freshet status`."));
         client.awaitSearchable(state.get("token").asString());
         return;
       }
@@ -44,6 +60,22 @@ record Reopening(FreshetClient client, PrintWriter progress) {
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
+  }
+
+  private static Set<String> stalled(JsonNode hidden, Map<String, Fewest> fewest) {
+    long now = System.nanoTime();
+    Set<String> stalled = new TreeSet<>();
+    hidden.forEachEntry((name, count) -> {
+      Fewest least =
+          fewest.merge(
+              name,
+              new Fewest(count.asLong(), now),
+              (old, next) -> next.items() < old.items() ? next : old);
+      if (now - least.sinceNanos() > STALL_NANOS) {
+        stalled.add(name);
+      }
+    });
+    return stalled;
   }
 
   /** Returns once the gateway that it asks has heard of it. */

@@ -19,6 +19,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLParser;
@@ -27,9 +28,15 @@ import tools.jackson.dataformat.yaml.YAMLParser;
 public final class Setting {
   private static final int MAX_CHARS = 256 * 1024;
   private static final int MAX_DEPTH = 32;
+
+  /** The parser fails if its buffer ends within a surrogate pair, so it holds the whole text. */
+  private static final LoadSettings WHOLE_TEXT =
+      LoadSettings.builder().setBufferSize(MAX_CHARS).build();
+
   private static final YAMLMapper YAML =
       YAMLMapper.builder(
               YAMLFactory.builder()
+                  .loadSettings(WHOLE_TEXT)
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -70,10 +77,22 @@ public final class Setting {
     }
   }
 
-  /** The text without one top-level key. It is cut out, so that the rest gets no longer. */
+  /**
+   * The text without one top-level key. It is cut out, so that the rest keeps its comments and gets
+   * no longer. Where YAML's rarer forms allow no clean cut, the rest is written anew.
+   */
   public static String without(String yaml, String key) {
-    MappingNode root =
-        (MappingNode) new Compose(LoadSettings.builder().build()).composeString(yaml).orElseThrow();
+    JsonNode rest = ((ObjectNode) root(yaml).json()).without(key);
+    String cut = cutOut(yaml, key);
+    try {
+      return root(cut).json().equals(rest) ? cut : rest.toString();
+    } catch (InvalidInputException e) {
+      return rest.toString();
+    }
+  }
+
+  private static String cutOut(String yaml, String key) {
+    MappingNode root = (MappingNode) new Compose(WHOLE_TEXT).composeString(yaml).orElseThrow();
     List<NodeTuple> entries = root.getValue();
     for (int at = 0; at < entries.size(); at++) {
       if (((ScalarNode) entries.get(at).getKeyNode()).getValue().equals(key)) {

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +77,29 @@ public final class Conversions {
    * @param countsRounding false for the log entries of earlier releases, which let text be rounded
    */
   public static @Nullable String misfit(GroupSpec group, Fields stored, boolean countsRounding) {
+    return firstMisfit(group, stored, _ -> countsRounding);
+  }
+
+  /** For a change of the configuration. A value that is served rounded already may stay so. */
+  public static @Nullable String misfit(
+      @Nullable GroupSpec present, GroupSpec target, Fields stored) {
+    return firstMisfit(
+        target,
+        stored,
+        field -> {
+          FieldSpec was = present == null ? null : present.field(field.name());
+          return was == null || was.type() != field.type();
+        });
+  }
+
+  private static @Nullable String firstMisfit(
+      GroupSpec group, Fields stored, Predicate<FieldSpec> countsRounding) {
     @Nullable Object[] held = stored.toArray(group.fieldSlots());
     for (FieldSpec field : group.fields()) {
       Object value = held[field.id()];
       Object converted = value == null ? null : convert(field, value);
-      if (value != null && (converted == null || (countsRounding && isRounded(value, converted)))) {
+      if (value != null
+          && (converted == null || (countsRounding.test(field) && isRounded(value, converted)))) {
         String place = group.name() + "." + field.name();
         return value instanceof float[] vector
             ? "%s has %d numbers, not %d".formatted(place, vector.length, field.dimensions())

@@ -247,6 +247,9 @@ class ConfigurationTest {
       strings = {
         "# \uD83D\uDE00\nsources:\n  s: {type: kafka}\nowner: g\ngroups: {g: {fields: {f: text}}}",
         "owner: g\ngroups:\n  g: {fields: {f: text}}\nsources:\n  s:\n    type: kafka # last\n",
+        "owner: g\n? sources\n: {s: {type: kafka}}\n? groups\n: {g: {fields: {f: text}}}\n",
+        "  owner: g\n  groups: {g: {fields: {f: text}}}\n  sources:\n    s: {type: kafka}\n...\n",
+        "{owner: g, groups: {g: {fields: {f: text}}}, sources: {s: {type: kafka}} # last\n,}",
         "{owner: g, sources: {s: {type: kafka}}, groups: {g: {fields: {f: text}}}}",
         "{\"owner\":\"g\",\"groups\":{\"g\":{\"fields\":{\"f\":\"text\"}}},\"sources\":{\"s\":{\"type\":\"kafka\"}}}",
         "\uFEFF---\r\n  owner: g\r\n  sources:\r\n    s: {type: kafka}\r\n  groups: {g: {fields: {f: text}}}\r\n"
@@ -255,6 +258,15 @@ class ConfigurationTest {
     String rest = Setting.without(yaml, "sources");
     assertThat(rest).hasSizeLessThan(yaml.length()).doesNotContain("kafka");
     assertThat(Configuration.parse(rest).groups()).isEqualTo(Configuration.parse(yaml).groups());
+  }
+
+  @Test
+  void anEmojiMayStandAnywhere() {
+    for (int at = 1015; at < 1030; at++) {
+      String yaml =
+          "#" + "x".repeat(at) + "\uD83D\uDE00\nowner: g\ngroups: {g: {fields: {f: text}}}";
+      assertThat(Configuration.parse(Setting.without(yaml, "sources")).groups()).hasSize(1);
+    }
   }
 
   @Test

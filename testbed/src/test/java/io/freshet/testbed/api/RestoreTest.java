@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -117,11 +118,17 @@ class RestoreTest {
             .until(() -> node.get("/health/ready").status() == 503);
         assertThat(node.write(put("a", "catalog", 2, "{}")).body()).contains("takes no writes");
         CompletableFuture<Caller.Run> restore =
-            CompletableFuture.supplyAsync(() -> node.command("restore", backup, "--keep-closed"));
+            CompletableFuture.supplyAsync(
+                () -> node.command("restore", backup, "--keep-closed"), Thread::startVirtualThread);
         await()
             .atMost(Duration.ofSeconds(90))
-            .until(() -> node.get("/v1/backup/restore").json().get("loaded").asBoolean());
+            .until(() ->
+                restore.isDone()
+                    || node.get("/v1/backup/restore").json().get("loaded").asBoolean());
+        assertThat(restore.getNow(null)).isNull();
         assertClosed(node);
+        assertThat(node.command("backup", dir.resolve("half")).err())
+            .contains("closed for a restore");
         assertThat(node.get("/v1/backup/restore/catch-up").body()).contains("group safety");
         works.set(true);
         assertThat(restore.join().exitCode()).isZero();
@@ -134,6 +141,61 @@ class RestoreTest {
         assertThat(node.command("restore", backup, "--open-early").exitCode()).isZero();
         await().atMost(Duration.ofSeconds(90)).until(() -> node.get("/v1/items/a").status() != 503);
         assertThat(node.get("/v1/items/a").status()).isEqualTo(404);
+      }
+    }
+  }
+
+  @Test
+  void restoreWaitsForStaleVerdictsButNotForAParentThatStaysOwed() throws Exception {
+    Path backup = dir.resolve("backup");
+    AtomicBoolean works = new AtomicBoolean(false);
+    Object down =
+        Map.of(
+            "items", List.of(Map.of("id", "b", "version", 2, "fields", Map.of("state", "down"))));
+    try (JsonServer moderation =
+        new JsonServer(_ -> new JsonServer.Reply(works.get() ? 200 : 503, down))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {by: keyword}}
+            creator: {link: catalog.by, fields: {state: keyword}, hide_when: {state: [banned]}}
+            verdict:
+              lookup: {url: "%s", batch_size: 10}
+              fields: {state: keyword}
+              hide_when: {state: [down]}
+              serve_stale: true
+          """
+              .formatted(moderation.url());
+      try (LocalCluster old = start("old", yaml)) {
+        new Caller(old.url(0))
+            .write(
+                "{'id':'owed','group':'creator','announce':1}",
+                put("a", "catalog", 1, "{'by':'owed'}"),
+                put("b", "catalog", 1, "{}"),
+                put("c", "catalog", 1, "{}"),
+                put("b", "verdict", 1, "{'state':'ok'}"),
+                "{'id':'b','group':'verdict','announce':2}");
+        new Caller(old.url(0)).command("backup", backup);
+      }
+      try (LocalCluster fresh = start("new", yaml)) {
+        Caller node = new Caller(fresh.url(0));
+        CompletableFuture<Caller.Run> restore =
+            CompletableFuture.supplyAsync(
+                () -> node.command("restore", backup), Thread::startVirtualThread);
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .until(() ->
+                node.get("/v1/backup/restore/catch-up")
+                    .json()
+                    .path("waits")
+                    .propertyNames()
+                    .containsAll(List.of("group verdict", "group creator")));
+        assertClosed(node);
+        works.set(true);
+        assertThat(restore.get(90, TimeUnit.SECONDS).exitCode()).isZero();
+        assertThat(node.send("POST", "/v1/search", "{'fields':[]}").json().findValuesAsString("id"))
+            .containsExactly("c");
       }
     }
   }

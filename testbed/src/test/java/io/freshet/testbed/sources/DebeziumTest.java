@@ -107,8 +107,10 @@ class DebeziumTest {
   void unchangedFloatArrayThatArrivesAsNullIsWithheldAndNotCleared(String file) throws IOException {
     read(file, "title: text, embedding: json");
 
-    Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("truncated"));
-    assertThat(rig.shown("2", "video")).isEqualTo("pending");
+    // A letter is stored before what withholds its group. Row 3 comes after row 2.
+    rig.expect("3", "video", "pending");
+    rig.expect("2", "video", "pending");
+    assertThat(rig.appliedTo("2")).noneMatch(change -> change.toString().contains("renamed"));
     assertThat(rig.letters("events").toString()).contains("video.embedding is null");
   }
 

@@ -80,6 +80,7 @@ public final class BackupRoutes {
         Route.get(
                 "/v1/backup/state",
                 call -> {
+                  requireWhole();
                   String from = call.parameter("from");
                   return Sources.inBackground(
                       () -> Reply.value(state.read(from)).withHeaders(NO_STORE));
@@ -128,7 +129,17 @@ public final class BackupRoutes {
     return Reply.value(Map.of("restored", given.state().size()));
   }
 
+  /** A cluster that is being restored may hold an item without its takedown. */
+  private void requireWhole() {
+    if (backend.isClosed()) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "the cluster is closed for a restore; back it up once that has ended");
+    }
+  }
+
   private CompletableFuture<Reply> rows(Call call) {
+    requireWhole();
     int shard = call.number("shard", 0, 0, backend.map().shards().size() - 1);
     long after = call.fence("after").sequence(shard);
     long through = call.fence("through").sequence(shard);

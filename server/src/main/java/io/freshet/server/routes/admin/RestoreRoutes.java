@@ -1,7 +1,6 @@
 package io.freshet.server.routes.admin;
 
 import com.google.protobuf.ByteString;
-import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
@@ -55,9 +54,11 @@ public final class RestoreRoutes {
 
   /**
    * @param waits by the name of a source or a group, why it is not up to date
+   * @param hidden for the groups among those that keep only a minority of the items hidden, and
+   *     serve nothing that may have been taken down: how many items
    * @param token covers every write so far, with its fan-out
    */
-  private record CatchUp(Map<String, String> waits, String token) {}
+  private record CatchUp(Map<String, String> waits, Map<String, Long> hidden, String token) {}
 
   private final Backend backend;
 
@@ -148,9 +149,26 @@ public final class RestoreRoutes {
     Map<String, String> waits = new TreeMap<>();
     Task.await(backend.sources().catchingUp(backend.map(), configuration))
         .forEach((source, why) -> waits.put("source " + source, why));
+    List<Staging.ShardStatus> shards =
+        Task.await(
+            Futures.all(
+                backend.map().shards().stream()
+                    .map(at -> backend.staging().status(at.shard()))
+                    .toList()));
+    long items = shards.stream().mapToLong(Staging.ShardStatus::items).sum();
+    Map<String, Long> hidden = new TreeMap<>();
     for (GroupSpec group : configuration.groups()) {
-      if (group.canHide() && !group.inputs().isEmpty() && isOwedFromBefore(group)) {
-        waits.put("group " + group.name(), "it can hide items, and is being made anew");
+      boolean servesUnjudged =
+          group.serveStale() && (group.derive() != null || group.lookup() != null);
+      if (group.canHide()
+          && (servesUnjudged || !group.inputs().isEmpty())
+          && isOwedFromBefore(group, shards)) {
+        long owed =
+            shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
+        waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");
+        if (!servesUnjudged && owed <= items / 2) {
+          hidden.put("group " + group.name(), owed);
+        }
       }
     }
     SortedMap<Integer, Long> token = new TreeMap<>();
@@ -159,15 +177,11 @@ public final class RestoreRoutes {
         .sequences()
         .forEach((shard, sequence) ->
             token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
-    return Reply.value(new CatchUp(waits, Fences.write(backend.map(), new Fence(token))));
+    return Reply.value(new CatchUp(waits, hidden, Fences.write(backend.map(), new Fence(token))));
   }
 
-  private boolean isOwedFromBefore(GroupSpec group) throws InterruptedException {
-    ClusterMap map = backend.map();
-    List<Staging.ShardStatus> shards =
-        Task.await(
-            Futures.all(
-                map.shards().stream().map(at -> backend.staging().status(at.shard())).toList()));
+  private boolean isOwedFromBefore(GroupSpec group, List<Staging.ShardStatus> shards)
+      throws InterruptedException {
     for (int shard = 0; shard < shards.size(); shard++) {
       Staging.ShardStatus status = shards.get(shard);
       if (status.owed().getOrDefault(group.id(), 0L) > 0
