@@ -1,9 +1,9 @@
 # torn-last-frame
 
-Status: open
+Status: fixed
 Rank: 2
 
-Damage to the last frames of an only copy's log, together with a reboot, passes for a torn write, so the acknowledged writes in them are lost.
+Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost.
 
 ## Who found it
 
@@ -18,21 +18,25 @@ proof, so it waits for the witness that holds the entry, and is bound to that on
 
 A frame that fails its checksum at the log's end looks the same whether its fsync had ended or not.
 
-## What was done
+## The fix
 
-The machine's note names the last fsynced batch. If the log ends in remains and before that batch, a node with an only copy now stops and keeps its
-files. An unreadable block at the end counts as damage too. That covers every restart of a process.
+After the log's fsync, and before the acknowledgement, a frame with entries of an only copy gets a receipt: its number, fsynced in a file of its own
+(`Receipts`). A log that ends before the last receipt is damaged, so the node stops and keeps its files. That also finds a last segment that is cut
+short or gone. A torn receipt proves nothing and costs nothing, since its frame is whole.
+
+An unreadable block at the end counts as damage too, and so do remains before the batch that the machine's note names.
 
 ## The test
 
-`LastCopyTest.damageToTheLastFrameOfAnOnlyCopyIsNoTornWrite` failed before. `replicaWhoseLastFrameIsDamagedDoesNotVoteWithoutItsEntry` passed before
-too, and guards the case with peers.
+`LastCopyTest.damageToTheLastFrameOfAnOnlyCopyIsNoTornWrite` and `norIsItAfterARebootOrWhenTheLastSegmentIsGone` failed before.
+`anOnlyCopyComesBackFromAPowerCutInAnyWrite` guards against a false alarm, and `replicaWhoseLastFrameIsDamagedDoesNotVoteWithoutItsEntry` the case with
+peers.
 
 ## The cost
 
-None.
+Two fsyncs in a row for each batch of writes to an only copy, as on a single node. Groups with two voters or more pay nothing.
 
-## What remains
+## What did not work
 
-An only copy on a machine that has rebooted, with no peer that saw its stamp. Only the disk itself is then left to say how long its log was.
-Acknowledging after a second fsync would cover one frame, but a sector holds many, so that was not built.
+The note in memory alone, which a reboot removes. A second fsync in the log itself was thought of and dropped: one sector would hold both the frame and
+its proof.

@@ -22,8 +22,8 @@ Only a leader replaces a lost incarnation, and of two voters both are needed for
 Two voters commit nothing without both, so either holds every acknowledged write. `LastVoter` asks the other node whether it has lost its replica.
 After three such answers it logs that one's removal, leads alone, and adds the node again as any newcomer.
 
-That is unsound where the other may have changed the members by itself. So it is not done while a learner is known, while a change of members is
-uncommitted, while either node's map leaves the survivor out, or if the other removed its replica in order.
+That is unsound where the other may have changed the members by itself. So it is not done while either node's map wants the other alone, or if the
+other removed its replica in order. [two-copies-stuck-in-move](two-copies-stuck-in-move.md) has the rules for a move.
 
 ## The test
 
@@ -33,10 +33,6 @@ for the limits.
 ## The cost
 
 Until the new copy has caught up, writes are acknowledged by one disk.
-
-## What remains
-
-A group of two that loses a disk in the middle of a move waits, since it knows a learner. Two copies promise to survive no loss; three do.
 
 ## What did not work
 

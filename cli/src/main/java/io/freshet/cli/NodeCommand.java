@@ -173,6 +173,7 @@ public class NodeCommand implements Subcommand {
     HostAndPort clients = parse("--http", http, ClusterCommand.DEFAULT_PORT);
     HostAndPort peers =
         parse("--address", address != null ? address : clients.getHost(), DEFAULT_PEER_PORT);
+    InetSocketAddress peerBind = bound(peers);
     NodeSettings node =
         new NodeSettings(
             roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
@@ -180,11 +181,12 @@ public class NodeCommand implements Subcommand {
             (credentials == null ? "http://" : "https://") + clients,
             seeds.stream()
                 .map(seed -> new NodeId(parse("--seeds", seed, DEFAULT_PEER_PORT).toString()))
-                .toList());
+                .toList(),
+            !peerBind.isUnresolved() && !peerBind.getAddress().isLoopbackAddress());
     return new ServerSettings(
         data,
         new NodeId(peers.toString()),
-        bound(peers),
+        peerBind,
         bound(clients),
         node,
         clusterSettings(),

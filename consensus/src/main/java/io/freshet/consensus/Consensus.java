@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.Joiner;
 import com.google.protobuf.BoolValue;
 import io.freshet.consensus.wire.GroupMessage;
-import io.freshet.consensus.wire.GroupState;
 import io.freshet.consensus.wire.LossInquiry;
 import io.freshet.consensus.wire.Standing;
 import io.freshet.runtime.Environment;
@@ -75,7 +74,7 @@ public final class Consensus {
     for (String group : services.stores().groups()) {
       // A store that outlived its log still proves that the group has been founded.
       if (!log.group(group).state().getHeld()) {
-        log.write(Enrolment.newcomer(env.loop(), group, true));
+        log.write(Enrolment.newcomer(env.loop(), log.group(group), true));
       }
     }
     serve();
@@ -153,9 +152,9 @@ public final class Consensus {
       if (replica != null) {
         replica.startOver(group.state().getHeld());
       } else if (group.state().getIncarnation() != 0) {
-        log.write(Enrolment.newcomer(env.loop(), group.name(), group.state().getHeld()));
+        log.write(Enrolment.newcomer(env.loop(), group, group.state().getHeld()));
       } else {
-        log.write(removed(group.name()));
+        log.write(group.remains());
       }
     }
     services.check().startAfresh();
@@ -163,18 +162,20 @@ public final class Consensus {
 
   /**
    * Whether this disk is without the replica that the asker knows, and that is a loss. A replica
-   * that was removed, or whose node wants the asker out, means that the asker is behind the times.
+   * that was removed or knew later members, or whose node could have gone on without the asker,
+   * means that the asker is behind the times.
    */
   private CompletableFuture<BoolValue> isLost(NodeId asker, LossInquiry inquiry) {
     GroupReplica<?, ?> replica = replicas.get(inquiry.getGroup());
     boolean lost =
         services.check().hasPassed()
-            && (replica == null || replica.wants(asker))
+            && (replica == null || replica.wouldKeep(asker))
             && log.groups().stream()
                 .filter(group -> group.name().equals(inquiry.getGroup()))
                 .map(StoredGroup::state)
                 .allMatch(state ->
                     state.getHistory() == 0
+                        && state.getFormerMembersIndex() <= inquiry.getMembersIndex()
                         && state.getIncarnation() != inquiry.getIncarnation()
                         && (state.getIncarnation() != 0 || !state.getHeld()));
     return log.sync().thenApply(_ -> BoolValue.of(lost));
@@ -199,7 +200,7 @@ public final class Consensus {
     }
     StoredGroup stored = log.group(group);
     if (stored.state().getIncarnation() == 0) {
-      log.write(Enrolment.newcomer(env.loop(), group, stored.state().getHeld()));
+      log.write(Enrolment.newcomer(env.loop(), stored, stored.state().getHeld()));
     }
     GroupReplica<M, R> replica = new GroupReplica<>(services, stored, founders, machines);
     replicas.put(group, replica);
@@ -217,15 +218,10 @@ public final class Consensus {
     }
     GroupReplica<?, ?> replica = replicas.remove(group);
     CompletableFuture<Void> closed = replica == null ? completedFuture(null) : replica.close(false);
-    log.write(removed(group));
+    log.write(log.group(group).remains());
     return CompletableFuture.allOf(closed, log.sync())
         .thenCompose(_ -> services.stores().deleteAllBut(group, 0))
         .whenComplete((_, _) -> removing.remove(group));
-  }
-
-  /** All that stays of a removed replica: whether this disk must never help to found it again. */
-  private GroupState.Builder removed(String group) {
-    return GroupState.newBuilder().setGroup(group).setHeld(log.group(group).state().getHeld());
   }
 
   /** The groups of which the disk holds a replica, even one that waits to join, sorted. */

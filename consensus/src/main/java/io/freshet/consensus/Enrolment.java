@@ -38,8 +38,8 @@ final class Enrolment {
   }
 
   /** A replica without data, under a new incarnation. The group is known to exist, or not. */
-  static GroupState.Builder newcomer(Loop loop, String group, boolean held) {
-    return GroupState.newBuilder().setGroup(group).setIncarnation(Ids.fresh(loop)).setHeld(held);
+  static GroupState.Builder newcomer(Loop loop, StoredGroup group, boolean held) {
+    return group.remains().setIncarnation(Ids.fresh(loop)).setHeld(held);
   }
 
   /** Asks a node about its replica. One that does not answer seems not to have opened the group. */
@@ -51,13 +51,15 @@ final class Enrolment {
 
   /** Completes once what it says is durable. */
   CompletableFuture<Standing> standing() {
-    Standing standing =
+    Standing.Builder standing =
         Standing.newBuilder()
             .setIncarnation(stored.state().getIncarnation())
             .setHistory(stored.state().getHistory())
-            .addAllFounders(mayFound() ? founders : List.of())
-            .build();
-    return services.log().sync().thenApply(_ -> standing);
+            .addAllFounders(mayFound() ? founders : List.of());
+    if (services.check().hasPassed()) {
+      standing.setEnd(stored.end());
+    }
+    return services.log().sync().thenApply(_ -> standing.build());
   }
 
   private boolean mayFound() {

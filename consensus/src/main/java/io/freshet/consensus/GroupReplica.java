@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
+import io.freshet.consensus.wire.Endpoint;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.Page;
 import io.freshet.consensus.wire.PageRequest;
@@ -155,9 +156,9 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     return isLeader() ? lag.lagging() : List.of();
   }
 
-  /** Whether a node should be a voter, as far as this one knows. */
-  boolean wants(NodeId node) {
-    return desired.isEmpty() || desired.contains(node);
+  /** Whether one of two voters keeps its vote until another has one, as far as this node knows. */
+  boolean wouldKeep(NodeId node) {
+    return desired.size() != 1 || desired.contains(node);
   }
 
   @Override
@@ -213,8 +214,8 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
         && (services.log().isNearlyFull() || services.log().isStuck() || running.isFull())) {
       handOver(_ -> true);
     }
-    if (tick % 10 == 0 && !hearsLeader() && wants(services.env().self())) {
-      lastVoter.inquire(this::goOnAlone);
+    if (tick % 10 == 0 && !hearsLeader() && wouldKeep(services.env().self())) {
+      lastVoter.inquire(desired, this::goOnAlone);
     }
     NodeId leader = leader();
     if (running != null && leader != null && running.raft().silentTicks() == PROBE_TICKS) {
@@ -222,10 +223,10 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     }
   }
 
-  private void goOnAlone() {
-    if (running != null && wants(services.env().self())) {
+  private void goOnAlone(Endpoint lost) {
+    if (running != null && wouldKeep(services.env().self())) {
       halt();
-      lastVoter.removeOther();
+      lastVoter.removeOther(lost);
     }
   }
 
@@ -483,6 +484,10 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   CompletableFuture<Standing> standing(StandingRequest request) {
     if (request.hasDismissal() && enrolment.accepts(request.getDismissal())) {
       startOver();
+      long known =
+          Math.max(
+              stored.state().getFormerMembersIndex(), request.getDismissal().getMembersIndex());
+      services.log().write(stored.edit().setFormerMembersIndex(known));
     }
     return enrolment.standing();
   }
@@ -500,7 +505,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     halt();
     trouble.forget();
     trouble.verified();
-    services.log().write(Enrolment.newcomer(services.loop(), stored.name(), held));
+    services.log().write(Enrolment.newcomer(services.loop(), stored, held));
   }
 
   void checkpoint() {

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,9 @@ final class RaftDriver {
   void tick(long heapBudget) {
     scheduler.advance(1);
     transport.tick();
+    if (state.role() == RaftRole.LEADER && state.memberCount() > state.votingMemberCount()) {
+      scheduler.execute(this::resignWithoutAMajority);
+    }
     if (state.role() == RaftRole.LEADER) {
       transport.beat();
     } else if (node.isLeaderHeartbeatTimeoutElapsed()) {
@@ -163,6 +167,24 @@ final class RaftDriver {
     }
     overflow.tick(state.role() == RaftRole.LEADER);
     heapLog.trim(transport.everyoneHas(), heapBudget);
+  }
+
+  /** The library's own check takes the answers of learners for those of voters. */
+  private void resignWithoutAMajority() {
+    if (state.role() != RaftRole.LEADER) {
+      return;
+    }
+    long since =
+        scheduler.clock().millis()
+            - TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
+    long heard =
+        state.remoteVotingMembers().stream()
+            .filter(
+                voter -> state.leaderState().getFollowerState(voter).responseTimestamp() >= since)
+            .count();
+    if (heard + 1 < state.logReplicationQuorumSize()) {
+      node.toFollower(state.term());
+    }
   }
 
   /** Returns whether the message shows that this replica needs a copy of the sender's store. */

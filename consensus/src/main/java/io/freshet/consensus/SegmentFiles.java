@@ -38,7 +38,7 @@ final class SegmentFiles {
     }
 
     String file() {
-      return FOLDER + "/" + name();
+      return LOG_FOLDER + "/" + name();
     }
   }
 
@@ -53,7 +53,7 @@ final class SegmentFiles {
    */
   record Content(List<Frame> frames, boolean torn, boolean readable) {}
 
-  private static final String FOLDER = "raft/log";
+  private static final String LOG_FOLDER = "raft/log";
   private static final int MAGIC = 0xF5E5_4E70;
   private static final int VERSION = 1;
 
@@ -67,17 +67,28 @@ final class SegmentFiles {
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
   private final Disk disk;
+  private final String folder;
   private byte[] buffer = new byte[0];
   private @Nullable Segment current;
   private Disk.@Nullable AppendFile file;
 
   SegmentFiles(Disk disk) {
+    this(disk, LOG_FOLDER);
+  }
+
+  /** Files of the same names and form in another folder. */
+  SegmentFiles(Disk disk, String folder) {
     this.disk = disk;
+    this.folder = folder;
+  }
+
+  private String fileOf(Segment segment) {
+    return folder + "/" + segment.name();
   }
 
   /** Oldest first. */
   List<Segment> list() {
-    return disk.list(FOLDER).stream()
+    return disk.list(folder).stream()
         .filter(name -> name.matches("[0-9a-f]{16}-[0-9a-f]{16}"))
         .map(name ->
             new Segment(
@@ -88,9 +99,9 @@ final class SegmentFiles {
 
   Content read(Segment segment) {
     try {
-      return parse(segment, requireNonNullElse(disk.read(segment.file()), new byte[0]), true);
+      return parse(segment, requireNonNullElse(disk.read(fileOf(segment)), new byte[0]), true);
     } catch (UncheckedIOException failure) {
-      Disk.Salvage salvage = disk.salvage(segment.file());
+      Disk.Salvage salvage = disk.salvage(fileOf(segment));
       if (salvage.whole()) {
         throw failure;
       }
@@ -157,7 +168,7 @@ final class SegmentFiles {
     Segment segment = frame.segment();
     if (!segment.equals(current)) {
       close();
-      file = disk.create(segment.file());
+      file = disk.create(fileOf(segment));
       current = segment;
     }
     int length = frame.batch().getSerializedSize();
@@ -184,7 +195,7 @@ final class SegmentFiles {
 
   /** Any thread may call this. */
   void delete(Segment segment) {
-    disk.delete(segment.file());
+    disk.delete(fileOf(segment));
   }
 
   void close() {

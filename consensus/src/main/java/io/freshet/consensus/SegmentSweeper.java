@@ -18,14 +18,16 @@ final class SegmentSweeper {
 
   private final Environment env;
   private final SegmentFiles files;
+  private final Receipts receipts;
   private final DiskWorker worker;
 
   /** Only the worker touches it. */
   private final Deque<Segment> left = new ArrayDeque<>();
 
-  SegmentSweeper(Environment env, SegmentFiles files) {
+  SegmentSweeper(Environment env, SegmentFiles files, Receipts receipts) {
     this.env = env;
     this.files = files;
+    this.receipts = receipts;
     this.worker = new DiskWorker(env, "raft-sweeper");
   }
 
@@ -47,6 +49,7 @@ final class SegmentSweeper {
   private void sweep(List<Segment> obsolete) {
     left.addAll(obsolete);
     while (!left.isEmpty()) {
+      receipts.delete(left.element());
       files.delete(left.element());
       left.remove();
     }

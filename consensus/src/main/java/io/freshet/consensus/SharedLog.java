@@ -48,6 +48,7 @@ final class SharedLog {
   private final Environment env;
   private final Limits limits;
   private final SegmentFiles files;
+  private final Receipts receipts;
   private final DiskWorker worker;
   private final SegmentSweeper sweeper;
   private final SetAsideLogs setAside;
@@ -92,8 +93,9 @@ final class SharedLog {
     this.env = env;
     this.limits = limits;
     this.files = new SegmentFiles(env.disk());
+    this.receipts = new Receipts(env.disk());
     this.worker = new DiskWorker(env, "raft-log");
-    this.sweeper = new SegmentSweeper(env, files);
+    this.sweeper = new SegmentSweeper(env, files, receipts);
     this.setAside = new SetAsideLogs(env.disk());
     this.hasSetAside = setAside.exist();
     this.fsyncs = env.meters().counter("freshet.raft.fsyncs");
@@ -107,6 +109,10 @@ final class SharedLog {
       damaged |= !content.readable();
     }
     damaged |= !groups.values().stream().allMatch(StoredGroup::hasAllEntries);
+    long receipted = receipts.last();
+    damaged |= receipted > latest;
+    // No number is used again, or its receipt would speak of another frame.
+    latest = Math.max(latest, receipted);
     durable = latest;
     position = Math.max(position, disk.getPosition());
     writtenPosition = position;
@@ -266,6 +272,7 @@ final class SharedLog {
     }
     // Batches of other records come several times a second, and carry the chores.
     boolean onlyEntries = frame.batch().getRecordsList().stream().allMatch(LogRecord::hasEntries);
+    boolean needsReceipt = frame.batch().getRecordsList().stream().anyMatch(this::isOfOnlyCopy);
     long knownFree = freeBytes;
     CompletableFuture<Long> written =
         worker.call(() -> {
@@ -273,6 +280,9 @@ final class SharedLog {
           files.append(frame);
           if (env.has(Defence.FSYNC_BEFORE_ACK) || !onlyEntries) {
             files.sync();
+            if (needsReceipt) {
+              receipts.write(frame);
+            }
           }
 
           return onlyEntries ? knownFree : env.disk().freeBytes();
@@ -291,6 +301,10 @@ final class SharedLog {
           failing = true;
           env.loop().schedule(Limits.TICK.multipliedBy(5), () -> attempt(frame, kept, obsolete));
         });
+  }
+
+  private boolean isOfOnlyCopy(LogRecord record) {
+    return record.hasEntries() && group(record.getEntries().getGroup()).isOnlyCopy(env.self());
   }
 
   private void synced(Frame frame, long free) {
@@ -451,7 +465,10 @@ final class SharedLog {
     return sync()
         .thenCompose(_ -> {
           closed = true;
-          return worker.run(files::close);
+          return worker.run(() -> {
+            files.close();
+            receipts.close();
+          });
         })
         .thenCompose(_ -> sweeper.finished());
   }

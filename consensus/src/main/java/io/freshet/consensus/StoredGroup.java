@@ -91,6 +91,15 @@ final class StoredGroup {
     return state.toBuilder().setLastIndex(lastIndex);
   }
 
+  /** The start of a record that gives the replica up, with all that outlasts it. */
+  GroupState.Builder remains() {
+    return GroupState.newBuilder()
+        .setGroup(name())
+        .setHeld(state.getHeld())
+        .setFormerMembersIndex(
+            Math.max(state.getFormerMembersIndex(), committedMembership().getIndex()));
+  }
+
   Checkpoint checkpoint() {
     return state.getCheckpoint();
   }

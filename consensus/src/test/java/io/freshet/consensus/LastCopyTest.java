@@ -11,11 +11,14 @@ import io.freshet.runtime.Disk;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.DiskImage;
 import io.freshet.simulation.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that may be the last copy is given up, and one whole copy is enough to heal from. */
@@ -114,6 +117,84 @@ class LastCopyTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"damaged", "gone"})
+  void norIsItAfterARebootOrWhenTheLastSegmentIsGone(String fault) {
+    cluster = new TestCluster(new World(1), 1, GROUP);
+    cluster.write(1);
+    cluster.start(a);
+    cluster.write(1);
+    cluster.node(a).crash();
+    String last = cluster.segments(a).getLast();
+    if (fault.equals("damaged")) {
+      cluster.node(a).disk().corrupt(last, cluster.node(a).disk().sizeOf(last) - 500);
+    } else {
+      cluster.node(a).restart().disk().delete(last);
+    }
+
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(() -> cluster.start(a)).hasMessageContaining("only copy of main");
+      cluster.world.runFor(ofSeconds(1));
+      cluster.node(a).crash();
+    }
+  }
+
+  @Test
+  void anOnlyCopyComesBackFromAPowerCutInAnyWrite() {
+    cluster = new TestCluster(new World(1), 1, GROUP);
+    for (int round = 0; round < 120; round++) {
+      cluster.write(1);
+      cluster.node(a).disk().crashAtWrite(1 + round % 12);
+      while (cluster.node(a).isUp()) {
+        cluster.propose(a, GROUP, 1000);
+        cluster.world.runFor(Duration.ofMillis(20));
+      }
+      cluster.start(a);
+    }
+    cluster.assertConverges();
+    assertThat(cluster.node(a).disk().files())
+        .filteredOn(name -> name.startsWith("raft/receipts/"))
+        .hasSizeBetween(1, cluster.segments(a).size());
+  }
+
+  /** The move is from a and b to b and c, and the disk is lost after so many of its messages. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1"})
+  void groupOfTwoHealsFromALossAtAnyMomentOfAMove(int leader, int lost) {
+    for (int messages = 0; messages < 150; messages += 2) {
+      cluster = new TestCluster(new World(1), 2, GROUP);
+      cluster.write(3);
+      if (!cluster.leader().equals(id(leader))) {
+        cluster.world.await(cluster.replica(cluster.leader()).transferLeadership(id(leader)));
+      }
+      cluster.start(c);
+      cluster.reconcile(List.of(b, c));
+      AtomicInteger sent = new AtomicInteger();
+      cluster.world.network().observe(_ -> sent.incrementAndGet());
+      for (int step = 0; sent.get() < messages; step++) {
+        if (step % 200 == 0) {
+          cluster.leaders(GROUP).forEach(node -> cluster.propose(node, GROUP, 10));
+        }
+        cluster.world.runFor(Duration.ofNanos(200_000));
+      }
+      cluster.node(id(lost)).disk().wipe();
+      cluster.start(id(lost));
+      cluster.assertConverges(GROUP, List.of(b, c));
+    }
+  }
+
+  @Test
+  void leaderThatHearsOnlyALearnerStepsDown() {
+    NodeId leader = cluster.leader();
+    List<NodeId> followers = cluster.followers();
+    cluster.start(id(3));
+    cluster.reconcile(List.of(a, b, c, id(3)));
+    cluster.world.runUntil(() -> cluster.replica(id(3)).members().learners().contains(id(3)));
+    followers.forEach(node -> cluster.node(node).kill());
+    cluster.world.runFor(ofSeconds(3));
+    assertThat(cluster.replica(leader).isLeader()).isFalse();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replicaWhoseLastFrameIsDamagedDoesNotVoteWithoutItsEntry(boolean rebooted) {
     NodeId leader = cluster.leader();
@@ -164,6 +245,30 @@ class LastCopyTest {
     cluster.world.runFor(ofSeconds(30));
 
     assertThat(cluster.leaders(GROUP)).isEmpty();
+  }
+
+  @Test
+  void norDoesAnOldDiskWhosePeerHasLeftTheGroupSince() {
+    cluster = new TestCluster(new World(1), 2, GROUP);
+    cluster.write(1);
+    cluster.world.runFor(ofSeconds(1));
+    DiskImage old = cluster.node(a).disk().copy();
+    List<NodeId> successors = List.of(c, id(3));
+    successors.forEach(cluster::start);
+    for (List<NodeId> members : List.of(List.of(b, c), successors)) {
+      cluster.reconcile(members);
+      cluster.assertConverges(GROUP, members);
+    }
+    // A leader gives a former member a new incarnation before it adds it again.
+    cluster.world.network().drop(message -> message.header().name().equals(CopySource.PAGE.name()));
+    cluster.start(id(4));
+    cluster.reconcile(List.of(b, id(4)));
+    cluster.world.runFor(ofSeconds(3));
+
+    cluster.node(a).disk().restore(old);
+    cluster.start(a);
+    cluster.world.runFor(ofSeconds(20));
+    assertThat(cluster.leaders(GROUP)).doesNotContain(a);
   }
 
   @Test

@@ -36,6 +36,7 @@ class RandomFaultsTest {
   private TestCluster cluster;
   private List<NodeId> desired;
   private boolean loaded;
+  private int copies = 3;
 
   static LongStream seeds() {
     long first = Long.getLong("first", 1);
@@ -52,6 +53,13 @@ class RandomFaultsTest {
     }
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soTheyDoWithTwoCopies(long seed) {
+    copies = 2;
+    run(seed);
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     run(1);
@@ -65,10 +73,13 @@ class RandomFaultsTest {
   private void run(long seed) {
     world = new World(seed);
     random = world.random();
-    cluster = new TestCluster(world, 3, GROUPS.toArray(String[]::new));
-    cluster.start(id(3));
-    cluster.start(id(4));
+    cluster = new TestCluster(world, copies, GROUPS.toArray(String[]::new));
+    NODES.subList(copies, NODES.size()).forEach(cluster::start);
     desired = cluster.founders;
+    if (copies == 2) {
+      // Else the one that goes on alone would stay so.
+      cluster.reconcile(desired);
+    }
     // Each round damages at most one disk, and ends healed, so no majority is ever lost for good.
     for (int round = 0; round < 3; round++) {
       loaded = true;
@@ -117,7 +128,8 @@ class RandomFaultsTest {
   }
 
   private void swapDisk(NodeId victim, DiskImage copy) {
-    if (random.nextBoolean()) {
+    // Once both founders have been wiped, they would found the group again.
+    if (random.nextBoolean() || (copies == 2 && victim.equals(id(0)))) {
       cluster.node(victim).disk().restore(copy);
     } else {
       cluster.node(victim).disk().wipe();
@@ -153,7 +165,7 @@ class RandomFaultsTest {
       case 11, 12 -> {
         List<NodeId> shuffled = new ArrayList<>(NODES);
         Collections.shuffle(shuffled, random);
-        desired = shuffled.subList(0, random.nextInt(4) == 0 ? 5 : 3);
+        desired = shuffled.subList(0, random.nextInt(4) == 0 ? 5 : copies);
         cluster.reconcile(desired);
       }
       default -> heal();

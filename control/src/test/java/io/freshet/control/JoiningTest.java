@@ -120,6 +120,37 @@ class JoiningTest {
     assertThat(cluster.control("n0").view().map().clusterId()).isEqualTo(id);
   }
 
+  @Test
+  void theOnlySeedRejoinsThoughItsPeersNeedSomeSecondsToReachIt() {
+    TestCluster cluster = withItsOnlySeedWipedAndCutOffFor(Duration.ofSeconds(6));
+
+    assertThat(cluster.control("n0").view().map().clusterId())
+        .isEqualTo(cluster.control("n1").view().map().clusterId());
+  }
+
+  @Test
+  void anOnlySeedThatHasFoundedASecondClusterSaysSoWhileTheFirstCallsIt() {
+    TestCluster cluster = withItsOnlySeedWipedAndCutOffFor(Duration.ofSeconds(30));
+    assertThat(cluster.control("n0").admin().status().problem()).contains("a second cluster");
+
+    List.of("n1", "n2").forEach(name -> cluster.world.node(name).kill());
+    cluster.world.runFor(Duration.ofSeconds(11));
+    assertThat(cluster.control("n0").admin().status().problem()).isNull();
+  }
+
+  private static TestCluster withItsOnlySeedWipedAndCutOffFor(Duration time) {
+    TestCluster cluster = new TestCluster(new World(1), ClusterSettings.of(1), "n0");
+    cluster.networked = true;
+    IntStream.range(0, 3).forEach(cluster::add);
+    cluster.settle();
+    cluster.world.network().isolate(new NodeId("n0"));
+    cluster.wipeAndRestart("n0");
+    cluster.world.runFor(time);
+    cluster.world.network().heal();
+    cluster.world.runFor(Duration.ofSeconds(10));
+    return cluster;
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"n0", "n1"})
   void eitherOfTwoNodesRejoinsAfterAWipe(String wiped) {

@@ -37,6 +37,8 @@ final class TestCluster {
   /** The shards whose heads cannot be read. */
   final Set<Integer> leaderless = new HashSet<>();
 
+  boolean networked;
+
   private final ClusterSettings settings;
   private final List<NodeId> seeds;
   private Fence heads = Fence.NONE;
@@ -71,7 +73,7 @@ final class TestCluster {
   void add(String name, String zone, Set<Role> roles) {
     start(
         name,
-        new NodeSettings(roles, zone, "http://" + name, seeds),
+        new NodeSettings(roles, zone, "http://" + name, seeds, networked),
         world.node(name).environment());
   }
 

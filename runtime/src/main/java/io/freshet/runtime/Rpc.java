@@ -61,4 +61,7 @@ public interface Rpc {
    * that the peer's process has ended, and no proof.
    */
   void watchBreaks(Consumer<NodeId> watcher);
+
+  /** Tells of each node of another cluster that calls this one, and is refused. */
+  void watchStrangers(Consumer<NodeId> watcher);
 }

@@ -195,6 +195,7 @@ public final class Network {
               if (clash == null) {
                 r.received(self, lane, header, ByteBuffer.wrap(bytes));
               } else {
+                r.refused(self);
                 reset(to, new Peer(self, lane), clash);
               }
             };

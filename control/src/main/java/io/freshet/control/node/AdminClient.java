@@ -344,6 +344,10 @@ public final class AdminClient implements Admin {
     if (!layout.exists() && founding != null) {
       return "founding the cluster waits for " + founding;
     }
+    String rival = seat.rivalCluster();
+    if (rival != null) {
+      return rival;
+    }
     if (leader == null) {
       return "no control leader answers: " + link.lastProblem();
     }

@@ -35,7 +35,14 @@ public final class ControlSeat implements ControlServer.Seat {
   private static final String GROUP = "control";
   private static final Duration HELLO_PERIOD = Duration.ofMillis(250);
   private static final int ROUNDS_OF_LISTENING_ALONE = 4;
+
+  /** A peer needs up to 6 s to give up a connection to a machine that was away, and dial anew. */
+  private static final int ROUNDS_OF_LISTENING_TO_A_NETWORK = 40;
+
   private static final int ROUNDS_OF_DOUBT = 20;
+  private static final Duration STRANGER_MEMORY = Duration.ofSeconds(10);
+
+  private record Stranger(NodeId node, long calledAtNanos) {}
 
   private final Environment env;
   private final LocalLayout local;
@@ -52,6 +59,7 @@ public final class ControlSeat implements ControlServer.Seat {
   private final List<Runnable> listeners = new ArrayList<>();
   private int roundsToListen;
   private volatile @Nullable String foundingWaitsFor;
+  private volatile @Nullable Stranger stranger;
 
   public ControlSeat(
       Environment env,
@@ -73,7 +81,11 @@ public final class ControlSeat implements ControlServer.Seat {
               + " control role");
     }
     // Several founders vouch for each other; one alone has only silence to go by.
-    roundsToListen = founders.size() == 1 ? ROUNDS_OF_LISTENING_ALONE : 0;
+    if (founders.equals(List.of(env.self()))) {
+      roundsToListen =
+          node.networked() ? ROUNDS_OF_LISTENING_TO_A_NETWORK : ROUNDS_OF_LISTENING_ALONE;
+      env.rpc().watchStrangers(peer -> stranger = new Stranger(peer, env.loop().nanoTime()));
+    }
     group =
         new HostedGroup<>(
             env,
@@ -125,7 +137,7 @@ public final class ControlSeat implements ControlServer.Seat {
       return null;
     }
     if (own.isEmpty()) {
-      roundsToListen = ROUNDS_OF_DOUBT;
+      roundsToListen = Math.max(roundsToListen, ROUNDS_OF_DOUBT);
       if (link.leader() == null) {
         link.follow(peer);
       }
@@ -137,6 +149,17 @@ public final class ControlSeat implements ControlServer.Seat {
   /** What this node waits for before it founds the cluster, if it is to. For any thread. */
   @Nullable String foundingWaitsFor() {
     return foundingWaitsFor;
+  }
+
+  /** The sign that a sole founder may have founded a cluster beside its own. For any thread. */
+  @Nullable String rivalCluster() {
+    Stranger last = stranger;
+    return last == null || env.loop().nanoTime() - last.calledAtNanos() > STRANGER_MEMORY.toNanos()
+        ? null
+        : last.node()
+            + " belongs to another cluster, and calls this node. If this node has lost its folder,"
+            + " it has founded a second cluster: stop it, move its folder away, and start it again."
+            + " If that cluster is no longer wanted, stop its nodes";
   }
 
   private void start() {

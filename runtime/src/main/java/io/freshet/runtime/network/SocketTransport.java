@@ -153,6 +153,9 @@ public final class SocketTransport implements Transport {
       } else {
         connection.greet(hello(peer, lane));
         connection.close(refusal, true);
+        if (clashWith(hello) != null) {
+          receiver().refused(peer);
+        }
       }
     }
 

@@ -17,6 +17,9 @@ public interface Transport {
 
     /** No reply will come to anything that was sent to the peer on this lane so far. */
     void broken(NodeId peer, Lane lane, String reason);
+
+    /** A node of another cluster has called. */
+    void refused(NodeId stranger);
   }
 
   NodeId self();

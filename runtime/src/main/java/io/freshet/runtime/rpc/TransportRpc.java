@@ -58,6 +58,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
   private final List<Consumer<NodeId>> breakWatchers = new CopyOnWriteArrayList<>();
+  private final List<Consumer<NodeId>> strangerWatchers = new CopyOnWriteArrayList<>();
 
   private TransportRpc(Loop loop, Transport transport, MeterRegistry meters) {
     this.loop = loop;
@@ -142,6 +143,16 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   @Override
   public void watchBreaks(Consumer<NodeId> watcher) {
     breakWatchers.add(watcher);
+  }
+
+  @Override
+  public void refused(NodeId stranger) {
+    strangerWatchers.forEach(watcher -> watcher.accept(stranger));
+  }
+
+  @Override
+  public void watchStrangers(Consumer<NodeId> watcher) {
+    strangerWatchers.add(watcher);
   }
 
   /** Tells a lost request or reply from a slow one, so that a long timeout is not waited out. */
