@@ -19,7 +19,8 @@ The restore waited only for derived and linked groups.
 
 ## The fix
 
-It also waits for a group that is looked up, can hide, and serves stale values.
+It also waits for a group that is looked up, can hide, and serves stale values. The debts that count are those from before the sources had caught up.
+A first try kept the fixed age of 5 s, which lets pass the debts of a source that catches up sooner.
 
 ## The test
 

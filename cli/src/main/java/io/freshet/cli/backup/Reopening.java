@@ -1,5 +1,7 @@
 package io.freshet.cli.backup;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.cli.remote.TextTable;
 import io.freshet.client.FreshetClient;
@@ -30,9 +32,12 @@ record Reopening(FreshetClient client, PrintWriter progress) {
   void awaitCatchUp() {
     Set<String> behind = null;
     Map<String, Fewest> fewest = new HashMap<>();
+    // Debts that arise once the sources have caught up are those of ordinary edits.
+    Stopwatch caughtUp = Stopwatch.createUnstarted();
     long reportedAt = System.nanoTime();
     while (true) {
-      JsonNode state = client.call(CATCH_UP);
+      long ageMillis = caughtUp.elapsed().toMillis();
+      JsonNode state = client.call(CATCH_UP.with("age_ms", Ints.saturatedCast(ageMillis)));
       Map<String, String> waits = new TreeMap<>();
       state.get("waits").forEachEntry((name, why) -> waits.put(name, why.asString()));
       if (behind != null) {
@@ -40,6 +45,9 @@ record Reopening(FreshetClient client, PrintWriter progress) {
         waits.keySet().removeIf(name -> name.startsWith("source ") && !stillBehind.contains(name));
       }
       behind = new HashSet<>(waits.keySet());
+      if (!caughtUp.isRunning() && behind.stream().noneMatch(name -> name.startsWith("source "))) {
+        caughtUp.start();
+      }
       Set<String> stalled = stalled(state.get("hidden"), fewest);
       if (stalled.containsAll(waits.keySet())) {
         stalled.forEach(name ->

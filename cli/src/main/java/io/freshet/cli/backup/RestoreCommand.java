@@ -88,7 +88,7 @@ public final class RestoreCommand extends RemoteCommand {
     if (list) {
       return listPoints();
     }
-    Manifest backup = at == null ? newest : pointAt(at.toInstant());
+    Manifest backup = at == null ? pointUnderWay(client).orElse(newest) : pointAt(at.toInstant());
     Optional<Path> damaged = Manifest.firstDamaged(folder, backup.allParts());
     if (damaged.isPresent()) {
       throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
@@ -178,6 +178,18 @@ public final class RestoreCommand extends RemoteCommand {
                     folder + " has no restore point from " + time + " or earlier; see --list"));
   }
 
+  /** The old cluster may have added a point since an earlier run began. */
+  private Optional<Manifest> pointUnderWay(FreshetClient client) throws IOException {
+    if (client.call(Request.of("GET", "/v1/status")).get("configuration").asLong() == 0) {
+      return Optional.empty();
+    }
+    String begun = client.call(Request.of("GET", "/v1/backup/restore")).path("point").asString("");
+    return begun.isEmpty()
+        ? Optional.empty()
+        : new RestorePoints(folder)
+            .list().stream().filter(point -> point.point().equals(begun)).findAny();
+  }
+
   /** Gives how far an earlier run of the same point came; a missing node if there was none. */
   private static JsonNode requireEmptyOrResumed(FreshetClient client, Manifest backup) {
     JsonNode status = client.call(Request.of("GET", "/v1/status"));
@@ -191,8 +203,7 @@ public final class RestoreCommand extends RemoteCommand {
     if (backup.point().equals(progress.path("point").asString(""))) {
       return progress;
     }
-    if (!progress.get("empty").asBoolean()
-        || Setting.root(yamlOf(client)).get("sources").isGiven()) {
+    if (!progress.get("empty").asBoolean() || hasSources(yamlOf(client))) {
       throw new InvalidInputException(
           "this cluster has sources, or has been written to; restore into a new one");
     }
@@ -236,9 +247,13 @@ public final class RestoreCommand extends RemoteCommand {
   }
 
   private void catchUpAndOpen(FreshetClient client, Manifest backup) {
-    // An operator may have changed the sources since an earlier run.
-    if (yamlOf(client).equals(backup.groups())) {
+    // An operator may have changed the configuration since an earlier run.
+    String present = yamlOf(client);
+    if (present.equals(backup.groups())) {
       configure(client, backup.yaml());
+    } else if (!opening.early && hasSources(backup.yaml()) && !hasSources(present)) {
+      throw new CommandException(
+          "the configuration was changed, and lacks the backup's sources. Apply one that has them and run this again, or open the cluster without them with --open-early");
     }
     Reopening reopening = new Reopening(client, err());
     if (!opening.early) {
@@ -248,6 +263,10 @@ public final class RestoreCommand extends RemoteCommand {
       awaitSettled(client);
       reopening.open();
     }
+  }
+
+  private static boolean hasSources(String yaml) {
+    return !Setting.root(yaml).get("sources").json().isEmpty();
   }
 
   private static String yamlOf(FreshetClient client) {

@@ -568,6 +568,8 @@ paths:
       operationId: readCatchUp
       summary: The sources and groups that a restored cluster still waits for, and a token of every write so far.
       x-roles: [admin]
+      parameters:
+        - {name: age_ms, in: query, schema: {type: integer, default: 0}, description: Live debts that are younger do not count.}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

@@ -221,6 +221,25 @@ class BackupTest {
   }
 
   @Test
+  void incrementalBackupOfTheThirdReleaseRestores() throws Exception {
+    Path backup = Path.of("src/test/resources/backups/0.3.0");
+    try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 2)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      await(node, "/v1/items/a", body -> body.contains("Ann"));
+      assertThat(node.get("/v1/items/a").body()).contains("newer", "\"views\":5");
+      assertThat(node.write(put("gone", "catalog", 9, "{}"), add(1).replace("i0", "a")).outcomes())
+          .containsExactly("deleted", "duplicate");
+      String token =
+          node.write("{'id':'gone','group':'catalog','version':9,'create':true,'fields':{}}")
+              .token();
+      assertThat(node.get("/v1/items/gone?wait_for=" + token).status())
+          .as("its takedown")
+          .isEqualTo(404);
+    }
+  }
+
+  @Test
   void olderRunOfTheSecondReleasePutsNoTakedownOnATombstone() throws Exception {
     Path backup = Path.of("src/test/resources/backups/0.2.0-lifted");
     try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 1)) {

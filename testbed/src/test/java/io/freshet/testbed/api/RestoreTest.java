@@ -318,6 +318,7 @@ class RestoreTest {
             .atMost(Duration.ofSeconds(90))
             .until(() -> node.get("/v1/items/Abc").status() == 200);
         assertThat(node.command("backup", backup).err()).isEmpty();
+        assertSecondRunGoesOnButNotWithoutSources(node, backup, groups);
       }
       postgres.execute(database, "ALTER TABLE s ALTER id TYPE citext");
       try (LocalCluster fresh = start("new", groups)) {
@@ -328,6 +329,19 @@ class RestoreTest {
             .until(() -> node.get("/v1/status").body().contains("would be in lower case"));
         assertThat(node.get("/v1/items/abc").status()).isEqualTo(404);
       }
+    }
+  }
+
+  private void assertSecondRunGoesOnButNotWithoutSources(Caller old, Path backup, String groups)
+      throws IOException {
+    try (LocalCluster other = start("other", groups)) {
+      Caller node = new Caller(other.url(0));
+      assertThat(node.command("restore", backup, "--keep-closed").exitCode()).isZero();
+      assertThat(old.command("backup", backup).exitCode()).isZero();
+      Path edited = Files.writeString(dir.resolve("edited.yaml"), "# edited\n" + groups);
+      assertThat(node.command("config", "apply", edited, "--yes").exitCode()).isZero();
+      assertThat(node.command("restore", backup).err()).contains("lacks the backup's sources");
+      assertClosed(node);
     }
   }
 

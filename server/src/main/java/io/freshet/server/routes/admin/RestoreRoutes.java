@@ -36,9 +36,6 @@ public final class RestoreRoutes {
   private static final String POINT = "restore/point";
   private static final int MAX_POINT_CHARS = 200;
 
-  /** A live debt that is younger is that of an ordinary edit. */
-  private static final Duration ORDINARY_DEBT = Duration.ofSeconds(5);
-
   /**
    * @param epoch that of the backup's connectors
    * @param point names the backup and its time
@@ -73,7 +70,13 @@ public final class RestoreRoutes {
         Route.put(
             "/v1/backup/restore/loaded",
             _ -> Sources.inBackground(() -> advance(Restoring.LOADING, Restoring.CATCHING_UP))),
-        Route.get("/v1/backup/restore/catch-up", _ -> Sources.inBackground(this::catchUp)),
+        Route.get(
+                "/v1/backup/restore/catch-up",
+                call -> {
+                  Duration age = Duration.ofMillis(call.number("age_ms", 0, 0, Integer.MAX_VALUE));
+                  return Sources.inBackground(() -> catchUp(age));
+                })
+            .taking("age_ms"),
         Route.put(
             "/v1/backup/restore/open",
             _ -> Sources.inBackground(() -> advance(Restoring.CATCHING_UP, Restoring.NO))));
@@ -144,7 +147,7 @@ public final class RestoreRoutes {
   }
 
   /** In this order, since a source makes debts, and a paid debt makes writes. */
-  private Reply catchUp() throws InterruptedException {
+  private Reply catchUp(Duration age) throws InterruptedException {
     Configuration configuration = Task.await(backend.admin().configuration());
     Map<String, String> waits = new TreeMap<>();
     Task.await(backend.sources().catchingUp(backend.map(), configuration))
@@ -162,7 +165,7 @@ public final class RestoreRoutes {
           group.serveStale() && (group.derive() != null || group.lookup() != null);
       if (group.canHide()
           && (servesUnjudged || !group.inputs().isEmpty())
-          && isOwedFromBefore(group, shards)) {
+          && isOwedFromBefore(age, group, shards)) {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");
@@ -180,12 +183,12 @@ public final class RestoreRoutes {
     return Reply.value(new CatchUp(waits, hidden, Fences.write(backend.map(), new Fence(token))));
   }
 
-  private boolean isOwedFromBefore(GroupSpec group, List<Staging.ShardStatus> shards)
+  private boolean isOwedFromBefore(Duration age, GroupSpec group, List<Staging.ShardStatus> shards)
       throws InterruptedException {
     for (int shard = 0; shard < shards.size(); shard++) {
       Staging.ShardStatus status = shards.get(shard);
       if (status.owed().getOrDefault(group.id(), 0L) > 0
-          && (status.owedFor().getOrDefault(group.id(), Duration.ZERO).compareTo(ORDINARY_DEBT) > 0
+          && (status.owedFor().getOrDefault(group.id(), Duration.ZERO).compareTo(age) >= 0
               || !Task.await(backend.staging().debts(shard, group.id(), true, null, 1))
                   .isEmpty())) {
         return true;
