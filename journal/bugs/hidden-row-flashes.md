@@ -20,7 +20,7 @@ hiding group before the item went.
 
 ## The fix
 
-No item is served without its owner group, so that now comes last and goes first. `HeldCreations` keeps a transaction's creations until its commit,
+No item is served without its owner group, so that now comes last and goes first. `HeldChanges` keeps a transaction's creations until its commit,
 the owner's deletes precede the other groups' removals, and a snapshot copies the owner's table last.
 
 ## The test

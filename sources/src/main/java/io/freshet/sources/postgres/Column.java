@@ -64,8 +64,6 @@ record Column(
         case t.typname when 'citext' then t.typnamespace::regnamespace::text end,
         (select c.oid::regcollation::text from pg_collation c
           where c.oid = a.attcollation and not c.collisdeterministic),
-        (select datctype in ('C', 'POSIX') and coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
-          from pg_database d where datname = current_database()),
         a.atttypid
       from a, chain join pg_type t on t.oid = type order by depth desc limit 1
       """;
@@ -79,14 +77,14 @@ record Column(
               String citextSchema = row.getString(4);
               CaseFolding equality;
               if (citextSchema != null) {
-                equality = row.getBoolean(6) ? CaseFolding.ASCII : CaseFolding.UNICODE;
+                equality = Caseless.ofCitext(connection);
               } else {
                 equality = Caseless.under(connection, row.getString(5));
               }
               return new Column(
                   attribute,
                   new SqlText.Shape(row.getString(1), row.getBoolean(2)),
-                  row.getLong(7),
+                  row.getLong(6),
                   row.getString(3),
                   equality,
                   CaseFolding.NONE,

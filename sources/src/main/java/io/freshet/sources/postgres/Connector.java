@@ -74,6 +74,10 @@ final class Connector implements Running {
   }
 
   private void run() throws SQLException, IOException, InterruptedException {
+    Epoch earlier = slots.current();
+    if (earlier != null) {
+      LeftSlots.noteEarlier(context, activity.name(), earlier);
+    }
     while (!closed) {
       Hurry hurry = new Hurry();
       try {

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +70,9 @@ record Epoch(
   /**
    * An earlier epoch, as far as the commits that it left need it.
    *
-   * @param tables the oids of its tables; none if 0.3.0 stored it
+   * @param tables those that it mapped
    */
-  record Span(long number, long start, List<Long> tables, @Nullable Long unreadAfter) {
+  record Span(long number, long start, List<Storage> tables, @Nullable Long unreadAfter) {
     Span {
       tables = requireNonNullElse(tables, List.of());
     }
@@ -92,9 +91,7 @@ record Epoch(
   static Epoch unborn(long number, String origin, @Nullable Epoch before) {
     List<Span> spans = new ArrayList<>(before == null ? List.of() : before.earlier);
     if (before != null && before.start > 0) {
-      List<Long> tables =
-          before.storage.stream().map(Storage::table).filter(Objects::nonNull).toList();
-      spans.add(new Span(before.number, before.start, tables, before.unreadAfter));
+      spans.add(new Span(before.number, before.start, before.storage, before.unreadAfter));
     }
     Cursor none = new Cursor(List.of(), null);
     return new Epoch(
@@ -251,7 +248,7 @@ record Epoch(
             trail,
             earlier,
             truncations,
-            now,
+            now.stream().map(table -> table.following(storage)).toList(),
             unreadAfter);
   }
 

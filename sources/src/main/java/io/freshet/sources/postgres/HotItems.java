@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * here, in their order, until the log has reached the change that left the row as it was read. That
  * one is then whole, so a row that never rests is still served.
  *
- * <p>No value rests on the wait. If it grows too long or too large, or the item is deleted, the
+ * <p>No value rests on the wait. If it grows too long or too large, or the row is deleted, the
  * changes go on as they are, and the group is owed.
  */
 final class HotItems {
@@ -24,12 +24,9 @@ final class HotItems {
    * @param linkedGroup -1 unless the id is a parent's
    */
   private record Key(@Nullable String id, int linkedGroup) {
-    static Key of(Table table, @Nullable String id) {
-      return new Key(id, table.group().link() == null ? -1 : table.group().id());
-    }
-
     static Key of(LoggedRow logged) {
-      return of(logged.row().table(), logged.row().idText());
+      boolean isParent = logged.row().table().group().link() != null;
+      return new Key(logged.row().idText(), isParent ? logged.group() : -1);
     }
   }
 
@@ -92,6 +89,10 @@ final class HotItems {
       settle(key, wait);
       return logged;
     }
+    if (logged.removal() != null) {
+      release(key);
+      return logged;
+    }
     LoggedRow unread = new LoggedRow(logged.row(), logged.xid(), logged.row().isPartial());
     if (!unread.mustBeRead() || wait.sighting.completes(unread)) {
       release(key);
@@ -140,11 +141,6 @@ final class HotItems {
         return;
       }
     }
-  }
-
-  /** Hands over what waits of an item, or of a parent, ahead of the delete of one of its rows. */
-  void release(Table table, String id) throws InterruptedException {
-    release(Key.of(table, id));
   }
 
   void releaseAll() throws InterruptedException {

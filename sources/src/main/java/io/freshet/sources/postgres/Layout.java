@@ -3,6 +3,7 @@ package io.freshet.sources.postgres;
 import com.google.common.primitives.Ints;
 import io.freshet.model.Version;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +55,24 @@ record Layout(
   }
 
   /**
-   * Whether the relation stood for the table in an earlier epoch. One that has been swapped in by
-   * renaming did not, and the one that it replaced did.
+   * Whether the relation stood for the table in an earlier epoch: while it had the name that was
+   * mapped then, or after it was renamed to the one that is mapped now. Under any other name it may
+   * be an idle copy that is being loaded.
    */
   boolean wasMappedIn(Epoch.Span span) {
-    return table.plainName().equals(relation.name())
-        || span.tables().isEmpty()
-        || span.tables().contains(relation.oid());
+    boolean hasPresentName = table.plainName().equals(relation.name());
+    return span.tables().stream()
+        .filter(then -> then.group() == table.group().id() && !then.names().isEmpty())
+        .findAny()
+        .map(then ->
+            then.names().contains(relation.name())
+                || (hasPresentName && Objects.equals(then.table(), relation.oid())))
+        .orElse(hasPresentName);
+  }
+
+  /** An insert has its whole row, whatever the replica identity. */
+  boolean names(PgOutput.RowChange change) {
+    return namesRows || (change.inserts() && indexes[0] >= 0);
   }
 
   boolean isWhole() {

@@ -46,17 +46,31 @@ public final class LeftSlots {
     String key() {
       return PREFIX + source + "/" + server;
     }
+
+    String handle() {
+      return source + ".former";
+    }
   }
 
   private LeftSlots() {}
 
   static void note(Context context, String source, String server) throws InterruptedException {
+    Note note = noteOf(context, source, server);
+    stored(context, note)
+        .update(old -> old != null && old.configuration() > note.configuration() ? old : note);
+  }
+
+  /** Release 0.3.0 made its slot with no note, and the source may never reach that server again. */
+  static void noteEarlier(Context context, String source, Epoch epoch) throws InterruptedException {
+    Note note = noteOf(context, source, epoch.origin().substring(0, epoch.origin().indexOf('/')));
+    stored(context, note).update(old -> old != null ? old : note);
+  }
+
+  private static Note noteOf(Context context, String source, String server) {
     Configuration configuration = context.configuration();
     JsonNode block = requireNonNull(configuration.sources().get(source));
     String login = block.deepCopy().asObject().retain("url", "user", "password").toString();
-    Note note = new Note(source, server, login, configuration.version(), "");
-    stored(context, note)
-        .update(old -> old != null && old.configuration() > note.configuration() ? old : note);
+    return new Note(source, server, login, configuration.version(), "");
   }
 
   /** Starts the work, for one node of the cluster. */
@@ -130,11 +144,15 @@ public final class LeftSlots {
     stored(context, note).delete();
   }
 
-  /** Stops trying for a source, on its operator's word, and says whether any try had failed. */
-  public static boolean giveUp(Context context, String source) throws InterruptedException {
+  /**
+   * Stops trying on an operator's word, and says whether any try had failed.
+   *
+   * @param name a {@link Note#handle}, which no source has, so the word approves nothing else
+   */
+  public static boolean giveUp(Context context, String name) throws InterruptedException {
     boolean any = false;
     for (Note note : Task.await(notes(context))) {
-      if (note.source().equals(source) && !note.problem().isEmpty()) {
+      if (note.handle().equals(name) && !note.problem().isEmpty()) {
         forget(context, note);
         any = true;
       }
@@ -158,7 +176,7 @@ public final class LeftSlots {
     String detail =
         ("its replication slot is left on a server that it no longer reads, which keeps its log: %s."
                 + " If that server is gone for good, run `freshet sources resume %s`")
-            .formatted(note.problem(), note.source());
+            .formatted(note.problem(), note.handle());
     return new SourceStatus(note.source() + " (former)", "postgres", "", "retrying", detail, 0, 0L);
   }
 

@@ -7,9 +7,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
-import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
@@ -24,12 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a slot's changes to staging, in bounded batches, and each item's in commit order.
+ * Takes a slot's changes to staging, in bounded batches, and each item's in commit order. A
+ * transaction's changes are {@linkplain HeldChanges held} until its commit.
  *
  * <p>A change that does not carry its whole row may leave the group owed. Its version then has the
  * transaction's id as a fourth part, so that {@link RowFetcher} can wait until the row shows it.
@@ -37,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class LogReader implements AutoCloseable {
   private static final Duration BATCH = Duration.ofMillis(20);
   private static final Duration LOOK_PERIOD = Duration.ofMillis(3);
+  private static final int MOST_GROUPS = 64;
+  private static final long MAX_HELD_WEIGHT = 8 << 20;
 
   /**
    * What was handed to the sink: every commit before a position.
@@ -52,10 +52,8 @@ final class LogReader implements AutoCloseable {
   private final Sink sink;
   private final HotItems hot;
   private final Lookahead rows;
-  private final HeldCreations creations;
-  private final HeldDeletes deletes;
-  private final HeldDeletes removals;
-  private final boolean hasOtherGroups;
+  private final HeldChanges items;
+  private final HeldChanges parents;
   private final Map<Long, List<Layout>> layouts = new HashMap<>();
   private final Map<Long, BitSet> mappedColumns = new HashMap<>();
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
@@ -77,10 +75,11 @@ final class LogReader implements AutoCloseable {
     sink = new Sink(context, Origin.live(session.activity.name()), session.activity);
     hot = new HotItems(sink);
     rows = new Lookahead(session, hot);
-    creations = new HeldCreations(context);
-    deletes = new HeldDeletes(session, hot);
-    removals = new HeldDeletes(session, hot);
-    hasOtherGroups = session.tables.size() > 1;
+    HeldChanges.Rules rules =
+        new HeldChanges.Rules(
+            context.configuration().owner(), context::isLinked, context.scratch(), MAX_HELD_WEIGHT);
+    items = new HeldChanges(rules);
+    parents = new HeldChanges(rules);
   }
 
   /** Reads until something fails. It reads on while earlier changes are being staged. */
@@ -147,7 +146,9 @@ final class LogReader implements AutoCloseable {
           }
         }
       }
-      case PgOutput.RowChange _, PgOutput.Truncate _, PgOutput.Other _ -> {}
+      // What follows must not fall below the versions that an earlier mapping gave it.
+      case PgOutput.Truncate _ -> ordinal += MOST_GROUPS;
+      case PgOutput.RowChange _, PgOutput.Other _ -> {}
     }
   }
 
@@ -162,18 +163,15 @@ final class LogReader implements AutoCloseable {
   }
 
   /**
-   * An item appears after its other groups' rows, and goes before them. A truncated table is swept
+   * A parent's row comes before the items, and its delete after them. A truncated table is swept
    * only now, so that rows which the transaction put back stay.
    */
   private void commit(PgOutput.Commit commit) throws IOException, InterruptedException {
-    LongFunction<Version> versions = held -> epoch.versionOf(transaction, held);
-    creations.release(rows, versions);
-    if (!deletes.isEmpty() || !removals.isEmpty() || !truncations.isEmpty()) {
-      rows.drain();
-    }
-    deletes.release(sink, versions);
-    removals.release(sink, versions);
+    parents.releaseRows(this::handOn);
+    items.release(this::handOn);
+    parents.release(this::handOn);
     if (!truncations.isEmpty()) {
+      rows.drain();
       hot.releaseAll();
       sink.flush();
       for (Epoch.Truncation truncation : truncations.values()) {
@@ -192,7 +190,7 @@ final class LogReader implements AutoCloseable {
       if (!inherited) {
         requireAsMapped(layout);
       }
-      if (layout.namesRows()
+      if (layout.names(change)
           && (!inherited || layout.wasMappedIn(epoch.spanOf(transaction.commit())))) {
         apply(layout, change, version, inherited);
       }
@@ -218,58 +216,64 @@ final class LogReader implements AutoCloseable {
 
   private void apply(Layout layout, PgOutput.RowChange change, Version version, boolean inherited)
       throws IOException, InterruptedException {
-    boolean owns = layout.table().mapping().owns();
-    HeldDeletes held = owns ? deletes : removals;
+    int group = layout.table().group().id();
+    HeldChanges held = layout.table().group().link() == null ? items : parents;
     Table.Tuple before = layout.tuple(change.before(), null, version);
     Table.Tuple after = layout.tuple(change.after(), before, version);
     boolean moved =
         before != null && (after == null || !Objects.equals(before.idText(), after.idText()));
-    Target gone = before != null && moved ? targetOf(before) : null;
+    ItemId gone = before != null && moved ? idOf(before) : null;
     if (gone != null) {
-      held.hold(gone, ordinal);
+      held.add(HeldChange.deletion(gone, group, ordinal));
     }
-    if (after == null) {
-      return;
+    ItemId id = after == null ? null : idOf(after);
+    if (after != null && id != null) {
+      // What is stored under a new id, or from an earlier epoch, is not this row's unchanged value.
+      boolean lacksBase = moved || inherited || !layout.isWhole();
+      boolean isNew = moved || change.inserts();
+      held.add(new HeldChange(id, group, ordinal, after.values(), isNew, lacksBase));
     }
-    Table.Tuple row = moved || change.inserts() ? after.asCreation() : after;
-
-    // What is stored under a new id, or from an earlier epoch, is not this row's unchanged value.
-    boolean lacksBase = moved || inherited || !layout.isWhole() || !session.holdsOnlyThisEpoch();
-    boolean mustBeRead =
-        row.isPartial() ? lacksBase || session.owedRows.has(row) : inherited && !row.isUsable();
-    if (mustBeRead || !held.isEmpty()) {
-      Target target = targetOf(row);
-      if (target == null) {
-        return;
-      }
-      held.cancel(target);
-    }
-    LoggedRow logged = new LoggedRow(row, transaction.xid(), mustBeRead);
-    if (owns && hasOtherGroups && (row.isCreation() || !creations.isEmpty())) {
-      creations.hold(logged);
-    } else {
-      rows.add(logged);
+    if (held.crowdsTheDisk()) {
+      parents.releaseRows(this::handOn);
+      items.releaseRows(this::handOn);
     }
   }
 
   /** Null, and a dead letter, if no item can have the row's id. */
-  private @Nullable Target targetOf(Table.Tuple row) throws InterruptedException {
-    int group = row.table().group().id();
-    ItemId id;
+  private @Nullable ItemId idOf(Table.Tuple row) throws InterruptedException {
     try {
-      id = row.id();
+      return row.id();
     } catch (InvalidInputException e) {
-      sink.reject(row.abridged(), new Rejection(null, group, null, String.valueOf(e.getMessage())));
+      row.stage(sink, row.place(), row.place());
       return null;
     }
-    return new Target(id, group);
+  }
+
+  private void handOn(HeldChange held) throws InterruptedException {
+    Table table = session.tableOf(held.group());
+    Version version = epoch.versionOf(transaction, held.ordinal());
+    @Nullable Object[] values = held.values();
+    if (values == null) {
+      Object[] onlyId = {held.id().toString()};
+      Change removal =
+          Context.removal(session.context.configuration(), held.id(), held.group(), version);
+      Table.Tuple row = new Table.Tuple(table, version, onlyId, false);
+      rows.add(new LoggedRow(row, transaction.xid(), false, removal));
+      return;
+    }
+    Table.Tuple row =
+        new Table.Tuple(table, version, values, held.isNew() && table.mapping().owns());
+    boolean mustBeRead =
+        row.isPartial()
+            ? held.lacksBase() || !session.holdsOnlyThisEpoch() || session.owedRows.has(row)
+            : epoch.inherits(transaction.commit()) && !row.isUsable();
+    rows.add(new LoggedRow(row, transaction.xid(), mustBeRead));
   }
 
   @Override
   public void close() throws IOException {
     sink.close();
-    creations.close();
-    deletes.close();
-    removals.close();
+    items.close();
+    parents.close();
   }
 }

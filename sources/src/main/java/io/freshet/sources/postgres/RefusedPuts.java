@@ -23,6 +23,10 @@ final class RefusedPuts {
 
   /** Takes every refused change, since one that is no whole row outdates the row before it. */
   synchronized void note(Change.Versioned change) {
+    if (change instanceof Change.Remove && !last.containsKey(Target.of(change))) {
+      // Every delete that cascades brings one.
+      return;
+    }
     last.merge(
         Target.of(change),
         change,

@@ -69,11 +69,9 @@ record ReusedIds(
     List<WriteResult> results = new ArrayList<>();
     for (Change change : changes) {
       results.add((creates(change) ? ofCreations : ofOthers).next());
-      // A transaction's removals follow its creations.
       if (results.getLast().outcome() == Outcome.DELETED
           && groups.contains(change.group())
-          && change instanceof Change.Versioned row
-          && !(change instanceof Change.Remove)) {
+          && change instanceof Change.Versioned row) {
         refused.note(row);
       }
     }

@@ -2,7 +2,6 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
@@ -75,21 +74,6 @@ final class Rivals implements WriteStep {
     return results;
   }
 
-  /**
-   * Whether a delete would come too late for a cell. One that would lose to a rival's value does
-   * not: it must be sent, so that it is sent again above the rival.
-   */
-  boolean isOvertaken(Version delete, Cell cell) {
-    Version latest = cell.latest();
-    if (latest == null || delete.isAfter(latest)) {
-      return false;
-    }
-    if (latest.part(1) == Long.MAX_VALUE) {
-      return !above(latest, delete).isAfter(latest);
-    }
-    return epoch.gave(latest) || delete.isAfter(cell.sourceVersion());
-  }
-
   /** A tombstone's version is the owner's, and does not compare with another group's. */
   private boolean losesToRival(Change.Versioned change, Outcome outcome, Version winner) {
     boolean compares =
@@ -105,7 +89,14 @@ final class Rivals implements WriteStep {
    */
   private Change above(Version rival, Change.Versioned change) {
     Version own = change.version();
-    Version version = above(rival, own);
+    Version version =
+        Version.of(
+            rival.part(0),
+            Long.MAX_VALUE,
+            own.part(1),
+            own.part(RowFetcher.XID_PART),
+            own.part(Epoch.ORDINAL_PART),
+            epoch.number());
     ItemId id = change.id();
     int group = change.group();
     if (change.equals(Context.removal(context.configuration(), id, group, own))) {
@@ -117,16 +108,6 @@ final class Rivals implements WriteStep {
       case Change.AnnounceCreation _ -> new Change.AnnounceCreation(id, group, version, null);
       default -> new Change.Announce(id, group, version);
     };
-  }
-
-  private Version above(Version rival, Version own) {
-    return Version.of(
-        rival.part(0),
-        Long.MAX_VALUE,
-        own.part(1),
-        own.part(RowFetcher.XID_PART),
-        own.part(Epoch.ORDINAL_PART),
-        epoch.number());
   }
 
   /**

@@ -1,9 +1,12 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.sources.sql.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * that row.
  *
  * @param table its oid; missing from what 0.3.0 stored
+ * @param names those under which it has been mapped in the epoch; likewise
  * @param columns the transactions that last wrote the mapped columns' rows in the catalog
  */
-record Storage(int group, @Nullable Long table, long file, List<String> columns) {
+record Storage(
+    int group, @Nullable Long table, List<Table.Name> names, long file, List<String> columns) {
+  Storage {
+    names = requireNonNullElse(names, List.of());
+  }
+
   private record Part(long file, String column, String writer) {}
 
   /** One statement reads both, so that no rewrite is seen by halves. */
@@ -34,8 +43,19 @@ record Storage(int group, @Nullable Long table, long file, List<String> columns)
     return new Storage(
         table.group().id(),
         table.oid(),
+        List.of(table.plainName()),
         parts.isEmpty() ? 0 : parts.getFirst().file(),
         parts.stream().filter(part -> mapped.contains(part.column())).map(Part::writer).toList());
+  }
+
+  /** The same, with the names that it had before. */
+  Storage following(List<Storage> earlier) {
+    List<Table.Name> all =
+        Stream.concat(earlier.stream().filter(old -> old.group == group), Stream.of(this))
+            .flatMap(each -> each.names.stream())
+            .distinct()
+            .toList();
+    return new Storage(group, table, all, file, columns);
   }
 
   boolean mayHaveOtherValuesThan(Storage earlier) {

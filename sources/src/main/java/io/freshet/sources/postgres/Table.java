@@ -78,10 +78,6 @@ record Table(
    */
   record Tuple(Table table, Version place, @Nullable Object[] values, boolean isCreation)
       implements Event {
-    Tuple asCreation() {
-      return new Tuple(table, place, values, table.mapping().owns());
-    }
-
     /** What is kept of a row whose values are not staged, since nothing else counts its bytes. */
     Tuple abridged() {
       @Nullable Object[] starts = values.clone();
@@ -95,11 +91,7 @@ record Table(
 
     /** About what it takes on the heap. */
     long weight() {
-      long weight = 0;
-      for (Object value : values) {
-        weight += 48 + (value instanceof String text ? text.length() : 0);
-      }
-      return weight;
+      return weightOf(values);
     }
 
     @Override
@@ -199,6 +191,14 @@ record Table(
     public boolean canBeReadAgain() {
       return true;
     }
+  }
+
+  static long weightOf(@Nullable Object[] values) {
+    long weight = 0;
+    for (Object value : values) {
+      weight += 48 + (value instanceof String text ? text.length() : 0);
+    }
+    return weight;
   }
 
   Table withColumns(List<Column> others) {

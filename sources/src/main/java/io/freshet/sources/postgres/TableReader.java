@@ -1,12 +1,16 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
+import io.freshet.sources.support.Activity;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -62,14 +66,28 @@ record TableReader(Connection connection, Table table, Version place) {
   Page after(@Nullable String cursor, int limit) throws SQLException {
     Column key = table.columns().getFirst();
     String above = key.quoted() + " " + key.operator(">");
-    List<Line> lines;
+    String condition = above + " ?";
+    String[] parameters = {};
     if (cursor == null) {
-      lines = select(key.quoted() + " is not null", limit);
+      condition = key.quoted() + " is not null";
     } else if (cursor.startsWith(RAW_ID)) {
       byte[] id = HexFormat.of().parseHex(cursor.substring(RAW_ID.length()));
-      lines = select(above + " E'" + HexFormat.of().withPrefix("\\x").formatHex(id) + "'", limit);
+      condition = above + " E'" + HexFormat.of().withPrefix("\\x").formatHex(id) + "'";
     } else {
-      lines = select(above + " ?", limit, cursor);
+      parameters = new String[] {cursor};
+    }
+    int asked = limit;
+    List<Line> lines = selectUnlessRefused(condition, asked, parameters);
+    while (lines == null) {
+      // The ids are picked first, or the server may compute a column of a row that is not wanted.
+      asked = Math.max(1, asked / 2);
+      String first =
+          "%1$s in (select %1$s from %2$s where %3$s order by 1 limit %4$s)"
+              .formatted(key.quoted(), table.name(), condition, asked);
+      lines =
+          asked == 1
+              ? columnByColumn(first, parameters)
+              : selectUnlessRefused(first, asked, parameters);
     }
     if (lines.isEmpty()) {
       return new Page(List.of(), null, false);
@@ -81,7 +99,7 @@ record TableReader(Connection connection, Table table, Version place) {
         last.values()[0] instanceof ServerText.Unreadable id
             ? RAW_ID + id.hex()
             : (String) last.values()[0],
-        lines.size() == limit || isCut(lines));
+        lines.size() == asked || isCut(lines));
   }
 
   /** The rows of the first ids: of one at least, and of all if they are small. */
@@ -159,7 +177,16 @@ record TableReader(Connection connection, Table table, Version place) {
   Found firstAsSpelled(List<ItemId> ids) throws SQLException {
     List<ItemId> asked = ids;
     while (true) {
-      List<Line> lines = select(among(), asked.size(), SqlText.array(asked));
+      List<Line> lines = selectUnlessRefused(among(), asked.size(), SqlText.array(asked));
+      if (lines == null && asked.size() > 1) {
+        asked = asked.subList(0, asked.size() / 2);
+        continue;
+      }
+      if (lines == null) {
+        // No row has an id that its column cannot hold.
+        boolean fits = only().selectUnlessRefused(among(), 1, SqlText.array(asked)) != null;
+        lines = fits ? columnByColumn(among(), SqlText.array(asked)) : List.of();
+      }
       if (!isCut(lines)) {
         Map<String, Long> writers = new HashMap<>();
         lines.forEach(line -> writers.put(String.valueOf(line.row().idText()), line.writer()));
@@ -167,6 +194,50 @@ record TableReader(Connection connection, Table table, Version place) {
       }
       asked = asked.subList(0, Math.min(lines.size(), asked.size() / 2));
     }
+  }
+
+  /** Null if the server refuses a value: an id, or one of a row that it cannot compute or send. */
+  private @Nullable List<Line> selectUnlessRefused(
+      String condition, int limit, String... parameters) throws SQLException {
+    try {
+      return select(condition, limit, parameters);
+    } catch (SQLException e) {
+      if (Database.isBadValue(e)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** The one row, if any, with the first value that the server refuses as unreadable. */
+  private List<Line> columnByColumn(String condition, String... parameters) throws SQLException {
+    List<Line> ids = only().select(condition, 1, parameters);
+    for (int i = 1; i < table.columns().size() && !ids.isEmpty(); i++) {
+      Object id = requireNonNull(ids.getFirst().row().values()[0]);
+      try {
+        var _ = only(table.columns().get(i)).select(condition, 1, parameters);
+      } catch (SQLException e) {
+        if (!Database.isBadValue(e)) {
+          throw e;
+        }
+        if (!only().select(condition, 1, parameters).stream()
+            .allMatch(line -> id.equals(line.row().values()[0]))) {
+          // Another row has come first meanwhile, and may be the one at fault.
+          throw e;
+        }
+        @Nullable Object[] values = new Object[table.columns().size()];
+        values[0] = id;
+        values[i] = new ServerText.Unreadable(Activity.describe(e), "");
+        return List.of(new Line(new Table.Tuple(table, place, values, false), 0, 1));
+      }
+    }
+    return select(condition, 1, parameters);
+  }
+
+  /** A reader of the id and these columns. */
+  private TableReader only(Column... others) {
+    List<Column> columns = Lists.asList(table.columns().getFirst(), others);
+    return new TableReader(connection, table.withColumns(columns), place);
   }
 
   private static boolean isCut(List<Line> lines) {

@@ -12,7 +12,7 @@
  * <p>Only a DELETE in the log deletes. A row that is merely found to be gone is withdrawn.
  *
  * <p>No buffer depends on the size of a row, a table or a transaction: the log is read piece by
- * piece, a query's result is bounded in bytes, and what waits for a commit goes to a file.
+ * piece, a query's result is bounded in bytes, and what waits for a commit goes to files.
  *
  * <p>One thread reads the log, one takes the snapshot, and virtual threads keep watch and read
  * single rows again. Each has its own connection.

@@ -3,6 +3,8 @@ package io.freshet.sources.resolve;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -43,17 +45,20 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
   /** The ids of a larger reply are asked for in halves. */
   private static final long MAX_REPLY_BYTES = 16 << 20;
 
-  /** What is known of the query's columns. A connection learns it from its first row. */
+  /**
+   * What is known of the query's columns. A migration may change it, so it is not kept for long.
+   */
   private static final class Link {
     final Connection connection;
-    final Map<Integer, CaseFolding> equalities = new HashMap<>();
+    final Cache<Integer, CaseFolding> equalities =
+        CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
 
     Link(Connection connection) {
       this.connection = connection;
     }
 
     CaseFolding equality(ResultSet row, int column) throws SQLException {
-      CaseFolding known = equalities.get(column);
+      CaseFolding known = equalities.getIfPresent(column);
       if (known == null) {
         known = Caseless.of(connection, row.getMetaData(), column);
         equalities.put(column, known);
@@ -87,6 +92,7 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
   private final Database database;
   private final Query query;
   private final Secrets secrets;
+  private final Duration timeout;
   private final Queue<Link> idle = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
 
@@ -94,6 +100,7 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     this.database = database;
     this.query = query;
     this.secrets = secrets;
+    timeout = Duration.ofSeconds(Math.ceilDiv(query.timeout().toMillis(), 1000));
   }
 
   @Override
@@ -103,11 +110,17 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     Link link =
         pooled != null
             ? pooled
-            : new Link(database.connect(secrets, query.timeout(), MAX_REPLY_BYTES));
+            : new Link(database.connectShared(secrets, timeout, MAX_REPLY_BYTES));
     Connection connection = link.connection;
     try {
       return inOrder(
-          ids, Database.query(connection, query.sql(), row -> read(link, row), SqlText.array(ids)));
+          ids,
+          Database.inTransaction(
+              connection,
+              timeout,
+              () ->
+                  Database.query(
+                      connection, query.sql(), row -> read(link, row), SqlText.array(ids))));
     } catch (SQLException e) {
       if (Database.isBadValue(e)) {
         throw new Endpoint.RefusedException(Activity.describe(e));

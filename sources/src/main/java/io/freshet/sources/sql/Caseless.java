@@ -26,12 +26,24 @@ public final class Caseless {
         : CaseFolding.NONE;
   }
 
+  /** The differences of case that a {@code citext} ignores, which the database's locale decides. */
+  public static CaseFolding ofCitext(Connection connection) throws SQLException {
+    String isPlain =
+        """
+        select datctype in ('C', 'POSIX') and coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
+        from pg_database d where datname = current_database()
+        """;
+    return Database.column(connection, isPlain).contains("t")
+        ? CaseFolding.ASCII
+        : CaseFolding.UNICODE;
+  }
+
   /** The differences of case that the server ignores in a result's column. */
   public static CaseFolding of(Connection connection, ResultSetMetaData result, int column)
       throws SQLException {
     // The driver quotes and qualifies a type that is off the search path.
     if (result.getColumnTypeName(column).matches("(.*\\.)?\"?_?citext\"?")) {
-      return CaseFolding.UNICODE;
+      return ofCitext(connection);
     }
     PGResultSetMetaData origin = result.unwrap(PGResultSetMetaData.class);
     List<String> collations =

@@ -49,10 +49,10 @@ public final class Database {
   @SuppressWarnings("InlineFormatString")
   private static final String PINNED =
       """
-      select set_config(name, value, false) from (values ('TimeZone', 'UTC'),
+      select set_config(name, value, %s) from (values ('TimeZone', 'UTC'),
           ('extra_float_digits', '1'), ('bytea_output', 'hex'), ('IntervalStyle', 'postgres'),
           ('default_transaction_isolation', 'read committed'), ('row_security', 'off'),
-          ('statement_timeout', '%d'), ('lock_timeout', '0'), ('idle_session_timeout', '0'),
+          ('statement_timeout', '%s'), ('lock_timeout', '0'), ('idle_session_timeout', '0'),
           ('transaction_timeout', '0'), ('jit', 'off')) pinned(name, value)
       where current_setting(name, true) is not null
       """;
@@ -60,6 +60,11 @@ public final class Database {
   /** Reads the row that a result set stands on. */
   public interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
+  }
+
+  /** Queries on one connection. */
+  public interface Queries<T> {
+    T run() throws SQLException;
   }
 
   private final String url;
@@ -85,15 +90,43 @@ public final class Database {
    * @param patience the longest that a query may take
    */
   public Connection connect(Secrets secrets, Duration patience) throws SQLException {
-    return connect(secrets, patience, Map.of());
+    return connect(secrets, patience, Map.of(), true);
   }
 
   /**
+   * Opens a connection for {@link #inTransaction} alone. It changes no setting of its session,
+   * which behind a pooler may be other programs' as well.
+   *
    * @param resultBytes a larger result fails with {@link #isTooLarge}, and ruins the connection
    */
-  public Connection connect(Secrets secrets, Duration patience, long resultBytes)
+  public Connection connectShared(Secrets secrets, Duration patience, long resultBytes)
       throws SQLException {
-    return connect(secrets, patience, Map.of("maxResultBuffer", Long.toString(resultBytes)));
+    return connect(secrets, patience, Map.of("maxResultBuffer", Long.toString(resultBytes)), false);
+  }
+
+  /** Makes queries with the settings of any other connection, which end with them. */
+  public static <T> T inTransaction(Connection connection, Duration patience, Queries<T> queries)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("begin isolation level read committed; " + pinned(patience, true));
+      T result;
+      try {
+        result = queries.run();
+      } catch (SQLException | RuntimeException e) {
+        if (e instanceof SQLException refusal && isBadValue(refusal)) {
+          statement.execute("rollback");
+        } else {
+          abort(connection);
+        }
+        throw e;
+      }
+      statement.execute("commit");
+      return result;
+    }
+  }
+
+  private static String pinned(Duration patience, boolean forOneTransaction) {
+    return String.format(Locale.ROOT, PINNED, forOneTransaction, patience.toMillis());
   }
 
   /** Opens a connection that speaks the replication protocol. Its commands may take any time. */
@@ -102,16 +135,13 @@ public final class Database {
         secrets,
         Duration.ZERO,
         Map.of(
-            "replication",
-            "database",
-            "preferQueryMode",
-            "simple",
-            "allowEncodingChanges",
-            "true"));
+            "replication", "database", "preferQueryMode", "simple", "allowEncodingChanges", "true"),
+        true);
   }
 
   // The driver logs a URL that it cannot parse, so it gets one that holds no secret.
-  private Connection connect(Secrets secrets, Duration patience, Map<String, String> needed)
+  private Connection connect(
+      Secrets secrets, Duration patience, Map<String, String> needed, boolean ownsSession)
       throws SQLException {
     Matcher parts = URL.matcher(secrets.expand(url));
     if (!parts.matches()) {
@@ -124,6 +154,7 @@ public final class Database {
     Duration each = patience.isZero() ? LONGEST_LOGIN : Comparators.min(patience, LONGEST_LOGIN);
     int servers = CharMatcher.is(',').countIn(parts.group("place")) + 1;
     properties.setProperty("connectTimeout", seconds(Comparators.min(each, LONGEST_CONNECT)));
+    properties.setProperty("socketFactory", SocketsWithOwnTimeout.class.getName());
     properties.setProperty("socketTimeout", seconds(each));
     properties.setProperty("loginTimeout", seconds(each.multipliedBy(servers)));
     for (String key : List.of("user", "password")) {
@@ -147,7 +178,9 @@ public final class Database {
         requireNonNull(
             new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
     try (Statement statement = connection.createStatement()) {
-      statement.execute(String.format(Locale.ROOT, PINNED, patience.toMillis()));
+      if (ownsSession) {
+        statement.execute(pinned(patience, false));
+      }
       connection.setNetworkTimeout(
           Runnable::run, patience.isZero() ? 0 : Math.toIntExact(patience.plus(GRACE).toMillis()));
     } catch (SQLException e) {

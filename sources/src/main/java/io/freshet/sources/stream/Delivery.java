@@ -46,8 +46,13 @@ final class Delivery {
       if (result.outcome().isFailure()
           && entry.change() instanceof Change.Versioned change
           && (!event.leavesOutValues() || event.canBeReadAgain())) {
+        // A tombstone takes nothing but a creation.
         withheld.add(
-            event.placed(new Change.Announce(change.id(), change.group(), change.version())));
+            event.placed(
+                change instanceof Change.Create
+                    ? new Change.AnnounceCreation(
+                        change.id(), change.group(), change.version(), null)
+                    : new Change.Announce(change.id(), change.group(), change.version())));
       }
       if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));

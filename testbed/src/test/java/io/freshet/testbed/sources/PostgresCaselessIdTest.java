@@ -57,4 +57,26 @@ class PostgresCaselessIdTest extends PostgresFixture {
     } while (cursor != null);
     List.of("izmir", "οδοσ", "i".repeat(13)).forEach(id -> expectTitle(id, "old"));
   }
+
+  @Test
+  void parentsWhoseBansOutlastThemAreNotRenamedUntilTheOperatorAgrees() {
+    sql("create extension citext; create table creators (id text primary key, state text)");
+    sql(
+        "alter table videos add creator text; insert into videos (id, creator) values ('a', 'Ada')");
+    String yaml =
+        yaml()
+                .replace("title: text, body: text", "title: text, creator: keyword")
+                .replace(
+                    "sources:",
+                    "  creator: {link: catalog.creator, fields: {state: keyword}, hide_when: {state: [banned]}}\nsources:")
+            + "      - {table: creators, group: creator}\n";
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    sql("alter table creators alter id type citext");
+    rig.expectState("db", "retrying", "the ids of creator would be in lower case");
+    rig.expect("a", "catalog", "{'creator':'Ada'}");
+    rig.sources.resume("db").join();
+    rig.expect("a", "catalog", "{'creator':'ada'}");
+  }
 }

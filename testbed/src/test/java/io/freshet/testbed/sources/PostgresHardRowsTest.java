@@ -203,4 +203,22 @@ class PostgresHardRowsTest extends PostgresFixture {
     stored.withObject("/value/cursor").putNull("after");
     rig.node.metadata().put(key, ByteString.copyFromUtf8(stored.toString())).join();
   }
+
+  @Test
+  void rowThatTheServerCannotGiveIsOneLetterOfASnapshot() {
+    server.execute("postgres", "drop database " + database + " with (force)");
+    server.execute(
+        "postgres", "create database " + database + " template template0 encoding EUC_JP");
+    sql("create table videos (id int primary key, name text, body text)");
+    sql("insert into videos select n, 'fine' from generate_series(1, 300) n");
+    sql("update videos set body = E'\\xfe\\xfe' where id in (1, 150)");
+    rig.start();
+    List.of("2", "149", "151", "300").forEach(id -> expectTitle(id, "fine"));
+    Rig.eventually(() ->
+        assertThat(rig.letters("db"))
+            .hasSize(2)
+            .allMatch(each -> each.reason().contains("body: ")));
+    sql("update videos set body = null where id = 150");
+    expectTitle("150", "fine");
+  }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Items whose groups come from several rows, or from one row by several changes. */
 class PostgresItemsTest extends PostgresFixture {
@@ -315,5 +317,65 @@ class PostgresItemsTest extends PostgresFixture {
     expectTitle("2", "again");
     rig.expectState("db", "running", "");
     assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40_000})
+  void stateThatWasNeverCommittedIsNeverStaged(int rows) {
+    startWithoutAudit(yaml());
+    sql(
+        """
+        begin;
+        insert into videos select n, 'unscreened' from generate_series(1, %d) n;
+        update videos set name = 'screened';
+        commit
+        """
+            .formatted(rows));
+    catchUp();
+    expectTitle("1", "screened");
+    Rig.eventually(() -> assertThat(rig.applied.size()).isEqualTo(rows + 1));
+    assertThat(List.copyOf(rig.applied))
+        .noneMatch(change -> ((Change.Valued) change).fields().toArray(1)[0].equals("unscreened"));
+  }
+
+  @Test
+  void deleteIsNotOvertakenByItsItemsOtherRows() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'old')");
+    sql("insert into verdicts values ('a', 'banned'), ('b', 'approved')");
+    startWithoutAudit(yaml);
+    rig.applied.clear();
+    sql("begin; delete from videos; update verdicts set state = 'purged' where id = 'a'; commit");
+    sql("begin; delete from verdicts; insert into videos values ('b', 'new'); commit");
+    catchUp();
+    expectTitle("b", "new");
+    // The tombstone answers for the later ones, which are thus not among the applied.
+    assertThat(groupsInOrderOfArrival("a")).containsExactly("catalog");
+    assertThat(groupsInOrderOfArrival("b")).containsExactly("verdict", "catalog");
+  }
+
+  @Test
+  void idThatAnotherTableCannotHoldHasNoRowThere() {
+    String yaml = yamlWithOffers();
+    sql("alter table offers alter id type int using 0; insert into offers values (1, 1)");
+    sql("insert into videos values ('a', 'old'), ('1', 'old')");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    sql("insert into videos values ('a', 'new'), ('1', 'new')");
+    rig.expect("a", "offer", "{}");
+    rig.expect("1", "offer", "{'price':1}");
+  }
+
+  @Test
+  void creationThatStagingRefusesIsServedOnceItsRowIsCorrected() {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    sql("delete from videos");
+    rig.tooLarge = change -> change instanceof Change.Valued;
+    sql("insert into videos values ('a', 'too large')");
+    rig.expect("a", "catalog", "pending");
+    rig.tooLarge = _ -> false;
+    sql("update videos set name = 'corrected'");
+    expectTitle("a", "corrected");
   }
 }

@@ -254,7 +254,7 @@ class PostgresUpkeepTest extends PostgresFixture {
     catchUp();
     Rig.eventually(
         () -> assertThat(rig.sources.status().join()).asString().contains("db (former)"));
-    rig.sources.resume("db").join();
+    rig.sources.resume("db.former").join();
     assertThat(rig.sources.status().join()).hasSize(1);
     catchUp();
   }
@@ -294,5 +294,66 @@ class PostgresUpkeepTest extends PostgresFixture {
     rig.expectState("db", "retrying", "name");
     sql("alter table videos rename title to name");
     rig.expectState("db", "paused", "1 takedowns");
+  }
+
+  @Test
+  void idleTableThatWasMappedBeforeMayBeReloaded() {
+    sql("insert into videos values ('a', 'old')");
+    sql(
+        "create table idle (like videos including all); create publication freshet_db for all tables");
+    startWithoutAudit(yaml());
+    rig.stop();
+    for (String title : List.of("second", "last")) {
+      sql("delete from idle");
+      sql("insert into idle values ('a', '" + title + "')");
+      sql(
+          "alter table videos rename to swap; alter table idle rename to videos; alter table swap rename to idle");
+    }
+    startStreaming();
+    expectTitle("a", "last");
+    assertThat(rig.appliedTo("a")).noneMatch(Change::deletes);
+  }
+
+  @Test
+  void statementsOnARenamedTableCountUnderBothNames() {
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    startWithoutAudit(yaml());
+    rig.stop();
+    sql("delete from videos where id = 'a'");
+    sql("alter table videos rename to clips");
+    sql("delete from clips");
+    startWithoutAudit(yaml().replace("table: videos", "table: clips"));
+    rig.expect("a", "catalog", "deleted");
+    rig.expect("b", "catalog", "deleted");
+  }
+
+  @Test
+  void slotThatAnEarlierReleaseMadeIsDroppedThoughItsSourceNeverRanAgain() throws SQLException {
+    startStreaming();
+    rig.stop();
+    String note =
+        "sources/slots/db/" + query("select system_identifier from pg_control_system()").getFirst();
+    assertThat(rig.node.metadata().get(note).join()).isPresent();
+    rig.node.metadata().delete(note).join();
+    sql("drop table videos");
+    rig.start().expectState("db", "retrying", "there is no table");
+    rig.node.apply(yaml().substring(0, yaml().indexOf("sources:")));
+    Rig.eventually(() ->
+        assertThat(query("select 1 from pg_replication_slots where database = current_database()"))
+            .isEmpty());
+  }
+
+  @Test
+  void insertWhileTheTableHasNoKeyStillCreatesItsItem() {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    sql("delete from videos");
+    rig.expect("a", "catalog", "deleted");
+    rig.stop();
+    sql("alter table videos drop constraint videos_pkey");
+    sql("insert into videos values ('a', 'new')");
+    sql("alter table videos add primary key (id)");
+    rig.start();
+    expectTitle("a", "new");
   }
 }

@@ -1,19 +1,27 @@
 package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Setting;
 import io.freshet.sources.Sources;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.support.Secrets;
+import io.freshet.staging.Origin;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,5 +112,66 @@ class SqlLookupTest extends PostgresFixture {
       assertThat(Sources.check(Configuration.parse(yaml().replace(server.url(database), both))))
           .isEmpty();
     }
+  }
+
+  @Test
+  void timeoutIsRoundedUpToWholeSeconds() {
+    start(
+        "create view verdicts as select 'a' as id, 1 as version, current_setting('statement_timeout') as state",
+        url() + ", timeout_ms: 1200");
+    announce("a");
+    rig.expect("a", "verdict", "{'state':'2s'}");
+  }
+
+  /** Behind a pooler, the session is other programs' too. */
+  @Test
+  void settingsEndWithEachQuery() throws SQLException {
+    Setting login = Setting.root(url());
+    Duration timeout = Duration.ofSeconds(7);
+    String show = "select current_setting('statement_timeout') || current_setting('row_security')";
+    try (Connection shared =
+        new Database(login.get("url"), login).connectShared(new Secrets(), timeout, 1000)) {
+      assertThat(Database.inTransaction(shared, timeout, () -> Database.column(shared, show)))
+          .containsExactly("7soff");
+      assertThat(Database.column(shared, show)).containsExactly("0on");
+    }
+  }
+
+  /** The second server is slow to accept, since its queue is full. */
+  @Test
+  void serverAfterASilentOneHasItsOwnTimeToAccept() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket silent = new ServerSocket(0, 50, loopback);
+        ServerSocket full = new ServerSocket(0, 1, loopback);
+        Socket _ = new Socket(loopback, full.getLocalPort());
+        Socket _ = new Socket(loopback, full.getLocalPort())) {
+      Setting login =
+          Setting.root(
+              "url: postgresql://u@127.0.0.1:%d,127.0.0.1:%d/d?sslmode=disable"
+                  .formatted(silent.getLocalPort(), full.getLocalPort()));
+      Database both = new Database(login.get("url"), login);
+      long began = System.nanoTime();
+      assertThatThrownBy(() -> both.connect(new Secrets(), Duration.ofSeconds(1)))
+          .isInstanceOf(SQLException.class);
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .isGreaterThan(Duration.ofMillis(1900));
+    }
+  }
+
+  @Test
+  void citextOfAPlainLocaleTellsAccentedCapitalsApart() {
+    server.execute("postgres", "drop database " + database + " with (force)");
+    server.execute("postgres", "create database " + database + " template template0 locale 'C'");
+    start(
+        "create extension citext; create view verdicts as select 'é'::citext as id, 1 as version, 'fine' as state",
+        url());
+    List<Change> both =
+        Stream.of("É", "é")
+            .<Change>map(
+                id -> new Change.Announce(ItemId.of(id), rig.group("verdict"), Version.of(1)))
+            .toList();
+    rig.sources.write(rig.node.configuration(), Origin.live("test"), both).join();
+    rig.expect("é", "verdict", "{'state':'fine'}");
+    assertThat(rig.shown("É", "verdict")).isEqualTo("pending");
   }
 }

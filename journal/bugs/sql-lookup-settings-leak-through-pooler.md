@@ -1,0 +1,34 @@
+# sql-lookup-settings-leak-through-pooler
+
+Status: fixed
+Rank: 2
+
+Through PgBouncer in transaction mode, a SQL lookup left its settings on a connection that the application then used.
+
+## Who found it
+
+An independent tester, a model that wrote none of the code, on real processes.
+
+## How it showed
+
+The application's queries timed out after 2 s, failed under row security, and ran at `read committed`. No release had this bug.
+
+## The cause
+
+The settings were made once for each connection, for its session.
+
+## The fix
+
+A lookup makes them in the transaction of each query (`Database.inTransaction`).
+
+## The test
+
+`SqlLookupTest.settingsEndWithEachQuery`.
+
+## The cost
+
+Three round trips for each batch, where there was one.
+
+## What remains
+
+The connector itself needs a session of its own, so its `url` must not name a pooler.

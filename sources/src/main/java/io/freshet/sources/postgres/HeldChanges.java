@@ -1,0 +1,159 @@
+package io.freshet.sources.postgres;
+
+import com.google.common.hash.Hashing;
+import io.freshet.model.ItemId;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/**
+ * A transaction's changes, which wait for its commit. Only its last word on each row comes out, so
+ * no state is served that was never committed, and a delete with an insert is an update. An id's
+ * changes come out together: a deleted item goes before its other rows, and a new one after them.
+ *
+ * <p>What does not fit in memory goes to files, by a hash of the id. Each file is then sorted out
+ * in the same way, so the result does not depend on the size.
+ */
+final class HeldChanges implements AutoCloseable {
+  private static final int FILES = 64;
+
+  /**
+   * @param isLinked whether a group's ids are those of parents
+   * @param maxWeight of the changes in memory
+   */
+  record Rules(int owner, IntPredicate isLinked, Supplier<Path> scratch, long maxWeight) {}
+
+  /** Takes what comes out. */
+  interface Taker {
+    void take(HeldChange change) throws IOException, InterruptedException;
+  }
+
+  private final Rules rules;
+  private final int depth;
+  private final Map<ItemId, List<HeldChange>> byId = new LinkedHashMap<>();
+  private final Map<Integer, ScratchFile> files = new HashMap<>();
+  private long weight;
+  private long filedWeight;
+  private boolean crowdsTheDisk;
+
+  HeldChanges(Rules rules) {
+    this(rules, 0);
+  }
+
+  private HeldChanges(Rules rules, int depth) {
+    this.rules = rules;
+    this.depth = depth;
+  }
+
+  void add(HeldChange change) throws IOException {
+    List<HeldChange> changes = byId.computeIfAbsent(change.id(), _ -> new ArrayList<>(2));
+    // A parent's last value decides whether a ban outlasts its row.
+    boolean keepsValue = change.deletes() && rules.isLinked().test(change.group());
+    HeldChange merged = change;
+    for (int i = changes.size() - 1; i >= 0; i--) {
+      HeldChange earlier = changes.get(i);
+      if (earlier.group() == change.group() && (earlier.deletes() || !keepsValue)) {
+        merged = merged.after(earlier);
+        weight -= changes.remove(i).weight();
+      }
+    }
+    changes.add(merged);
+    weight += merged.weight();
+    if (weight > rules.maxWeight() && byId.size() > 1) {
+      spill();
+    }
+  }
+
+  /** Whether the rows in the files take so much of the free disk that they must not wait. */
+  boolean crowdsTheDisk() {
+    return crowdsTheDisk;
+  }
+
+  /** Hands over all but the deletes, which a later insert may still undo. */
+  void releaseRows(Taker next) throws IOException, InterruptedException {
+    if (byId.isEmpty() && files.isEmpty()) {
+      return;
+    }
+    try (HeldChanges deletes = new HeldChanges(rules, depth)) {
+      release(change -> {
+        if (change.deletes()) {
+          deletes.add(change);
+        } else {
+          next.take(change);
+        }
+      });
+      byId.putAll(deletes.byId);
+      weight = deletes.weight;
+      files.putAll(deletes.files);
+      deletes.files.clear();
+    }
+  }
+
+  void release(Taker next) throws IOException, InterruptedException {
+    if (!files.isEmpty()) {
+      spill();
+    }
+    for (ScratchFile file : files.values()) {
+      try (HeldChanges part = new HeldChanges(rules, depth + 1)) {
+        DataInputStream in = file.readFromStart();
+        while (in.read() >= 0) {
+          part.add(HeldChange.read(in));
+        }
+        file.close();
+        part.release(next);
+      }
+    }
+    for (List<HeldChange> changes : byId.values()) {
+      changes.sort(Comparator.comparingInt(this::turn));
+      for (HeldChange change : changes) {
+        next.take(change);
+      }
+    }
+    close();
+  }
+
+  /** Those of one turn keep the order of the log. */
+  private int turn(HeldChange change) {
+    return change.group() != rules.owner() ? 0 : change.deletes() ? -1 : change.isNew() ? 1 : 0;
+  }
+
+  private void spill() throws IOException {
+    for (Map.Entry<ItemId, List<HeldChange>> item : byId.entrySet()) {
+      int hash = Hashing.murmur3_128(depth).hashBytes(item.getKey().utf8()).asInt();
+      ScratchFile file = files.get(Math.floorMod(hash, FILES));
+      if (file == null) {
+        file = new ScratchFile(rules.scratch().get());
+        files.put(Math.floorMod(hash, FILES), file);
+      }
+      for (HeldChange change : item.getValue()) {
+        file.out().write(1); // Another follows.
+        change.write(file.out());
+        filedWeight += change.deletes() ? 0 : change.weight();
+      }
+    }
+    byId.clear();
+    weight = 0;
+    crowdsTheDisk = filedWeight > rules.scratch().get().toFile().getUsableSpace() / 4;
+  }
+
+  /** Empties it. */
+  @Override
+  public void close() throws IOException {
+    byId.clear();
+    weight = 0;
+    filedWeight = 0;
+    crowdsTheDisk = false;
+    for (ScratchFile file : files.values()) {
+      file.close();
+    }
+    files.clear();
+  }
+}
