@@ -19,14 +19,13 @@ The manual said so.
 
 ## The fix
 
-The auditor mutes a wrong replica, for 30 s at a time, while the shard has a live copy that is not known to be wrong. It goes on indexing,
-but answers no query and gives no files. An only live copy is rebuilt too.
+The auditor mutes a wrong replica, for 30 s at a time. It goes on indexing, but answers no query and gives no files.
+An only live copy is rebuilt too, beside its old files ([only-wrong-copy-deleted](only-wrong-copy-deleted.md)).
 
 ## The test
 
-`PlantedDamageTest.aCopyThatWaitsForItsTurnAnswersNothingWhileAnotherCan`, and `theOnlyCopyIsRebuiltToo`, which replaces a test of the old
-behaviour.
+`PlantedDamageTest.aCopyThatWaitsForItsTurnAnswersNothingWhileAnotherCan`.
 
 ## The cost
 
-An only copy answers nothing while it is rebuilt. If the last sound copy dies, the muted ones stay silent for up to 30 s.
+An only copy answers nothing while it is rebuilt.

@@ -18,6 +18,20 @@ public interface ShardIndex extends AutoCloseable {
     /** Removes a closed index from the disk. */
     void delete(int shard, long index);
 
+    /**
+     * As {@link #delete}, but the files stay on the disk until {@link #deleteSetAside}. If some are
+     * set aside already, those stay instead: their replacement never became whole.
+     */
+    default void setAside(int shard, long index) {
+      delete(shard, index);
+    }
+
+    default boolean hasSetAside(int shard, long index) {
+      return false;
+    }
+
+    default void deleteSetAside(int shard, long index) {}
+
     /** Where to put the files of another node's index; null if these indexes have no files. */
     default IndexFiles.@Nullable Target receiveFiles(int shard, long index) {
       return null;
@@ -52,6 +66,9 @@ public interface ShardIndex extends AutoCloseable {
   default boolean tidy() {
     return false;
   }
+
+  /** Returns once everything applied is durable. */
+  default void save() {}
 
   /** Its files as of about now, to be read on another thread; null if it has none. */
   default IndexFiles.@Nullable Source offerFiles() {

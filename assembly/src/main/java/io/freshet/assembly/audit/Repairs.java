@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the replicas that differed, one of a shard at a time. Until its turn, such a replica
- * answers only if no other can. It lives on the loop.
+ * Rebuilds the replicas that differed, one of a shard at a time. Until its turn such a replica
+ * answers nothing, and its files go only once a sound copy is whole. It lives on the loop.
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
@@ -70,7 +70,7 @@ final class Repairs {
             DROP,
             (_, name) ->
                 replicas
-                    .rebuild(name.getShard(), name.getIndex())
+                    .rebuild(name.getShard(), name.getIndex(), name.getKeepFiles())
                     .thenApply(_ -> Empty.getDefaultInstance()));
     env.rpc()
         .serve(
@@ -110,7 +110,7 @@ final class Repairs {
                         node,
                         damage.dropped()
                             ? "is being rebuilt"
-                            : "will be rebuilt once every live copy is up to date"))));
+                            : "answers nothing until its turn to be rebuilt"))));
     return findings.build();
   }
 
@@ -127,7 +127,7 @@ final class Repairs {
       return;
     }
     List<NodeId> live = placed.stream().filter(map::isAlive).toList();
-    muteIfOthersCanAnswer(shard, replicas, live);
+    mute(shard, replicas);
     Futures.guard(
         env.loop(),
         upToDate(shard, configuration, live)
@@ -136,26 +136,32 @@ final class Repairs {
                   .entrySet()
                   .removeIf(
                       entry -> entry.getValue().dropped() && current.contains(entry.getKey()));
-              muteIfOthersCanAnswer(shard, replicas, live);
-              return current.size() == live.size()
-                  ? dropOne(shard, replicas, current)
+              mute(shard, replicas);
+              boolean hasSoundCopy = !replicas.keySet().containsAll(current);
+              // Without a sound copy nothing answers, so there are no queries to wait for.
+              boolean isTurn =
+                  hasSoundCopy
+                      ? current.size() == live.size()
+                      : live.stream()
+                          .map(replicas::get)
+                          .noneMatch(damage -> damage != null && damage.dropped());
+              return isTurn
+                  ? dropOne(shard, replicas, current, !hasSoundCopy)
                   : CompletableFuture.allOf();
             })
             .whenComplete((_, _) -> env.loop().schedule(PAUSE, () -> mend(shard))));
   }
 
-  private void muteIfOthersCanAnswer(int shard, Map<NodeId, Damage> replicas, List<NodeId> live) {
-    if (!replicas.keySet().containsAll(live)) {
-      replicas.forEach((node, damage) -> {
-        if (!damage.dropped()) {
-          env.rpc().call(node, MUTE, nameOf(shard, damage), DROP_TIMEOUT);
-        }
-      });
-    }
+  private void mute(int shard, Map<NodeId, Damage> replicas) {
+    replicas.forEach((node, damage) -> {
+      if (!damage.dropped()) {
+        env.rpc().call(node, MUTE, nameOf(shard, damage).build(), DROP_TIMEOUT);
+      }
+    });
   }
 
-  private static ReplicaName nameOf(int shard, Damage damage) {
-    return ReplicaName.newBuilder().setShard(shard).setIndex(damage.index()).build();
+  private static ReplicaName.Builder nameOf(int shard, Damage damage) {
+    return ReplicaName.newBuilder().setShard(shard).setIndex(damage.index());
   }
 
   private CompletableFuture<List<NodeId>> upToDate(
@@ -181,13 +187,12 @@ final class Repairs {
   }
 
   private CompletableFuture<Void> dropOne(
-      int shard, Map<NodeId, Damage> replicas, List<NodeId> current) {
+      int shard, Map<NodeId, Damage> replicas, List<NodeId> current, boolean keepFiles) {
     for (NodeId node : current) {
       Damage damage = replicas.get(node);
       if (damage != null) {
-
         return env.rpc()
-            .call(node, DROP, nameOf(shard, damage), DROP_TIMEOUT)
+            .call(node, DROP, nameOf(shard, damage).setKeepFiles(keepFiles).build(), DROP_TIMEOUT)
             .thenRun(() -> replicas.put(node, new Damage(damage.index(), true)));
       }
     }

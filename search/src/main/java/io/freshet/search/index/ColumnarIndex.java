@@ -256,6 +256,20 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   @Override
+  public void save() {
+    change(this::checkpointNow);
+  }
+
+  private void checkpointNow() throws IOException {
+    if (checkpoint != null) {
+      finishCheckpoint(checkpoint);
+    }
+    if (failure == null) {
+      finishCheckpoint(startCheckpoint());
+    }
+  }
+
+  @Override
   public IndexFiles.Source offerFiles() {
     change(() -> checkpoint = checkpoint == null ? startCheckpoint() : checkpoint);
     offers.incrementAndGet();
@@ -294,11 +308,8 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   private void saveForClosing() throws IOException {
-    if (checkpoint != null) {
-      finishCheckpoint(checkpoint);
-    }
+    checkpointNow();
     if (failure == null) {
-      finishCheckpoint(startCheckpoint());
       retired.removeBefore(durableSnapshot);
     }
   }

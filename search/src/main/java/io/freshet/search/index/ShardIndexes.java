@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.config.Configuration;
@@ -10,6 +11,7 @@ import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.PoliteThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +81,33 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   }
 
   @Override
+  public void setAside(int shard, long index) {
+    try {
+      if (!hasSetAside(shard, index) && Files.exists(folder(shard, index))) {
+        Files.move(folder(shard, index), aside(shard, index), ATOMIC_MOVE);
+        IOUtils.fsync(root, /* isDir= */ true);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    delete(shard, index);
+  }
+
+  @Override
+  public boolean hasSetAside(int shard, long index) {
+    return Files.exists(aside(shard, index));
+  }
+
+  @Override
+  public void deleteSetAside(int shard, long index) {
+    try {
+      IOUtils.rm(aside(shard, index));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
   public IndexFiles.Target receiveFiles(int shard, long index) {
     return new ReceivedFiles(folder(shard, index));
   }
@@ -105,6 +134,10 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
 
   private Path folder(int shard, long index) {
     return root.resolve(prefix(shard) + index);
+  }
+
+  private Path aside(int shard, long index) {
+    return root.resolve(prefix(shard) + index + ".differs");
   }
 
   private static String prefix(int shard) {

@@ -12,6 +12,7 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
@@ -60,6 +61,9 @@ final class SearchReplica {
 
   /** The index could not write. It takes nothing more, but its views and its files are sound. */
   private boolean stalled;
+
+  /** Whether the index's files are to replace some that were set aside. */
+  private boolean isReplacement;
 
   private long closedUntilNanos;
 
@@ -126,9 +130,14 @@ final class SearchReplica {
     return Futures.run(loop, worker, this::closeIndex);
   }
 
-  /** Drops the index, which the assembler then fills again. */
-  CompletableFuture<Void> rebuild() {
-    return Futures.run(loop, worker, this::dropIndex).thenRun(() -> mute(Duration.ZERO));
+  /**
+   * Empties the index, which the assembler then fills again.
+   *
+   * @param keepFiles whether the old files stay until the new ones are whole
+   */
+  CompletableFuture<Void> rebuild(boolean keepFiles) {
+    return Futures.run(loop, worker, keepFiles ? this::setIndexAside : this::dropIndex)
+        .thenRun(() -> mute(Duration.ZERO));
   }
 
   /** Fails unless the replica holds the cut's view, as a copy of it should soon. */
@@ -163,7 +172,10 @@ final class SearchReplica {
   }
 
   void delete() {
-    worker.execute(this::dropIndex);
+    worker.execute(() -> {
+      dropIndex();
+      quietly(() -> indexes.deleteSetAside(shard, indexNumber));
+    });
   }
 
   private ReplicaState process(
@@ -191,6 +203,11 @@ final class SearchReplica {
           && progress.oldest() >= publication.getCut()
           && (gotFaster || !views.holds(progress.oldest()))) {
         views.add(open.openView());
+      }
+      if (isReplacement && publication.getCut() > 0 && !views.current().isEmpty()) {
+        open.save();
+        quietly(() -> indexes.deleteSetAside(shard, indexNumber));
+        isReplacement = false;
       }
       return ReplicaState.newBuilder()
           .setAccepted(accepted)
@@ -225,6 +242,7 @@ final class SearchReplica {
   private ShardIndex openIndex(Configuration configuration) {
     ShardIndex open = indexes.open(shard, configuration);
     index = open;
+    isReplacement = indexes.hasSetAside(shard, indexNumber);
     lastDelete = open.progress().newest();
     return open;
   }
@@ -295,6 +313,16 @@ final class SearchReplica {
     views.clear();
     if (open != null) {
       open.close();
+    }
+  }
+
+  private void setIndexAside() {
+    quietly(this::closeIndex);
+    try {
+      indexes.setAside(shard, indexNumber);
+    } catch (UncheckedIOException e) {
+      throw new UnavailableException(
+          "the search index of shard " + shard + " cannot be set aside: " + e);
     }
   }
 

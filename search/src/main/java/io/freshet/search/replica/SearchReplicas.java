@@ -112,8 +112,12 @@ public final class SearchReplicas implements Views {
     }
   }
 
-  /** Drops a replica's index, so that it is built again from staging. Call it on the loop. */
-  public CompletableFuture<Void> rebuild(int shard, long index) {
+  /**
+   * Empties a replica's index, so that it is built again from staging. Call it on the loop.
+   *
+   * @param keepFiles whether the old files stay until the new ones are whole
+   */
+  public CompletableFuture<Void> rebuild(int shard, long index, boolean keepFiles) {
     SearchReplica replica = replicas.get(new Key(shard, index));
     if (closed || replica == null) {
       return failedFuture(
@@ -122,7 +126,7 @@ public final class SearchReplicas implements Views {
     report(shard, false);
     // Whatever was wrong with it may be wrong with its peers too.
     requireNonNull(headStarts.get(new Key(shard, index))).forgo();
-    return replica.rebuild();
+    return replica.rebuild(keepFiles);
   }
 
   /** Makes every index durable and closes it. */
@@ -176,6 +180,7 @@ public final class SearchReplicas implements Views {
           try {
             for (long index : indexes.stored(shard)) {
               if (index <= configuration.version() && configuration.ofIndex(index) == null) {
+                indexes.deleteSetAside(shard, index);
                 indexes.delete(shard, index);
               }
             }

@@ -3,6 +3,7 @@ package io.freshet.testbed.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.assembly.audit.Audits;
 import io.freshet.assembly.audit.wire.AuditCursor;
@@ -26,6 +27,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.IndexView;
@@ -39,6 +41,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,6 +53,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,11 +126,36 @@ class PlantedDamageTest {
   }
 
   @Test
-  void theOnlyCopyIsRebuiltToo() throws InterruptedException {
+  void theOnlyCopyIsReportedAndKeptUntilItsReplacementIsWhole() throws Exception {
+    rebuildsMayEnd = false;
     start(1, 1);
     assertThat(audit().getFirst().getDifferencesCount()).isEqualTo(6);
-    await(() -> !dropped.isEmpty() && audits().problems().join().isEmpty());
+    Thread.sleep(3000);
+    assertThat(audits().problems().join())
+        .singleElement()
+        .asString()
+        .contains("differed from staging");
+    assertThatThrownBy(() -> served("banned")).hasCauseInstanceOf(UnavailableException.class);
+    assertThat(keptRecord("sound")).isNotNull();
+
+    rebuildsMayEnd = true;
+    await(() -> audits().problems().join().isEmpty());
+    assertThat(audit())
+        .singleElement()
+        .matches(verdict -> verdict.getCompared() == 6 && verdict.getDifferencesCount() == 0);
     assertThat(served("banned")).isFalse();
+    await(() -> !Files.exists(keptFiles()));
+  }
+
+  @Test
+  void noWrongCopyAnswersEvenIfAllAreWrong() throws InterruptedException {
+    rebuildsMayEnd = false;
+    start(3, 3);
+    audit();
+    await(() -> !dropped.isEmpty());
+    Thread.sleep(1000);
+    assertThatThrownBy(() -> served("banned")).hasCauseInstanceOf(UnavailableException.class);
+    assertThat(dropped).hasSize(1);
   }
 
   @Test
@@ -246,6 +275,36 @@ class PlantedDamageTest {
     return page.getVerdictsList();
   }
 
+  private Path keptFiles() {
+    return environments
+        .getFirst()
+        .disk()
+        .folder(ShardIndexes.FOLDER)
+        .resolve(indexName() + ".differs");
+  }
+
+  private String indexName() {
+    return "shard-0-index-" + nodes.getFirst().control().admin().configuration().join().index();
+  }
+
+  /** Opens a copy of the files that were set aside, as the index that they were. */
+  private @Nullable ItemRecord keptRecord(String id) throws IOException {
+    Path root = Files.createDirectory(folder.resolve("kept"));
+    try (Stream<Path> files = Files.walk(keptFiles())) {
+      for (Path file : files.toList()) {
+        Files.copy(file, root.resolve(indexName()).resolve(keptFiles().relativize(file)));
+      }
+    }
+    try (ShardIndexes indexes = new ShardIndexes(root, 64 << 20);
+        ShardIndex index =
+            indexes.open(0, nodes.getFirst().control().admin().configuration().join())) {
+      IndexView view = index.openView();
+      ItemRecord record = view.get(ItemId.of(id));
+      view.release();
+      return record;
+    }
+  }
+
   private boolean served(String id) {
     return nodes.getFirst().queries().get(ItemId.of(id), Fence.NONE).join().record() != null;
   }
@@ -280,6 +339,22 @@ class PlantedDamageTest {
     public void delete(int shard, long index) {
       dropped.add(node);
       real.delete(shard, index);
+    }
+
+    @Override
+    public void setAside(int shard, long index) {
+      dropped.add(node);
+      real.setAside(shard, index);
+    }
+
+    @Override
+    public boolean hasSetAside(int shard, long index) {
+      return real.hasSetAside(shard, index);
+    }
+
+    @Override
+    public void deleteSetAside(int shard, long index) {
+      real.deleteSetAside(shard, index);
     }
 
     @Override
