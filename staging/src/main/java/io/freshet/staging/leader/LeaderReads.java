@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
@@ -196,8 +197,15 @@ public final class LeaderReads {
       ChangeLog.Entry change = shard.changes().entry(sequence);
       ItemId id = change.id();
       if (id != null && !Parents.isParent(id) && !shard.splits().isDrop(id, sequence)) {
-        change.version().writeTo(out.varint(sequence).sized(id.utf8()).varint(change.group()));
-        room--;
+        // A reader's place is a sequence, so one change's notices go together.
+        List<Notice> notices = change.notices(id);
+        if (notices.size() > room && out.size() > 0) {
+          break;
+        }
+        for (Notice notice : notices) {
+          notice.version().writeTo(out.varint(sequence).sized(id.utf8()).varint(notice.group()));
+        }
+        room -= notices.size();
       }
     }
     return reply(shard).setPayload(out.toByteString()).build();

@@ -7,8 +7,10 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.runtime.Disk;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's recent changes, one entry for each sequence: its notice, and the large values that it
+ * A shard's recent changes, one entry for each sequence: its notices, and the large values that it
  * set. Older ones are not lost: a scan for rows past a sequence finds them.
  *
  * <p>Entries are bytes in large recycled arrays, so the garbage collector never sees a change, and
@@ -73,9 +75,24 @@ public final class ChangeLog {
       return Version.readFrom(in);
     }
 
+    /** Its notices, with that of {@link #group} last. */
+    public List<Notice> notices(ItemId id) {
+      Notice own = new Notice(chunk.first + index, id, group(), version());
+      List<Notice> notices = new ArrayList<>();
+      for (int others = in.varint32(); others > 0; others--) {
+        notices.add(new Notice(own.sequence(), id, in.varint32(), Version.readFrom(in)));
+      }
+      notices.add(own);
+      return notices;
+    }
+
     /** The large value of a cell that this change touched. */
     Fields largeValue(int group) {
       version();
+      for (int others = in.varint32(); others > 0; others--) {
+        in.varint32();
+        Version.readFrom(in);
+      }
       while (in.varint32() != group) {
         int length = in.varint32();
         if (length == SPILLED) {
@@ -182,15 +199,32 @@ public final class ChangeLog {
     return appendedBytes;
   }
 
+  /** Takes the next sequence for a change that names one group. */
+  void append(
+      byte[] id, long previous, int group, Version version, List<Cell> large, long nowNanos) {
+    append(id, previous, group, version, List.of(), large, nowNanos);
+  }
+
   /**
    * Takes the next sequence.
    *
    * @param previous the sequence of the item's last change
+   * @param alsoNoticed cells of other groups, each with a {@link Cell#noticed} version
    * @param large the cells with large values that this change touched
    */
   void append(
-      byte[] id, long previous, int group, Version version, List<Cell> large, long nowNanos) {
+      byte[] id,
+      long previous,
+      int group,
+      Version version,
+      List<Cell> alsoNoticed,
+      List<Cell> large,
+      long nowNanos) {
     version.writeTo(scratch.clear().varint(previous).sized(id).varint(group));
+    scratch.varint(alsoNoticed.size());
+    for (Cell cell : alsoNoticed) {
+      requireNonNull(cell.noticed()).writeTo(scratch.varint(cell.group()));
+    }
     Chunk chunk;
     if (!large.isEmpty() && heldBytes > heapBudget.getAsLong()) {
       chunk = chunkWithRoom(scratch.size() + large.size() * SPILLED_VALUE_BYTES);

@@ -185,7 +185,9 @@ public final class Rows {
 
     Row row = large.isEmpty() ? after : after.withoutLargeValues();
     long previous = before.row.sequence();
-    log.append(before.id.utf8(), previous, group, version, large, nowNanos);
+    List<Cell> alsoNoticed =
+        after.isDeleted() || cells.size() < 2 ? List.of() : alsoNoticed(before.row, cells, group);
+    log.append(before.id.utf8(), previous, group, version, alsoNoticed, large, nowNanos);
     cache.put(before.place, before.id, row);
     if (previous <= takenThrough) {
       if (outgoing != null) {
@@ -196,6 +198,22 @@ public final class Rows {
     } else {
       changedRowBytes += row.bytes().length - before.row.bytes().length;
     }
+  }
+
+  /**
+   * The other groups whose values a change brings into force or ends: a creation those that the
+   * tombstone kept, and a late delete those of the old item.
+   */
+  private static List<Cell> alsoNoticed(Row before, List<Cell> touched, int group) {
+    List<Cell> cells = new ArrayList<>();
+    for (Cell cell : touched) {
+      boolean begins = before.isDeleted() && cell.latest() != null;
+      boolean ends = cell.latest() == null && before.cell(cell.group()).latest() != null;
+      if (cell.group() != group && (begins || ends) && cell.noticed() != null) {
+        cells.add(cell);
+      }
+    }
+    return cells;
   }
 
   /** What all changes so far have rewritten beyond {@link #ORDINARY_CHANGE_BYTES} each. */

@@ -65,7 +65,8 @@ final class Feed {
   }
 
   /**
-   * @param rows is to read the noticed rows, which may shorten the page; null for notices alone
+   * @param rows is to read the noticed rows and their parents, which may shorten the page; null for
+   *     notices alone
    */
   CompletableFuture<Page> read(FeedCursor cursor, int limit, @Nullable NoticedRows rows) {
     ClusterMap map = maps.get();
@@ -118,7 +119,7 @@ final class Feed {
           return (rows == null ? completedFuture(recent) : rows.cover(recent, furthestBehind))
               .thenApply(given -> gather(cursor, map, heads, behind, replies, given));
         })
-        .thenCompose(page -> continueScan(page, heads, limit));
+        .thenCompose(page -> continueScan(page, heads, limit, rows));
   }
 
   /**
@@ -147,8 +148,9 @@ final class Feed {
     }
     List<Notice> notices = new ArrayList<>();
     for (Cell cell : item.row().cellsChangedAfter(after)) {
-      Version newest = cell.owed() != null ? cell.owed() : cell.version();
-      if (newest != null) {
+      Version newest = cell.noticed();
+      // A reader that has missed a delete may hold values that ended with it. A new one has none.
+      if (newest != null && (after > 0 || cell.latest() != null)) {
         notices.add(new Notice(cell.changedAt(), item.id(), cell.group(), newest));
       }
     }
@@ -192,7 +194,8 @@ final class Feed {
     return new Page(notices, List.of(), 0, 0, new FeedCursor(new Fence(read), scan).admitting(map));
   }
 
-  private CompletableFuture<Page> continueScan(Page page, Fence heads, int limit) {
+  private CompletableFuture<Page> continueScan(
+      Page page, Fence heads, int limit, @Nullable NoticedRows noticed) {
     FeedCursor.Scan scan = page.next().scan();
     if (scan == null) {
       return completedFuture(page);
@@ -201,6 +204,7 @@ final class Feed {
     long after = read.sequence(scan.shard());
     return scans
         .scan(scan.shard(), after, scan.from(), Math.max(1, limit - page.notices().size()))
+        .thenCompose(rows -> noticed == null ? completedFuture(rows) : noticed.cover(rows))
         .thenApply(rows -> {
           if (rows.sequence() < heads.sequence(scan.shard())) {
             throw new UnavailableException("shard " + scan.shard() + " is changing its leader");

@@ -15,7 +15,6 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
-import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -80,29 +79,17 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> records(Call call) {
-    NoticedRows noticed = new NoticedRows(backend.staging(), turns, call.memory());
+    NoticedRows noticed = new NoticedRows(backend.staging(), backend::map, turns, call.memory());
     // An index that takes over while this request waits is noticed by the next.
     RecordsCursor cursor = cursorOf(call).under(backend.configuration());
     return page(call, cursor.place(), MAX_RECORDS, noticed)
-        .thenCompose(page -> {
-          List<Staging.Item> items =
-              Stream.concat(noticed.rows().stream(), noticed.count(page.scanned()).stream())
-                  .toList();
+        .thenApply(page -> {
           Configuration configuration = backend.configuration();
           RecordBuilder builder = new RecordBuilder(configuration);
-          NewerParents parents = new NewerParents(backend.staging(), configuration);
-          return parents
-              .read(items, noticed::count)
-              .thenApply(_ ->
-                  reply(
-                      new RecordsCursor(page.next(), cursor.index())
-                          .toString(configuration.epoch()),
-                      items,
-                      (out, item) ->
-                          writeRecord(
-                              out,
-                              configuration,
-                              builder.build(item.id(), parents.applyTo(item.row())))));
+          return reply(
+              new RecordsCursor(page.next(), cursor.index()).toString(configuration.epoch()),
+              Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
+              (out, item) -> writeRecord(out, configuration, builder.build(item.id(), item.row())));
         });
   }
 

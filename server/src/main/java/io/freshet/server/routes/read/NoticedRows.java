@@ -2,6 +2,7 @@ package io.freshet.server.routes.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.control.ClusterMap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.runtime.Futures;
@@ -15,21 +16,24 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads the rows that one page's notices name, until the page is full. */
 final class NoticedRows {
-  private static final int PAGE_BYTES = 4 << 20;
+  static final int PAGE_BYTES = 4 << 20;
 
   /** Each gives at least one row, however large. */
-  private static final int SHARDS_AT_A_TIME = 8;
+  static final int SHARDS_AT_A_TIME = 8;
 
   private final Staging staging;
+  private final Supplier<ClusterMap> maps;
   private final ReadTurns turns;
   private final Reservation memory;
   private final Map<ItemId, Staging.Item> rows = new LinkedHashMap<>();
   private long bytes;
 
-  NoticedRows(Staging staging, ReadTurns turns, Reservation memory) {
+  NoticedRows(Staging staging, Supplier<ClusterMap> maps, ReadTurns turns, Reservation memory) {
+    this.maps = maps;
     this.turns = turns;
     this.staging = staging;
     this.memory = memory;
@@ -40,9 +44,8 @@ final class NoticedRows {
   }
 
   /** Holds memory for more rows of the same page. */
-  List<Staging.Item> count(List<Staging.Item> items) {
-    items.forEach(item -> bytes += item.row().bytes().length);
-    memory.holdForReply(bytes);
+  private List<Staging.Item> count(List<Staging.Item> items) {
+    hold(items.stream().mapToLong(item -> item.row().bytes().length).sum());
     return items;
   }
 
@@ -58,13 +61,36 @@ final class NoticedRows {
     List<Integer> shards = new ArrayList<>(notices.keySet());
     shards.sort(urgency);
     return read(shards, notices)
-        .thenApply(_ -> {
+        .thenCompose(_ -> withNewerParents(rows()))
+        .thenApply(reached -> {
+          rows.clear();
+          reached.forEach(item -> rows.put(item.id(), item));
           SortedMap<Integer, List<Notice>> covered = new TreeMap<>();
           notices.forEach((shard, all) ->
               covered.put(
                   shard, all.stream().takeWhile(notice -> rows.containsKey(notice.id())).toList()));
           return covered;
         });
+  }
+
+  /** The same for a page of a scan, which then goes on at the first row that was left out. */
+  CompletableFuture<Staging.Page> cover(Staging.Page scanned) {
+    List<Staging.Item> items = count(scanned.items());
+    return withNewerParents(items)
+        .thenApply(reached ->
+            new Staging.Page(
+                reached,
+                scanned.sequence(),
+                reached.size() < items.size() ? items.get(reached.size()).id() : scanned.next()));
+  }
+
+  private CompletableFuture<List<Staging.Item>> withNewerParents(List<Staging.Item> items) {
+    return new NewerParents(staging, maps.get(), turns, this::hold, items).read();
+  }
+
+  private void hold(long more) {
+    bytes += more;
+    memory.holdForReply(bytes);
   }
 
   private CompletableFuture<Boolean> read(

@@ -11,6 +11,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Marks;
 import io.freshet.model.Notice;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -69,6 +70,15 @@ class FeedOrderTest {
     assertThat(versionsRead()).containsExactly(5L);
   }
 
+  @Test
+  void aScanThatMissesADeleteNamesTheValuesThatEndedWithIt() {
+    Cell ended = Cell.absent(1).withMarks(Marks.NONE.withVersions(Version.of(2), Version.of(2)));
+    row =
+        row.with(new Cell(0, 9, Version.of(5), null, false, 0, Fields.of("new"))).with(ended.at(9));
+    assertThat(versionsRead("0.4~0.10.61")).containsExactly(5L, 2L);
+    assertThat(versionsRead()).as("a reader that began with nothing").containsExactly(5L);
+  }
+
   private void edit(long version) {
     long sequence = heads.sequence(0) + 1;
     heads = Fence.of(0, sequence);
@@ -77,13 +87,17 @@ class FeedOrderTest {
   }
 
   private List<Long> versionsRead() {
+    return versionsRead(SCANNING);
+  }
+
+  private List<Long> versionsRead(String from) {
     Feed feed =
         new Feed(
             staging(),
             staging()::scan,
             () -> new ClusterMap(1, "", new TreeMap<>(), shards, CONFIGURATION, new TreeMap<>()));
     List<Long> versions = new ArrayList<>();
-    FeedCursor cursor = FeedCursor.parse(SCANNING, 0);
+    FeedCursor cursor = FeedCursor.parse(from, 0);
     for (int pages = 0; pages < 10; pages++) {
       Feed.Page page = feed.read(cursor, 1, null).join();
       Feed.noticesOf(page, CONFIGURATION).forEach(notice -> versions.add(notice.version().part(0)));
