@@ -3,6 +3,7 @@ package io.freshet.server.security;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
@@ -17,6 +18,7 @@ import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +75,9 @@ public final class Keys {
   private volatile Copy copy;
   private CompletableFuture<Copy> refresh;
   private final Revocations revocations;
+
+  /** Revoked since the last read began, which may therefore still find them. */
+  private final Set<String> revokedDuringRead = new HashSet<>();
 
   /** While the control group is out of reach: the last question to the other nodes. */
   private CompletableFuture<Void> asking = CompletableFuture.allOf();
@@ -163,6 +168,7 @@ public final class Keys {
     @Override
     public void drop(List<String> digests) {
       synchronized (Keys.this) {
+        revokedDuringRead.addAll(digests);
         Map<String, Grant> left = new HashMap<>(copy.byDigest());
         if (left.keySet().removeAll(digests)) {
           copy = new Copy(left, copy.readAt(), copy.reachable());
@@ -300,6 +306,7 @@ public final class Keys {
   private synchronized CompletableFuture<Copy> refresh() {
     if (refresh.isDone()) {
       long startedAt = loop.nanoTime();
+      revokedDuringRead.clear();
       refresh =
           readAll()
               .thenApply(keys ->
@@ -312,9 +319,13 @@ public final class Keys {
   }
 
   /**
-   * @param byDigest null if the read failed
+   * @param read null if the read failed
    */
-  private synchronized Copy adopt(@Nullable Map<String, Grant> byDigest, long readAt) {
+  private synchronized Copy adopt(@Nullable Map<String, Grant> read, long readAt) {
+    Map<String, Grant> byDigest =
+        read == null
+            ? null
+            : Map.copyOf(Maps.filterKeys(read, key -> !revokedDuringRead.contains(key)));
     if (byDigest != null) {
       saved.save(byDigest);
       revocations.noteRead(copy.byDigest().keySet(), byDigest.keySet());

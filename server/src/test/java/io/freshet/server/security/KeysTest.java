@@ -225,6 +225,22 @@ class KeysTest {
     assertThat(world.await(elsewhere.check(secret))).isEmpty();
   }
 
+  @Test
+  void aReadFromBeforeARevocationDoesNotBringTheKeyBack() {
+    String secret = here.create(READER).join();
+    NodeId id = new NodeId("elsewhere");
+    nodes.put(id, new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false));
+    CompletableFuture<Boolean> slowRead = new CompletableFuture<>();
+    metadata.readsWaitFor = slowRead;
+    elsewhere.check(secret);
+    metadata.readsWaitFor = completedFuture(true);
+
+    assertThat(world.await(here.revoke("site")).orElseThrow()).as("unconfirmed").isEmpty();
+    slowRead.complete(true);
+
+    assertThat(world.await(elsewhere.check(secret))).isEmpty();
+  }
+
   private Keys start(String node, String firstAdminKey) {
     return new Keys(world.node(node).restart(), view, metadata, Secrets.digest(firstAdminKey));
   }
@@ -234,6 +250,7 @@ class KeysTest {
     boolean down;
     int reads;
     long revisions;
+    CompletableFuture<Boolean> readsWaitFor = completedFuture(true);
     CompletableFuture<Boolean> writesWaitFor = completedFuture(true);
 
     @Override
@@ -244,10 +261,11 @@ class KeysTest {
     @Override
     public CompletableFuture<List<Entry>> list(String prefix, String after, int limit) {
       reads++;
+      List<Entry> found =
+          entries.values().stream().filter(entry -> entry.key().startsWith(prefix)).toList();
       return down
           ? failedFuture(new UnavailableException("down"))
-          : completedFuture(
-              entries.values().stream().filter(entry -> entry.key().startsWith(prefix)).toList());
+          : readsWaitFor.thenApply(_ -> found);
     }
 
     @Override
