@@ -386,6 +386,16 @@ class ReadPathTest {
     assertThat(cluster.search("{'partial':true}").has("partial")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 90})
+  void aShortTimeoutLeavesRoomForAPartialAnswer(int millis) {
+    start(1);
+    cluster.nodes.get(1).process.pause();
+    cluster.search("{'partial':true}");
+    JsonNode reply = cluster.search("{'partial':true,'timeout_ms':" + millis + "}");
+    assertThat(reply.get("missing_shards")).isEqualTo(json("[1,4]"));
+  }
+
   @Test
   void theReplySaysWhichShardsCannotTakeWrites() {
     start(2);

@@ -110,6 +110,28 @@ class SpellingsTest {
   }
 
   @Test
+  void anUnwantedWordWithASymbolLeavesItsBareWordIn() {
+    for (String title : List.of("C++ tutorials", "C tutorials", "C# basics", ".NET", "nets")) {
+      cluster.commit(List.of(cluster.record(title, Map.of("story.english", title))));
+    }
+    assertThat(ids(cluster.search("{'without':'C++ .net'}")))
+        .containsOnly("C tutorials", "C# basics", "nets");
+    assertThat(ids(cluster.search("{'without':'`C++ tutorial` basic'}")))
+        .containsOnly("C tutorials", ".NET", "nets");
+  }
+
+  @Test
+  void aPhraseFindsJoinedPartsWithAnotherEndingAndInAnyNumber() {
+    titles("the a-b-c-d-e-f-g-h-i-j song", "abcdefghij long song");
+    cluster.commit(
+        List.of(
+            cluster.record("joined", Map.of("story.english", "my e-mails arrive")),
+            cluster.record("apart", Map.of("story.english", "emails never arrive"))));
+    assertThat(found("\"email arrive\"")).containsExactly("joined");
+    assertThat(found("\"abcdefghij song\"")).containsExactly("the a-b-c-d-e-f-g-h-i-j song");
+  }
+
+  @Test
   void aWordWhoseEndWasCutOffIsNotCompleted() {
     titles("C++ tutorial", "C basics", "car repair", "Italy trip", "it works", "sourdough");
     assertThat(completed("C++")).containsOnly("C++ tutorial", "C basics");

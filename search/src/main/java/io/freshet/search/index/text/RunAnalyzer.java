@@ -116,6 +116,11 @@ final class RunAnalyzer {
     return analyzer.terms;
   }
 
+  /** Whether a word's term begins or ends with one of the symbols that {@link #addWord} keeps. */
+  static boolean hasSymbol(String term) {
+    return LEADING_SYMBOL.matches(term.charAt(0)) || term.endsWith("+") || term.endsWith("#");
+  }
+
   /** Or a kana and its voicing mark, as some systems store them, would be two characters. */
   private static CharFilter composed(String run) {
     Reader text = new StringReader(run);

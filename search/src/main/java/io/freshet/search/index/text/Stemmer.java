@@ -8,6 +8,7 @@ import io.freshet.model.config.Language;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.analysis.Analyzer;
@@ -49,6 +50,7 @@ import org.apache.lucene.analysis.ta.TamilAnalyzer;
 import org.apache.lucene.analysis.te.TeluguAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tr.TurkishAnalyzer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a word its stem, by Lucene's analyzer for one language. Any thread may use it.
@@ -85,6 +87,17 @@ public final class Stemmer {
 
   public static Stemmer of(Language language) {
     return BY_LANGUAGE.computeIfAbsent(language, Stemmer::new);
+  }
+
+  /** The stemmer that made a term; null if it is no stem. */
+  public static @Nullable Stemmer behind(String term) {
+    return term.charAt(0) != MARK
+        ? null
+        : Arrays.stream(Language.values())
+            .filter(language -> term.startsWith(language.code(), 1))
+            .findAny()
+            .map(Stemmer::of)
+            .orElse(null);
   }
 
   /** The term of a word's stem. The word is as it was written, since stemmers read its accents. */

@@ -28,6 +28,11 @@ public record Token(String term, TermKind kind, int position, int start, int end
     return new Token(stemmer.stem(text, start, end), TermKind.STEM, position, start, end);
   }
 
+  /** Whether it is a word such as {@code C++} or {@code .NET}. */
+  public boolean hasSymbol() {
+    return RunAnalyzer.hasSymbol(term);
+  }
+
   public boolean covers(Token other) {
     return start <= other.start && other.end <= end;
   }

@@ -3,12 +3,11 @@ package io.freshet.search.query.execute;
 import com.ibm.icu.text.UnicodeSet;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Postings;
-import io.freshet.search.index.terms.Term;
+import io.freshet.search.index.text.Stemmer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
+import java.util.BitSet;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where a phrase stands in the docs of one segment. A word of the phrase may be written there
@@ -16,8 +15,6 @@ import org.apache.lucene.util.IntsRefBuilder;
  * word follows the last part.
  */
 final class PhraseFinder {
-  private static final int MOST_PARTS = 8;
-
   /** A pair of their characters is spelled by two terms too, but is no joined word. */
   private static final UnicodeSet PAIRED_SCRIPTS =
       new UnicodeSet("[[:scx=Hani:][:scx=Hira:][:scx=Kana:][:scx=Hang:]]").freeze();
@@ -26,8 +23,7 @@ final class PhraseFinder {
   private final boolean[] mayBeJoined;
   private final Postings[] terms;
   private final WordQuery.Form form;
-  private final Map<String, Optional<Postings>> parts = new HashMap<>();
-  private final IntsRefBuilder partPositions = new IntsRefBuilder();
+  private final @Nullable JoinedParts[] joined;
 
   /** Pairs of where a match starts, and where the latest of its terms is. By their starts. */
   private IntsRefBuilder matches = new IntsRefBuilder();
@@ -38,6 +34,7 @@ final class PhraseFinder {
     this.reader = reader;
     this.terms = terms;
     this.form = form;
+    joined = new JoinedParts[terms.length];
     mayBeJoined = new boolean[terms.length];
     for (int i = 0; i < terms.length; i++) {
       mayBeJoined[i] = PAIRED_SCRIPTS.containsNone(form.spelling().getTerms(i));
@@ -76,20 +73,23 @@ final class PhraseFinder {
 
   /** Keeps the matches that this term follows, and says whether there are any. */
   private boolean extend(int doc, int term) {
-    String before = form.spelling().getTerms(term - 1);
     int step = form.offsets()[term] - form.offsets()[term - 1];
-    int mostParts = mayBeJoined[term - 1] ? Math.min(MOST_PARTS, before.length()) : 1;
+    int mostParts = mayBeJoined[term - 1] ? form.spelling().getTerms(term - 1).length() : 1;
     int[] positions = reader.positions.ints();
     int count = reader.positions.length();
     longer.clear();
     for (int i = 0; i < matches.length(); i += 2) {
       int latest = matches.intAt(i + 1);
       int found = Arrays.binarySearch(positions, 0, count, latest + step);
+      BitSet partCounts = null;
       for (int at = found < 0 ? -found - 1 : found;
           at < count && positions[at] - latest - step < mostParts;
           at++) {
         int partCount = positions[at] - latest - step + 1;
-        if (partCount == 1 || isWritten(before, partCount, doc, latest)) {
+        if (partCount > 1 && partCounts == null) {
+          partCounts = joined(term - 1).counts(doc, latest);
+        }
+        if (partCounts == null || partCounts.get(partCount)) {
           longer.append(matches.intAt(i));
           longer.append(positions[at]);
           break;
@@ -102,32 +102,14 @@ final class PhraseFinder {
     return matches.length() > 0;
   }
 
-  /** Whether so many terms from a position on spell the word. */
-  private boolean isWritten(String word, int partCount, int doc, int position) {
-    if (partCount == 1) {
-      return isAt(word, doc, position);
+  private JoinedParts joined(int term) {
+    JoinedParts parts = joined[term];
+    if (parts == null) {
+      parts =
+          new JoinedParts(
+              reader, form.spelling().getTerms(term), Stemmer.behind(form.own().getTerms(term)));
+      joined[term] = parts;
     }
-    for (int end = 1; end <= word.length() - partCount + 1; end++) {
-      if (!Character.isLowSurrogate(word.charAt(end))
-          && isAt(word.substring(0, end), doc, position)
-          && isWritten(word.substring(end), partCount - 1, doc, position + 1)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isAt(String part, int doc, int position) {
-    Postings term =
-        parts
-            .computeIfAbsent(
-                part,
-                _ ->
-                    Optional.ofNullable(
-                        reader.segment.contents().dictionary().find(new Term(part))))
-            .orElse(null);
-    return term != null
-        && reader.read(term, doc, partPositions)
-        && Arrays.binarySearch(partPositions.ints(), 0, partPositions.length(), position) >= 0;
+    return parts;
   }
 }

@@ -37,10 +37,16 @@ final class WordQuery {
    *
    * @param offsets each term's position, counted from the first
    * @param factor what multiplies its weight in a score
+   * @param own the clause that its terms are from
    * @param spelling the words of which its terms may be the stems
    */
   record Form(
-      Term[] terms, int[] offsets, Clause spelling, @Nullable LooseWord loose, double factor) {}
+      Term[] terms,
+      int[] offsets,
+      Clause own,
+      Clause spelling,
+      @Nullable LooseWord loose,
+      double factor) {}
 
   final FieldWeights fields;
   final boolean any;
@@ -97,7 +103,7 @@ final class WordQuery {
         forms.add(exact(form, spelling, times * (double) next(rarities)));
         if (Forms.isLoose(form)) {
           double factor = times * LOOSE_SHARE * next(rarities);
-          forms.add(new Form(new Term[0], new int[0], form, new LooseWord(form), factor));
+          forms.add(new Form(new Term[0], new int[0], form, form, new LooseWord(form), factor));
         }
       }
       wanted.add(forms);
@@ -159,7 +165,7 @@ final class WordQuery {
       terms[i] = new Term(clause.getTerms(i));
       offsets[i] = clause.getPositions(i);
     }
-    return new Form(terms, offsets, spelling, null, factor);
+    return new Form(terms, offsets, clause, spelling, null, factor);
   }
 
   SegmentWords in(Segment segment) {

@@ -9,6 +9,7 @@ import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.TextField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Text without quotes, as clauses that find it however an item writes it. */
 final class TypedText {
@@ -124,10 +125,17 @@ final class TypedText {
       if (run.size() > 1 && run.stream().anyMatch(word -> UNSPACED.containsSome(word.term()))) {
         clauses.add(plain(run).setIsOneWord(true).build());
       } else {
-        joined(run).forEach(word -> clauses.add(stemmed(List.of(word)).build()));
+        joined(run).forEach(word -> clauses.add(stemmedWithSymbols(List.of(word)).build()));
       }
     }
     return clauses;
+  }
+
+  /** As {@link #phrase}, but a word's bare form does not meet it. */
+  Clause exactPhrase() {
+    Clause.Builder phrase = stemmedWithSymbols(words);
+    List<Token> joined = joined(words);
+    return (joined.equals(words) ? phrase : phrase.addVariants(stemmedWithSymbols(joined))).build();
   }
 
   /** The words, parted at spaces and commas. */
@@ -200,9 +208,23 @@ final class TypedText {
   }
 
   private Clause.Builder stemmed(List<Token> tokens) {
+    return stemmed(tokens, _ -> true);
+  }
+
+  /** The stem of "C++" is that of "C", so a word with a symbol stays as it is. */
+  private Clause.Builder stemmedWithSymbols(List<Token> tokens) {
+    return stemmed(tokens, word -> !word.hasSymbol());
+  }
+
+  private Clause.Builder stemmed(List<Token> tokens, Predicate<Token> which) {
     Clause.Builder clause = plain(tokens);
-    for (String language : languages) {
-      clause.addStemmed(plain(Lists.transform(tokens, word -> word.stemmed(text, language))));
+    if (tokens.stream().anyMatch(which)) {
+      for (String language : languages) {
+        clause.addStemmed(
+            plain(
+                Lists.transform(
+                    tokens, word -> which.test(word) ? word.stemmed(text, language) : word)));
+      }
     }
     return clause;
   }

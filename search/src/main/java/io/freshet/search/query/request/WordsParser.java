@@ -133,7 +133,7 @@ final class WordsParser {
     List<Clause> clauses = new ArrayList<>();
     for (Stretch stretch : stretches(without, words)) {
       if (stretch.quoted()) {
-        clauses.add(stretch.text().phrase());
+        clauses.add(stretch.text().exactPhrase());
       } else {
         clauses.addAll(stretch.text().exactly());
       }

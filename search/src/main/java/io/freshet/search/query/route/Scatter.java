@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import io.freshet.model.InvalidInputException;
@@ -48,6 +49,9 @@ public final class Scatter {
 
   /** Each new attempt waits so much longer, in case a node that seems gone is only far away. */
   private static final Duration PATIENCE_PER_ATTEMPT = Duration.ofMillis(40);
+
+  /** A query takes two attempts to do without a node, so each may wait only a part of its time. */
+  private static final int WAITS_FOR_A_DOWN_NODE = 5;
 
   private final ReplicaChooser replicas;
   private final Loop loop;
@@ -140,6 +144,7 @@ public final class Scatter {
     private final List<NodeId> tried;
     private final Kind kind;
     private final long sentNanos = loop.nanoTime();
+    private final Duration longestPatience = remaining().dividedBy(WAITS_FOR_A_DOWN_NODE);
     private final CompletableFuture<Gathered> outcome = new CompletableFuture<>();
     private @Nullable CompletableFuture<Gathered> hedge;
     private Loop.@Nullable Timer watch;
@@ -164,7 +169,10 @@ public final class Scatter {
               .setIndex(attempt.index())
               .setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
       shards.stream().forEach(shard -> request.addShards(attempt.cutOf(shard)));
-      watch = loop.schedule(HEDGE_CHECK, () -> hedgeIfSlow(siblings));
+      watch =
+          loop.schedule(
+              node.isDown() ? Comparators.min(HEDGE_CHECK, longestPatience) : HEDGE_CHECK,
+              () -> hedgeIfSlow(siblings));
       CompletableFuture<CompletableFuture<Gathered>> answer =
           switch (kind) {
             case DIRECT ->
@@ -258,10 +266,10 @@ public final class Scatter {
      * the query starts over, since the others may hold a newer cut.
      */
     private void hedgeAnswered(Gathered gathered) {
-      boolean gone =
-          node.isDown()
-              && waited().compareTo(PATIENCE_PER_ATTEMPT.multipliedBy(attempt.earlierFailures()))
-                  >= 0;
+      Duration patience =
+          Comparators.min(
+              PATIENCE_PER_ATTEMPT.multipliedBy(attempt.earlierFailures()), longestPatience);
+      boolean gone = node.isDown() && waited().compareTo(patience) >= 0;
       if (gathered.missing().isEmpty() || gone) {
         outcome.complete(gathered);
       } else if (!outcome.isDone()) {
