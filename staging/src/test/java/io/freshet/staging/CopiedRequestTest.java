@@ -22,7 +22,15 @@ class CopiedRequestTest {
   private static final Change CREATION = new Change.Create(A, 0, Version.of(3), Fields.of("new"));
 
   private final StagingCluster cluster =
-      new StagingCluster(1, "{owner: a, groups: {a: {fields: {f: text}}, b: {fields: {f: text}}}}");
+      new StagingCluster(
+          1,
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text}}
+            quality: {fields: {about: text}}
+            moderation: {fields: {state: keyword}, hide_when: {state: [taken_down]}}
+          """);
 
   @BeforeEach
   void deleteTheOldItem() {
@@ -52,6 +60,17 @@ class CopiedRequestTest {
     assertThat(send(slicing, LINE)).containsExactly(DELETED);
     assertThat(send(slicing, CREATION)).containsExactly(APPLIED);
     assertThat(send(slicing, LINE)).containsExactly(SUPERSEDED);
+  }
+
+  @Test
+  void takedownBindsTheNewItemThoughItsVersionWasJustAnnounced() {
+    Change announcement = new Change.Announce(A, 2, Version.of(5));
+    Change takedown = new Change.Put(A, 2, Version.of(5), Fields.of("taken_down"));
+    for (int copy = 0; copy < 2; copy++) {
+      send(CLIENT, announcement, takedown, CREATION);
+      assertThat(cluster.world.await(cluster.staging().read(A)).cell(2).fields())
+          .isEqualTo(Fields.of("taken_down"));
+    }
   }
 
   @Test

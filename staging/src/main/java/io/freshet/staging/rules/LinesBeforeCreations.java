@@ -8,6 +8,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -115,6 +116,11 @@ public final class LinesBeforeCreations {
     }
     GroupSpec group = current.group(line.group());
     if (group == null || !(row.isDeleted() || isFloor(row.cell(line.group())))) {
+      return null;
+    }
+    // What a tombstone takes leaves its version there, and must not pass for another line's copy.
+    Step step = new Step(current, row, _ -> Fields.EMPTY, false, 0, Edition.CURRENT, null);
+    if (new Tombstones(step).takesWrites(group)) {
       return null;
     }
     String said = group.name() + " " + line.version() + " " + creation + " " + line.id();
