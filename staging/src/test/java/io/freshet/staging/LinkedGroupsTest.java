@@ -117,6 +117,33 @@ class LinkedGroupsTest {
     assertThat(mostOwed).isBetween(1L, 7000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 20_000})
+  void aTokenSettlesDuringAnImportOfItemsWithLargeParents(int bytes) {
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.releaseTime = RELEASE_TIME;
+    Fields name = Fields.of("x".repeat(bytes));
+    cluster.settle(
+        cluster.write(List.of(new Change.Put(ItemId.of("ada"), CREATOR, Version.of(1), name))));
+    importForEver(cluster, 1);
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    Fence token = cluster.write(List.of(link(0, 1, "bo")));
+
+    assertThat(cluster.world.await(cluster.staging().settle(token, Duration.ofSeconds(3))))
+        .matches(settled -> settled.covers(token));
+  }
+
+  private static void importForEver(StagingCluster cluster, int from) {
+    List<Change> rows =
+        IntStream.range(from, from + 600).mapToObj(item -> link(item, 1, "ada")).toList();
+    var _ =
+        cluster
+            .staging()
+            .write(cluster.configuration(), Origin.bulk("job"), rows)
+            .thenRun(() -> importForEver(cluster, from + rows.size()));
+  }
+
   @Test
   void anAnnouncedParentMakesItsItemsPendingUntilItsValueComes() {
     StagingCluster cluster = new StagingCluster(2, LINKED);

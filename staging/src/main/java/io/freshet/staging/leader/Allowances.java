@@ -78,11 +78,8 @@ final class Allowances {
     return shards.stream().flatMap(shard -> shard.staging().stream()).distinct();
   }
 
-  /**
-   * Pays for a batch that fits whatever it holds, and then returns null. Otherwise each of its
-   * changes must be asked for.
-   */
-  @Nullable Spending payFor(int shard, Batch batch, Configuration configuration) {
+  /** Null if none of the shard's search nodes has said how much it may grow. */
+  @Nullable Spending spendingOf(int shard) {
     if (grants.isEmpty()) {
       return null;
     }
@@ -92,13 +89,22 @@ final class Allowances {
             .filter(grants::containsKey)
             .map(grants::get)
             .toList();
-    if (payers.isEmpty()) {
+    return payers.isEmpty() ? null : new Spending(shard, payers, inFlight);
+  }
+
+  /**
+   * Pays for a batch that fits whatever it holds, and then returns null. Otherwise each of its
+   * changes must be asked for.
+   */
+  @Nullable Spending payFor(int shard, Batch batch, Configuration configuration) {
+    Spending spending = spendingOf(shard);
+    if (spending == null) {
       return null;
     }
-    Spending spending = new Spending(shard, payers, inFlight);
     long most = Growth.atMost(batch, configuration);
     // The rough bound may take only half, so that it never causes a refusal.
-    if (payers.stream().anyMatch(g -> g.left(shard) - most < g.given().getGrowthBytes() / 2)) {
+    if (spending.payers.stream()
+        .anyMatch(g -> g.left(shard) - most < g.given().getGrowthBytes() / 2)) {
       return spending;
     }
     spending.pay(most);
@@ -150,16 +156,32 @@ final class Allowances {
                 WriteResult.ITEM_TOO_LARGE, smallest.given().getItemBytes() >> 10, smallest.node());
       }
       long growth = isPaid || change.deletes() ? 0 : Growth.of(change, rows.get(change.id()));
-      boolean fromReserve =
-          mayHide
-              && growth <= TAKEDOWN_BYTES
-              && payers.stream().noneMatch(grant -> grant.given().getReserveIsSpent());
+      boolean fromReserve = mayHide && growth <= TAKEDOWN_BYTES && hasReserve();
       if (growth > 0 && growth > poorest.left(shard) && !fromReserve) {
         return "there is no room for new values, because node %s is short of heap"
             .formatted(poorest.node());
       }
       pay(growth);
       return null;
+    }
+
+    /**
+     * Pays for a copy of a parent, if it fits. No sender can cut an urgent one down to a takedown's
+     * size, so a wide one draws on the reserve too, but slowly enough for its node to notice.
+     */
+    boolean paysForCopy(long growth, boolean isUrgent) {
+      long left = poorest.left(shard);
+      boolean fromReserve =
+          isUrgent
+              && (growth <= TAKEDOWN_BYTES || growth <= left + smallest.given().getItemBytes())
+              && hasReserve();
+      boolean fits = growth == 0 || growth <= left || fromReserve;
+      pay(fits ? growth : 0);
+      return fits;
+    }
+
+    private boolean hasReserve() {
+      return payers.stream().noneMatch(grant -> grant.given().getReserveIsSpent());
     }
 
     private long ordinaryBytes() {

@@ -40,9 +40,13 @@ final class Growth {
     }
     boolean isNew = held.row.isDeleted() || held.row.sequence() == 0;
     Fields before = isNew ? Fields.EMPTY : held.row.cell(change.group()).valueOrEmpty(held);
-    @Nullable Object[] after = valuesOf(change).toArray(0);
+    return (isNew ? ITEM_BYTES : 0) + between(before, valuesOf(change));
+  }
+
+  static long between(Fields before, Fields value) {
+    @Nullable Object[] after = value.toArray(0);
     @Nullable Object[] old = before.toArray(after.length);
-    long bytes = isNew ? ITEM_BYTES : 0;
+    long bytes = 0;
     for (int field = 0; field < after.length; field++) {
       boolean isValue = after[field] != null && !(after[field] instanceof Fields.Marker);
       bytes += isValue && old[field] == null ? VALUE_BYTES : 0;

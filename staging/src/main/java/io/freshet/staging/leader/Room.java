@@ -49,7 +49,7 @@ public final class Room {
   private record Heard(Shortage shortage, long atNanos) {}
 
   /** Why a shard takes no new bulk rows, and perhaps no new live items either. */
-  private record Limit(String reason, boolean live) {}
+  record Limit(String reason, boolean live) {}
 
   private final Environment env;
   private final ClusterView cluster;
@@ -97,6 +97,12 @@ public final class Room {
       return completedFuture(WriteReply.newBuilder().setThrottled(limit.reason()).build());
     }
     Configuration configuration = leader.shard().configuration();
+    if (batch.getLinks().getSpreadsCount() + batch.getLinks().getInheritancesCount() > 0) {
+      Allowances.Spending spending = allowances.spendingOf(request.getShard());
+      return (limit == null && spending == null)
+          ? leader.write(request)
+          : new CopyRoom(leader, limit, spending).write(request);
+    }
     if (configuration == null || batch.getChanges().isEmpty()) {
       return leader.write(request);
     }

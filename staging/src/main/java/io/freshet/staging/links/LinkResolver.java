@@ -23,10 +23,13 @@ import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +39,11 @@ import org.jspecify.annotations.Nullable;
 final class LinkResolver {
   private static final int BATCH = 512;
 
-  /** Bulk rows wait while more items than this are out of sight for want of their parents. */
-  private static final int MOST_WAITING = 8 * BATCH;
+  /**
+   * Bulk rows wait while the items that are out of sight for want of their parents would fill more
+   * batches than this. Every later token waits for those items.
+   */
+  private static final int MOST_WAITING_BATCHES = 8;
 
   /** One list of debts, worked through in id order so that a stuck one blocks no other. */
   private static final class Pass {
@@ -45,6 +51,9 @@ final class LinkResolver {
     @Nullable ItemId after;
     boolean busy;
     boolean moved;
+
+    /** How many answers a batch holds, by the last one's size and by its shard's room. */
+    int room = BATCH;
 
     /**
      * The shard's sequence when the present turn through the list began; 0 once it missed a debt.
@@ -65,7 +74,9 @@ final class LinkResolver {
     }
   }
 
-  private record Debt(ItemId item, Version owed, ItemId parent) {}
+  private record Debt(ItemId item, Version owed, ItemId parent, long changedAt) {}
+
+  private static final Comparator<Debt> BY_AGE = Comparator.comparingLong(Debt::changedAt);
 
   private final Loop loop;
   private final Shard shard;
@@ -141,17 +152,25 @@ final class LinkResolver {
   }
 
   long resolvedThrough() {
-    return passes.stream().mapToLong(pass -> pass.resolvedThrough).min().orElseThrow();
+    return passes.stream().mapToLong(this::resolvedThrough).min().orElseThrow();
+  }
+
+  /** While debts keep coming, no turn may ever answer all that it sees. */
+  private long resolvedThrough(Pass pass) {
+    long oldest = shard.debts().oldestSequence(group.id(), pass.bulk);
+    return Math.max(pass.resolvedThrough, Math.min(oldest - 1, shard.sequence()));
   }
 
   /** No debt was answered, and no backfill ended, after this sequence. */
   long lastAnswer() {
-    return lastAnswer;
+    return Math.max(lastAnswer, shard.debts().lastPaid(group.id()));
   }
 
   /** Only debts that are being worked off count, so that a shard that is down stops no job. */
   boolean isBehind() {
-    return passes.getLast().moved && shard.debts().payable(group.id()) > MOST_WAITING;
+    Pass bulk = passes.getLast();
+    return (bulk.moved || bulk.room == 0)
+        && shard.debts().payable(group.id()) > (long) MOST_WAITING_BATCHES * bulk.room;
   }
 
   private void resolveNext(Pass pass) {
@@ -167,17 +186,20 @@ final class LinkResolver {
       ItemId parent = Parents.of(held.row, group, held);
       // A group that has come back may owe for a link that is gone. Its backfill ends that debt.
       if (owed != null && parent != null) {
-        debts.add(new Debt(item, owed, parent));
+        debts.add(new Debt(item, owed, parent, held.row.cell(group.id()).changedAt()));
       }
     }
     if (debts.isEmpty()) {
       pass.moved = false;
+      pass.room = BATCH;
       pass.endBatch();
     } else {
+      // The reading may stop short too.
+      Stream<Debt> oldest = debts.stream().min(BY_AGE).stream();
       run(
           pass,
           parents
-              .some(debts.stream().map(Debt::parent))
+              .some(Stream.concat(oldest, debts.stream()).map(Debt::parent))
               .thenCompose(rows -> answer(pass, debts, rows)));
     }
   }
@@ -187,24 +209,28 @@ final class LinkResolver {
     return LinkRules.isUnread(cell) ? cell.owed() : null;
   }
 
-  /** Each answer holds a copy of its parent, so the small ones go first and the rest may wait. */
+  /**
+   * Each answer holds a copy of its parent. Half of a batch is for the smallest, so that large ones
+   * hold up no others, and half for the oldest, so that none is left for ever.
+   */
   private CompletableFuture<Boolean> answer(Pass pass, List<Debt> debts, Map<ItemId, Row> rows) {
     Function<Debt, byte[]> parentOf = debt -> requireNonNull(rows.get(debt.parent())).bytes();
-    List<Debt> answerable =
-        debts.stream()
-            .filter(debt -> rows.containsKey(debt.parent()))
-            .sorted(Comparator.comparingInt(debt -> parentOf.apply(debt).length))
-            .toList();
-    LinkBatch.Builder batch = LinkBatch.newBuilder();
-    for (long bytes = 0;
-        bytes < LinkWork.BATCH_BYTES && batch.getInheritancesCount() < answerable.size(); ) {
-      Debt debt = answerable.get(batch.getInheritancesCount());
-      batch.addInheritances(inheritance(debt, parentOf.apply(debt)));
-      bytes += parentOf.apply(debt).length;
+    List<Debt> answerable = debts.stream().filter(debt -> rows.containsKey(debt.parent())).toList();
+    Set<Debt> answered = new LinkedHashSet<>();
+    for (Comparator<Debt> order :
+        List.of(Comparator.<Debt>comparingInt(debt -> parentOf.apply(debt).length), BY_AGE)) {
+      long bytes = 0;
+      for (Debt debt : answerable.stream().sorted(order).toList()) {
+        if (bytes < LinkWork.BATCH_BYTES / 2 && answered.add(debt)) {
+          bytes += parentOf.apply(debt).length;
+        }
+      }
     }
+    LinkBatch.Builder batch = LinkBatch.newBuilder();
+    answered.forEach(debt -> batch.addInheritances(inheritance(debt, parentOf.apply(debt))));
 
-    int count = batch.getInheritancesCount();
-    List<Debt> answered = answerable.subList(0, count);
+    int count = answered.size();
+    pass.room = count < answerable.size() ? count : BATCH;
     if (count < debts.size()) {
       pass.turnFrom = 0;
     }
@@ -215,10 +241,13 @@ final class LinkResolver {
             .thenApply(reply -> {
               lastAnswer = shard.sequence();
               // The replica may have been given up while the answer was on its way.
-              if (reply.isEmpty()
-                  || shard.isClosed()
-                  || answered.stream().anyMatch(this::isStillOwed)) {
+              int left =
+                  reply.isEmpty() || shard.isClosed()
+                      ? count
+                      : (int) answered.stream().filter(this::isStillOwed).count();
+              if (left > 0) {
                 pass.turnFrom = 0;
+                pass.room = Math.min(pass.room, count - left);
               }
               return reply.isPresent();
             });
@@ -234,7 +263,7 @@ final class LinkResolver {
         .build();
   }
 
-  /** The answer was refused, because the parent had changed again. */
+  /** The answer was refused, because the parent had changed again or there was no room. */
   private boolean isStillOwed(Debt debt) {
     return debt.owed().equals(unread(shard.rows().get(debt.item()).row));
   }

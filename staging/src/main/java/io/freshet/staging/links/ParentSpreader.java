@@ -5,15 +5,18 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.LinkIndex;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
 import io.freshet.staging.wire.Spread;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the changes of the parents that live in one shard to their items in every shard. It runs
@@ -46,6 +50,13 @@ import java.util.stream.Stream;
  */
 public final class ParentSpreader {
   public static final int MAX_OPEN = 256;
+
+  /** Answers a spread in place of the item reached. No id has this byte alone. */
+  public static final ByteString NO_ROOM = ByteString.copyFrom(new byte[] {(byte) 0xFF});
+
+  /** Nodes say once a second how much room they have. */
+  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(500);
+
   private static final int MOST_CHANGES = 16_384;
   private static final int MOST_CHANGES_A_STEP = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
@@ -94,17 +105,25 @@ public final class ParentSpreader {
     long lastRound;
     boolean sending;
 
+    /** If its last round found no room, when the next may go. */
+    @Nullable Long heldUntilNanos;
+
     Lap(Open of) {
       this.of = of;
     }
 
-    boolean isDue() {
-      return !sending && covered < of.wanted;
+    boolean isDue(long nowNanos) {
+      return !sending
+          && covered < of.wanted
+          && (heldUntilNanos == null || nowNanos - heldUntilNanos >= 0);
     }
 
-    void reach(byte[] item) {
-      place = ByteString.copyFrom(item);
-      covered = place.isEmpty() ? beganAt : covered;
+    void reach(ByteString item, long nowNanos) {
+      heldUntilNanos = item.equals(NO_ROOM) ? nowNanos + WAIT_FOR_ROOM.toNanos() : null;
+      if (heldUntilNanos == null) {
+        place = item;
+        covered = place.isEmpty() ? beganAt : covered;
+      }
     }
   }
 
@@ -127,6 +146,7 @@ public final class ParentSpreader {
   private long rounds;
   private boolean finishing;
   private boolean full;
+  private boolean lacksRoom;
 
   ParentSpreader(
       Loop loop,
@@ -188,19 +208,34 @@ public final class ParentSpreader {
     }
   }
 
+  /** Places that wait for room may not come free, so a ban then passes the changes before it. */
   private void openLiveParents() {
-    seenThrough = Math.max(seenThrough, takenThrough);
+    boolean lackedRoom = lacksRoom;
+    lacksRoom =
+        open.values().stream()
+            .flatMap(spreading -> spreading.laps.stream())
+            .anyMatch(lap -> lap.heldUntilNanos != null);
+    seenThrough = lacksRoom && !lackedRoom ? takenThrough : Math.max(seenThrough, takenThrough);
     for (LinkIndex.Unspread change : shard.links().unspread(seenThrough, MOST_CHANGES_A_STEP)) {
       ItemId parent = change.parent();
       Cell cell = shard.rows().get(parent).row.cell(Parents.groupOf(parent));
-      if (!cell.bulk() || cell.owed() != null) {
-        if (open.size() >= 2 * MAX_OPEN && !open.containsKey(parent)) {
+      boolean isBan = lacksRoom && mayBan(parent);
+      if (isBan || !cell.bulk() || cell.owed() != null) {
+        if (open.size() < (isBan ? 3 : 2) * MAX_OPEN || open.containsKey(parent)) {
+          want(change);
+        } else if (isBan || !lacksRoom) {
           return;
         }
-        want(change);
       }
       seenThrough = change.sequence();
     }
+  }
+
+  private boolean mayBan(ItemId parent) {
+    GroupSpec group = shard.linkedGroup(Parents.groupOf(parent));
+    return group != null
+        && (group.canHide() || group.required())
+        && LinkRules.mayBan(group, shard.wholeRow(parent).cell(group.id()));
   }
 
   private Open want(LinkIndex.Unspread change) {
@@ -255,7 +290,7 @@ public final class ParentSpreader {
     List<Lap> paced = new ArrayList<>();
     open.values().stream()
         .map(spreading -> spreading.laps.get(lane.target()))
-        .filter(Lap::isDue)
+        .filter(lap -> lap.isDue(loop.nanoTime()))
         .sorted(Comparator.comparingLong(lap -> lap.lastRound))
         .forEach(lap ->
             (lap.place.isEmpty() && first.size() < PARENTS_PER_FIRST_ROUND ? first : paced)
@@ -314,7 +349,9 @@ public final class ParentSpreader {
           laps.forEach(lap -> lap.sending = false);
           answer
               .map(ByteReader::new)
-              .ifPresent(places -> laps.forEach(lap -> lap.reach(places.sized())));
+              .ifPresent(places ->
+                  laps.forEach(
+                      lap -> lap.reach(ByteString.copyFrom(places.sized()), loop.nanoTime())));
         });
   }
 

@@ -37,6 +37,12 @@ public record LinkRules(Edition edition) {
     return cell.owed() != null && cell.marks().streamed() != null;
   }
 
+  /** Whether a parent's cell, which must carry its value, may hide its items. */
+  public static boolean mayBan(GroupSpec linked, Cell parents) {
+    return (linked.canHide() && (parents.owed() != null || linked.hides(fieldsOf(parents))))
+        || (linked.required() && !parents.hasRow());
+  }
+
   /** Whether an item's cell says what its parent says. Both rows must carry their values. */
   public static boolean mirrors(Row row, GroupSpec linked, Row parent) {
     Cell cell = row.cell(linked.id());

@@ -35,18 +35,20 @@ public final class DebtIndex {
   private static final int WITH_PARENT_LISTS = 1 << 20;
   private static final int PARENT_LISTS = 2 << 20;
 
-  /**
-   * When a group's live debts arose. Those past the limit, or from before a restart, share one
-   * time.
-   */
+  /** When a list's debts arose. Those past the limit, or from before a restart, share one time. */
   private static final class Ages {
-    final LinkedHashMap<ItemId, Long> since = new LinkedHashMap<>();
-    long untimedSince;
+    final LinkedHashMap<ItemId, Moment> since = new LinkedHashMap<>();
+    Moment untimedSince;
 
-    Ages(long untimedSince) {
+    /** The sequence at which a debt last left the list. */
+    long lastPaid;
+
+    Ages(Moment untimedSince) {
       this.untimedSince = untimedSince;
     }
   }
+
+  private record Moment(long nanos, long sequence) {}
 
   private final SideKeys keys;
   private final SortedMap<Integer, Long> counts;
@@ -76,14 +78,16 @@ public final class DebtIndex {
     int from = holderOf(id, before);
     int bulk = list(after.group(), true);
     boolean staysBulk = from == bulk && (byBulk || Objects.equals(before.owed(), after.owed()));
-    move(id, from, listFor(after, group, staysBulk || (from == NO_LIST && byBulk)), nowNanos);
+    int to = listFor(after, group, staysBulk || (from == NO_LIST && byBulk));
+    move(id, from, to, new Moment(nowNanos, after.changedAt()));
   }
 
   /** Lists a parent, under its name, exactly if its cell is owed. */
   void updateParent(ItemId parent, Cell cell, long nowNanos) {
     ItemId name = Parents.nameOf(parent);
     int list = PARENT_LISTS + cell.group();
-    move(name, holds(list, name) ? list : NO_LIST, cell.owed() != null ? list : NO_LIST, nowNanos);
+    Moment now = new Moment(nowNanos, cell.changedAt());
+    move(name, holds(list, name) ? list : NO_LIST, cell.owed() != null ? list : NO_LIST, now);
   }
 
   private static int listFor(Cell cell, @Nullable GroupSpec group, boolean announcedInBulk) {
@@ -113,7 +117,7 @@ public final class DebtIndex {
   }
 
   private boolean holds(int list, ItemId id) {
-    Map<ItemId, Long> known = agesOf(list).since;
+    Map<ItemId, Moment> known = agesOf(list).since;
     return known.containsKey(id)
         || (known.size() < count(list) && keys.get(RowKeys.withId(prefix(list), id, 0)) != null);
   }
@@ -147,22 +151,24 @@ public final class DebtIndex {
     return !row.isDeleted() && cell.owed() != null && isInBulk == (list == bulk);
   }
 
-  private void move(ItemId id, int from, int to, long nowNanos) {
+  private void move(ItemId id, int from, int to, Moment now) {
     if (from == to) {
       return;
     }
     if (from != NO_LIST) {
       keys.remove(RowKeys.withId(prefix(from), id, 0));
       counts.merge(from, -1L, Long::sum);
-      agesOf(from).since.remove(id);
+      Ages timed = agesOf(from);
+      timed.since.remove(id);
+      timed.lastPaid = Math.max(timed.lastPaid, now.sequence());
     }
     if (to != NO_LIST) {
       Ages timed = agesOf(to);
       if (timed.since.size() == count(to)) {
-        timed.untimedSince = nowNanos;
+        timed.untimedSince = now;
       }
       if (timed.since.size() < MAX_TIMED) {
-        timed.since.put(id, nowNanos);
+        timed.since.put(id, now);
       }
       keys.insert(RowKeys.withId(prefix(to), id, 0));
       counts.merge(to, 1L, Long::sum);
@@ -179,7 +185,7 @@ public final class DebtIndex {
   }
 
   private List<ItemId> listed(int list, @Nullable ItemId after, int limit) {
-    LinkedHashMap<ItemId, Long> known = agesOf(list).since;
+    LinkedHashMap<ItemId, Moment> known = agesOf(list).since;
     if (known.size() == count(list) && known.size() <= limit) {
       return known.keySet().stream()
           .filter(id -> after == null || id.compareTo(after) > 0)
@@ -221,11 +227,29 @@ public final class DebtIndex {
   }
 
   private long oldestOf(int list, long nowNanos) {
+    Moment oldest = oldest(list);
+    return oldest == null ? 0 : nowNanos - oldest.nanos();
+  }
+
+  /** No debt that is on the live or the bulk list now arose before this sequence. */
+  public long oldestSequence(int group, boolean bulk) {
+    Moment oldest = oldest(list(group, bulk));
+    return oldest == null ? Long.MAX_VALUE : oldest.sequence();
+  }
+
+  /** No debt has left those two lists after this sequence, since the shard was opened. */
+  public long lastPaid(int group) {
+    return Math.max(agesOf(list(group, false)).lastPaid, agesOf(list(group, true)).lastPaid);
+  }
+
+  private @Nullable Moment oldest(int list) {
     Ages timed = agesOf(list);
-    long oldest = timed.since.isEmpty() ? 0 : nowNanos - timed.since.firstEntry().getValue();
-    return timed.since.size() < count(list)
-        ? Math.max(oldest, nowNanos - timed.untimedSince)
-        : oldest;
+    Moment first = timed.since.isEmpty() ? null : timed.since.firstEntry().getValue();
+    if (timed.since.size() >= count(list)) {
+      return first;
+    }
+    Moment untimed = timed.untimedSince;
+    return first != null && first.sequence() < untimed.sequence() ? first : untimed;
   }
 
   /** The size of each list, to be stored with the shard. */
@@ -238,7 +262,7 @@ public final class DebtIndex {
   }
 
   private Ages agesOf(int list) {
-    return ages.computeIfAbsent(list, _ -> new Ages(openedAt));
+    return ages.computeIfAbsent(list, _ -> new Ages(new Moment(openedAt, 0)));
   }
 
   private static int list(int group, boolean bulk) {

@@ -38,7 +38,7 @@ public final class LinkIndex {
     }
   }
 
-  List<ItemId> items(ItemId parent, @Nullable ItemId after, int limit) {
+  public List<ItemId> items(ItemId parent, @Nullable ItemId after, int limit) {
     return items(parent, after, (from, to) -> keys.keys(from, to, limit));
   }
 

@@ -9,6 +9,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.leader.ShardLeader;
+import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.MovingKeys;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Drop;
@@ -32,6 +33,8 @@ final class Leftovers {
   private final Handover handover;
   private byte[] from;
   private boolean onlyRowsAreLeft;
+  private boolean keepsParents;
+  private boolean onlyParentsAreLeft;
 
   Leftovers(Loop loop, Executor worker, ShardLeader leader, Handover handover) {
     this.loop = loop;
@@ -39,7 +42,11 @@ final class Leftovers {
     this.leader = leader;
     this.shard = leader.shard();
     this.handover = handover;
-    this.from = RowKeys.firstWithHash(RowKeys.firstRow(), handover.getFirstHash());
+    this.from = firstKey();
+  }
+
+  private byte[] firstKey() {
+    return RowKeys.firstWithHash(RowKeys.firstRow(), handover.getFirstHash());
   }
 
   boolean isFor(Handover other) {
@@ -49,8 +56,16 @@ final class Leftovers {
   /** Call it only once the child serves. Says whether the next step should follow at once. */
   CompletableFuture<Boolean> step() {
     // A parent's change from before the seal is spread from here, and that reads the parent's row.
-    if (shard.links().unspread(0, 1).stream()
-        .anyMatch(oldest -> oldest.sequence() <= handover.getSealedAt())) {
+    // The items go meanwhile, since the spread may be waiting for the room that they take.
+    boolean spreads =
+        shard.links().unspread(0, 1).stream()
+            .anyMatch(oldest -> oldest.sequence() <= handover.getSealedAt());
+    if (keepsParents && !spreads) {
+      from = firstKey();
+      onlyParentsAreLeft = false;
+    }
+    keepsParents = spreads;
+    if (onlyParentsAreLeft) {
       return completedFuture(false);
     }
     if (onlyRowsAreLeft) {
@@ -85,8 +100,12 @@ final class Leftovers {
   }
 
   private CompletableFuture<Boolean> dropRows(List<ItemId> ids) {
-    return propose(dropping(ids).setLast(ids.size() < ROWS_PER_STEP))
+    boolean isLast = ids.size() < ROWS_PER_STEP;
+    List<ItemId> unneeded =
+        ids.stream().filter(id -> !(keepsParents && Parents.isParent(id))).toList();
+    return propose(dropping(unneeded).setLast(isLast && !keepsParents))
         .thenApply(dropped -> {
+          onlyParentsAreLeft = dropped && isLast && keepsParents;
           if (dropped && !ids.isEmpty()) {
             from = RowKeys.row(ids.getLast());
           }

@@ -1,0 +1,149 @@
+package io.freshet.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.Allowance;
+import io.freshet.staging.wire.Shortage;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The copies of a parent take room in the shards of its items. */
+class CopyRoomTest {
+  private static final int ITEMS = 900;
+  private static final int SHARDS = 3;
+  private static final int CREATOR = 1;
+  private static final int BYTES_A_COPY = 2 * 48;
+  private static final Fields OK = Fields.of("ok", 1L);
+  private static final Fields BANNED = Fields.of("banned", 1L);
+
+  private final StagingCluster cluster =
+      new StagingCluster(
+          1,
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {creator_id: keyword}}
+            creator:
+              link: catalog.creator_id
+              fields: {state: keyword, fans: long}
+              hide_when: {state: [banned]}
+          """);
+
+  @BeforeEach
+  void linkItemsToAParentThatIsNotWritten() {
+    cluster.settle(
+        cluster.write(IntStream.range(0, ITEMS).mapToObj(item -> link(item, 1, "ada")).toList()));
+  }
+
+  private static Change link(int item, long version, String creator) {
+    return new Change.Put(ItemId.of("item-" + item), 0, Version.of(version), Fields.of(creator));
+  }
+
+  private static Change parent(String name, long version, Fields value) {
+    return new Change.Put(ItemId.of(name), CREATOR, Version.of(version), value);
+  }
+
+  private void grant(long copiesAShard, boolean reserveIsSpent) {
+    Allowance allowance =
+        Allowance.newBuilder()
+            .setGrowthBytes(copiesAShard * BYTES_A_COPY * SHARDS)
+            .setItemBytes(1 << 20)
+            .setReserveIsSpent(reserveIsSpent)
+            .build();
+    cluster.service(1).room().grant(allowance);
+    cluster.world.runFor(Duration.ofMillis(100));
+  }
+
+  private long copiesOf(Fields value) {
+    cluster.world.runFor(Duration.ofSeconds(2));
+    return cluster.items().stream()
+        .filter(item -> value.equals(item.row().cell(CREATOR).fields()))
+        .count();
+  }
+
+  @Test
+  void fanOutAddsNoMoreThanIsGrantedAndGoesOnWithTheNextGrant() {
+    // Each new leader has a grant of its own to spend.
+    cluster.world.runFor(Duration.ofSeconds(30));
+    grant(100, false);
+    cluster.write(List.of(parent("ada", 1, OK)));
+    assertThat(copiesOf(OK)).isBetween(290L, 300L);
+
+    grant(ITEMS, false);
+    assertThat(copiesOf(OK)).isEqualTo(ITEMS);
+
+    grant(0, true);
+    cluster.write(List.of(parent("ada", 2, Fields.of("ok", 2L))));
+    assertThat(copiesOf(Fields.of("ok", 2L))).isEqualTo(ITEMS);
+  }
+
+  @Test
+  void importedParentWaitsWhileANodeIsShort() {
+    Change row = parent("ada", 2, OK);
+    cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.EMPTY))));
+    cluster.service(1).room().report(Shortage.newBuilder().setResource("disk").build());
+    cluster.world.runFor(Duration.ofMillis(100));
+    cluster.world.await(
+        cluster.staging().write(cluster.configuration(), Origin.bulk("job"), List.of(row)));
+    assertThat(copiesOf(OK)).isZero();
+
+    cluster.world.runFor(Duration.ofSeconds(5));
+    assertThat(copiesOf(OK)).isEqualTo(ITEMS);
+  }
+
+  @Test
+  void banPassesAnyNumberOfFanOutsThatWait() {
+    List<Integer> others = IntStream.range(ITEMS, ITEMS + 1800).boxed().toList();
+    cluster.settle(cluster.write(others.stream().map(n -> link(n, 1, "c" + n)).toList()));
+    cluster.settle(
+        cluster.write(others.stream().map(n -> parent("c" + n, 1, Fields.EMPTY)).toList()));
+    grant(0, false);
+    cluster.write(others.stream().map(n -> parent("c" + n, 2, OK)).toList());
+
+    cluster.write(List.of(parent("ada", 1, BANNED)));
+
+    assertThat(copiesOf(BANNED)).isEqualTo(ITEMS);
+    assertThat(copiesOf(OK)).isZero();
+  }
+
+  @Test
+  void itemThatChangesItsLinkDrawsOnTheReserveUntilThatIsSpent() {
+    cluster.settle(cluster.write(List.of(parent("bo", 1, OK))));
+    grant(0, false);
+    cluster.write(List.of(link(0, 2, "bo")));
+    assertThat(copiesOf(OK)).isEqualTo(1);
+
+    grant(0, true);
+    cluster.write(List.of(link(1, 2, "bo")));
+    assertThat(copiesOf(OK)).isEqualTo(1);
+    grant(0, false);
+    assertThat(copiesOf(OK)).isEqualTo(2);
+  }
+
+  @Test
+  void splitDropsTheItemsThatItMovedWhileAFanOutWaitsForTheirRoom() {
+    grant(0, false);
+    cluster.write(List.of(parent("ada", 1, OK)));
+    int home = cluster.map().shardOf(Parents.id(CREATOR, ItemId.of("ada").utf8()));
+    cluster.requestShards(2 * SHARDS);
+
+    cluster.eventually(() -> {
+      grant(0, false);
+      return IntStream.range(0, SHARDS)
+              .allMatch(shard ->
+                  cluster.machine(shard).splits().handovers() == 0
+                      || cluster.machine(shard).items() < ITEMS / 4)
+          && cluster.machine(home).splits().handovers() > 0;
+    });
+    cluster.splitInto(2 * SHARDS);
+    assertThat(copiesOf(OK)).isEqualTo(ITEMS);
+  }
+}
