@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import static io.freshet.model.json.FieldsReader.MAX_GROUP_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -8,7 +9,6 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
-import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
@@ -49,6 +49,9 @@ public final class RecordBuilder {
     for (Cell cell : row.owedCells()) {
       served = served.with(asPending(served.cell(cell.group())));
     }
+    for (Cell cell : oversizedIn(row)) {
+      served = served.with(withoutValue(cell));
+    }
     return new ItemRecord(
         id,
         whyConvertedIsHidden(converted) == null ? Visibility.VISIBLE : Visibility.HIDDEN,
@@ -58,10 +61,22 @@ public final class RecordBuilder {
   /** A value older than the one announced never leaves the assembler. */
   private Cell asPending(Cell cell) {
     GroupSpec group = configuration.group(cell.group());
-    Version pending = cell.highestShown();
     return group != null && group.serveStale()
-        ? cell.withOwed(pending)
-        : new Cell(cell.group(), cell.changedAt(), null, pending, false, 0, null);
+        ? cell.withOwed(cell.highestShown())
+        : withoutValue(cell);
+  }
+
+  private static Cell withoutValue(Cell cell) {
+    return new Cell(cell.group(), cell.changedAt(), null, cell.highestShown(), false, 0, null);
+  }
+
+  /** Merges up to release 0.3.0 could make values that no index or reply has room for. */
+  private static List<Cell> oversizedIn(Row row) {
+    return row.bytes().length <= MAX_GROUP_BYTES
+        ? List.of()
+        : row.cellsWithLargeValues().stream()
+            .filter(cell -> requireNonNull(cell.fields()).bytes().length > MAX_GROUP_BYTES)
+            .toList();
   }
 
   /**

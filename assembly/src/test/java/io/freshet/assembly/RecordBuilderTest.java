@@ -65,6 +65,14 @@ class RecordBuilderTest {
   }
 
   @Test
+  void aValuePastTheLimitOfItsGroupIsPending() {
+    Row row = served.with(cell(2, "x".repeat(2 << 20), null));
+    assertThat(builder.build(ID, row).row())
+        .isEqualTo(served.with(new Cell(2, 1, null, Version.of(7), false, 0, null)));
+    assertThat(visibility(row)).isEqualTo(Visibility.VISIBLE);
+  }
+
+  @Test
   void anItemWhoseParentIsUnreadIsHiddenEvenIfItsGroupServesStale() {
     RecordBuilder linked =
         new RecordBuilder(

@@ -25,6 +25,22 @@ public final class RowKeys {
     return key;
   }
 
+  public static byte[] firstLargeValue() {
+    return new byte[] {VALUE};
+  }
+
+  public static byte[] pastLastLargeValue() {
+    return new byte[] {VALUE + 1};
+  }
+
+  public static ItemId idOfLargeValue(byte[] key) {
+    return idAfter(1, Arrays.copyOf(key, key.length - Short.BYTES));
+  }
+
+  public static int groupOfLargeValue(byte[] key) {
+    return ByteBuffer.wrap(key).getChar(key.length - Short.BYTES);
+  }
+
   /** At or below every row's key. */
   public static byte[] firstRow() {
     return new byte[] {ROW};

@@ -11,6 +11,7 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.shard.OversizedValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ public interface Staging {
    * @param owed by group id, how many items owe it
    * @param owedFor by group id, about how long its oldest live debt has stood
    * @param noRoom why it refuses new items or bulk rows; empty if it takes them
+   * @param oversized the largest few of its values that are past a group's limit
    * @param leftoverItems about how many items it has handed to a child and not yet dropped; null
    *     once all are
    */
@@ -72,7 +74,19 @@ public interface Staging {
       Map<Integer, Long> owed,
       Map<Integer, Duration> owedFor,
       String noRoom,
+      List<Oversized> oversized,
       @Nullable Long leftoverItems) {}
+
+  /**
+   * A value that is staged and cannot be served.
+   *
+   * @param id the name that writes give its item or parent
+   */
+  record Oversized(ItemId id, int group, int bytes) {
+    public boolean stopsSplits() {
+      return bytes > OversizedValues.MOST_MOVABLE_BYTES;
+    }
+  }
 
   /**
    * Applies changes, and answers each in order. The future never fails. Changes to one item apply

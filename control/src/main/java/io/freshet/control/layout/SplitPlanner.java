@@ -77,6 +77,7 @@ public final class SplitPlanner {
       boolean outgrown = (wide && halvesHaveColumns) || (report.getOversized() && width > 1);
       if (((asked && wide) || (outgrown && isAutomatic(layout)))
           && report.getSplittable()
+          && !report.getImmovable()
           && !busy.contains(parent.getNumber())
           && isWhole(parent)) {
         return obstacle(layout) == null ? childOf(parent, width, report) : null;

@@ -37,6 +37,12 @@ class SplitPlannerTest {
   }
 
   @Test
+  void noSplitBeginsThatAValueWouldStall() {
+    ShardReport report = SPLITTABLE.toBuilder().setOversized(true).setImmovable(true).build();
+    assertThat(nextChild(layout(3), report)).isNull();
+  }
+
+  @Test
   void givenNumberOfShardsStaysUntilTheOperatorSaysOtherwise() {
     Policy.Builder fixed = Policy.newBuilder().setStagingCopies(3).setShards(3);
     assertThat(nextChild(with(layout(18), fixed), SPLITTABLE)).isNull();

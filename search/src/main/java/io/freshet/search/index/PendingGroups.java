@@ -39,6 +39,15 @@ final class PendingGroups {
     }
   }
 
+  /** Above the id of every group that has been pending. */
+  int limit() {
+    return marks.size();
+  }
+
+  boolean has(int ordinal, int group) {
+    return marks.get(group).get(ordinal) == 1;
+  }
+
   void remove(int ordinal) {
     marks.forEach(column -> column.set(ordinal, 0));
   }

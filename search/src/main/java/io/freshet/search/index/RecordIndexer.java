@@ -154,8 +154,24 @@ final class RecordIndexer {
     boolean deleted = record.visibility() == Visibility.DELETED;
     if (held.isNew() ? !deleted : record.row().sequence() > held.sequence()) {
       List<Cell> changed = deleted ? List.of() : record.row().cellsChangedAfter(held.sequence());
-      into.add(new Replacement(record, held, changed));
+      into.add(
+          new Replacement(
+              deleted || held.isNew() ? record : stillPending(record, held), held, changed));
     }
+  }
+
+  /** A value that is pending for its size looks like any other in a record that leaves it out. */
+  private ItemRecord stillPending(ItemRecord record, Held held) {
+    ItemRecord kept = record;
+    for (int group = 0; group < fields.pending.limit(); group++) {
+      Cell cell = fields.pending.has(held.ordinal(), group) ? record.row().cell(group) : null;
+      if (cell != null && cell.isLeftOut() && cell.changedAt() <= held.sequence()) {
+        kept =
+            new ItemRecord(
+                record.id(), record.visibility(), kept.row().with(held.stored().cell(group)));
+      }
+    }
+    return kept;
   }
 
   /** Codes the values that will be stored apart, and all that a record carries of changed text. */

@@ -257,6 +257,27 @@ class ShardIndexTest {
     }
   }
 
+  @Test
+  void aGroupThatIsPendingForItsSizeStaysSoWhenARecordLeavesItOut() throws IOException {
+    ItemId id = ItemId.of("a");
+    Row first = row(1, 0, Fields.of("rye"));
+    Cell pending = new Cell(3, 2, null, Version.of(2), false, 0, null);
+    Cell edit = cell(3, 0, Fields.of("spelt"));
+    List<Row> rows = List.of(first, first.with(pending), first.with(cell(2, 3, null)).with(edit));
+    try (ShardIndexes indexes = indexes();
+        ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+      for (Row row : rows) {
+        index.apply(
+            ModelShard.CONFIGURATION,
+            List.of(new ItemRecord(id, Visibility.VISIBLE, row)),
+            new Progress(row.sequence(), row.sequence()));
+      }
+      IndexView view = index.openView();
+      assertThat(view.get(id).row()).isEqualTo(first.with(pending).with(edit));
+      view.release();
+    }
+  }
+
   static ViewCheck advance(ShardIndex index, ModelShard.State to) {
     index.apply(
         ModelShard.CONFIGURATION,

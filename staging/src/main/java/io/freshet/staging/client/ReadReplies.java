@@ -10,6 +10,8 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.OversizedValue;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.Standing;
 import java.time.Duration;
@@ -73,7 +75,14 @@ public final class ReadReplies {
         standing.getOwedMap(),
         durations(standing.getOwedNanosMap()),
         standing.getNoRoom(),
+        standing.getOversizedList().stream().map(ReadReplies::toOversized).toList(),
         standing.hasLeftoverItems() ? standing.getLeftoverItems() : null);
+  }
+
+  private static Staging.Oversized toOversized(OversizedValue value) {
+    ItemId id = ItemId.fromUtf8(value.getId().toByteArray());
+    return new Staging.Oversized(
+        Parents.isParent(id) ? Parents.nameOf(id) : id, value.getGroup(), value.getBytes());
   }
 
   private static Map<Integer, Duration> durations(Map<Integer, Long> nanos) {

@@ -192,6 +192,7 @@ public final class ShardLeader {
             // It may have applied what it took over late, in a replay or a catch-up.
             .setUndated(released < headWhenElected)
             .setItems(Math.max(0, shard.items() - lineage.getLeftoverItems()))
+            .addAllOversized(shard.oversized().largest())
             .setConfiguration(shard.configurationVersion());
     Map<Integer, Long> unserved = new HashMap<>();
     for (long sequence = Math.max(released, shard.changes().tail()) + 1;

@@ -65,6 +65,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private final ReadAhead bulkReader;
 
   private final LogHash logHash;
+  private final OversizedValues oversized;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
@@ -109,6 +110,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.letters = new ShardLetters(sideKeys);
     this.debts = new DebtIndex(sideKeys, state.getDebtsMap(), env.loop().nanoTime());
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
+    this.oversized = new OversizedValues(state);
+    oversized.measure(this, env.loop(), worker);
     if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
       debts.mend(store);
     }
@@ -144,6 +147,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   public LogHash logHash() {
     return logHash;
+  }
+
+  public OversizedValues oversized() {
+    return oversized;
   }
 
   public long sequence() {
@@ -511,6 +518,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         debts.update(id, was, is, specOf(group), bulk, now);
       }
     }
+    oversized.note(id, is);
     if (isLarge(was) && !isLarge(is)) {
       sideKeys.remove(RowKeys.largeValue(id, group));
     }
@@ -556,6 +564,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
             .setLinksUpgraded(linksUpgraded)
             .setLogHash(logHash.state())
             .putAllDebts(debts.counts());
+    oversized.saveTo(state);
     if (configuration != null) {
       state.setConfiguration(configuration.encode());
     }

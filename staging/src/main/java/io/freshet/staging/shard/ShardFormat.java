@@ -16,6 +16,9 @@ public final class ShardFormat {
   /** The store of an earlier one may list debts that no row has. */
   static final int FIRST_WITH_SOUND_DEBTS = 4;
 
+  /** The store of an earlier one may hold values that are past a group's limit, and unlisted. */
+  static final int FIRST_WITH_KNOWN_SIZES = 4;
+
   static final byte[] STATE_KEY = {'s'};
 
   private ShardFormat() {}

@@ -215,6 +215,7 @@ public final class Splits {
           .setSequenceBound(
               Math.max(LEAST_SEQUENCE_BOUND, 2 * Long.highestOneBit(shard.sequence())))
           .setSplittable(!lineage.hasLeftoverItems())
+          .setImmovable(shard.oversized().mayStopASplit())
           .setOversized(
               shard.items()
                   > Math.clamp(

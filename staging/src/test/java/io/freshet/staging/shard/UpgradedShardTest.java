@@ -14,6 +14,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +76,43 @@ class UpgradedShardTest {
 
     assertThat(lone.shard.debts.owingFrom(0, 10)).containsExactly(KEPT);
     assertThat(lone.shard.debts.owed(CREATOR)).isEqualTo(1);
+  }
+
+  @Test
+  void valuesPastTheLimitAreFoundInItsStoreAndListedUntilTheyShrink() {
+    install(configuration);
+    for (int item = 0; item < 3; item++) {
+      Fields value = Fields.of(null, "x".repeat(List.of(9 << 20, 3 << 20, 1 << 20).get(item)));
+      lone.apply(OLD, List.of(new Change.Put(ItemId.of("i" + item), 0, Version.of(1), value)));
+    }
+    lone.reopen(() -> {
+      ShardState state =
+          ShardFormat.stateOf(lone.store.get(ShardFormat.STATE_KEY)).toBuilder()
+              .setFormat(OLD)
+              .clearOversized()
+              .build();
+      lone.store.write(
+          List.of(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.toByteArray())));
+    });
+    assertThat(oversized()).isEmpty();
+    assertThat(lone.shard.oversized().mayStopASplit()).isTrue();
+    lone.reopen();
+    lone.world.runFor(Duration.ofSeconds(1));
+    lone.reopen();
+    assertThat(oversized()).containsExactly("i0", "i1");
+    assertThat(lone.shard.oversized().mayStopASplit()).isTrue();
+
+    lone.apply(
+        ShardFormat.VERSION,
+        List.of(new Change.Put(ItemId.of("i0"), 0, Version.of(2), Fields.EMPTY)));
+    assertThat(oversized()).containsExactly("i1");
+    assertThat(lone.shard.oversized().mayStopASplit()).isFalse();
+  }
+
+  private List<String> oversized() {
+    return lone.shard.oversized().largest().stream()
+        .map(value -> value.getId().toStringUtf8())
+        .toList();
   }
 
   @Test

@@ -193,6 +193,7 @@ public class MemoryStaging implements Staging {
             Map.of(),
             Map.of(),
             "",
+            List.of(),
             null));
   }
 }

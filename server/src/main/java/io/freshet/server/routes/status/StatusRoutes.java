@@ -65,7 +65,10 @@ public final class StatusRoutes {
                         control,
                         splitting.join(),
                         own.join(),
-                        copies.join(),
+                        Stream.concat(
+                                copies.join().stream(),
+                                OversizedGroups.problems(map, shards.join(), call.grant()))
+                            .toList(),
                         shards.join(),
                         sources.join().orElse(null),
                         audits.join().orElse(List.of()))),
