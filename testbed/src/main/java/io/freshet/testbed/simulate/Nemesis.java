@@ -65,6 +65,7 @@ final class Nemesis {
   private final List<Loop.Timer> planned = new ArrayList<>();
   private boolean diskLost;
   private int addedGroups;
+  private boolean reconfigures = true;
 
   Nemesis(World world, Referee referee, Cluster cluster, Health health, Operator operator) {
     this.operator = operator;
@@ -300,7 +301,15 @@ final class Nemesis {
         () -> world.network().setConditions(Conditions.HEALTHY));
   }
 
+  /** For a script that has groups of its own, which another configuration would remove. */
+  void leaveConfigurationAlone() {
+    reconfigures = false;
+  }
+
   private String reconfigure() {
+    if (!reconfigures) {
+      return "is left out";
+    }
     StringBuilder yaml = new StringBuilder(Schema.CONFIGURATION.yaml());
     addedGroups++;
     for (int i = 0; i < addedGroups; i++) {

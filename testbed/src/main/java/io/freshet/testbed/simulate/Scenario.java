@@ -38,7 +38,9 @@ public enum Scenario {
   SEARCHES(12),
 
   /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
-  ONE_PART(5);
+  ONE_PART(5),
+  /** A linked and a derived group are removed and brought back, beside splits and random faults. */
+  REMOVAL(1);
 
   private final int minimumNodes;
 
@@ -54,7 +56,7 @@ public enum Scenario {
     return switch (this) {
       case GROW -> Shape.growing(nodes, 0);
       case REGROUP -> Shape.growing(nodes, 2 * (nodes / 3));
-      case RANDOM, AMBUSH, REBUILD, SPLIT -> Shape.draw(nodes, random);
+      case RANDOM, AMBUSH, REBUILD, SPLIT, REMOVAL -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
@@ -76,6 +78,7 @@ public enum Scenario {
       case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();
+      case REMOVAL -> new RemovalScript(simulation).play();
       case SPLIT -> new SplitScript(simulation).splitUnderFaults();
       case GROW -> new SplitScript(simulation).grow();
       case REGROUP -> new SplitScript(simulation).regroup();

@@ -203,7 +203,8 @@ final class Traffic {
     cluster.ask(
         cluster.anyMachine(),
         node -> node.staging().debts(shard, group, bulk, null, 100),
-        debts -> {
+        all -> {
+          var debts = all.stream().filter(debt -> !Listings.has(debt.id())).toList();
           if (!debts.isEmpty()) {
             clients.write(
                 Origin.live("resolver"), debts.stream().map(debt -> answer(group, debt)).toList());

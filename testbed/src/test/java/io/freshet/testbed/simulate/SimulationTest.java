@@ -25,6 +25,7 @@ class SimulationTest {
     "FLOOD, 3, 1",
     "REBUILD, 3, 6",
     "REBUILD, 5, 4",
+    "REMOVAL, 3, 3",
     "SPLIT, 1, 1",
     "SPLIT, 3, 3",
     "SPLIT, 7, 2",
