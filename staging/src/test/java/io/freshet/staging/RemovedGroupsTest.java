@@ -160,6 +160,18 @@ class RemovedGroupsTest {
   }
 
   @Test
+  void aDeriverThatHasNotHeardOfItsGroupsRemovalIsGivenNoDebts() {
+    int tokens = requireNonNull(cluster.configuration().group("tokens")).id();
+    cluster.write(forItems(ITEMS, item -> link(item, "ada")));
+    assertThat(cluster.world.await(cluster.staging().debts(0, tokens, false, null, 10)))
+        .isNotEmpty();
+
+    cluster.rebuild(WITHOUT);
+
+    assertThat(cluster.world.await(cluster.staging().debts(0, tokens, false, null, 10))).isEmpty();
+  }
+
+  @Test
   void aBanReachesTheItemsThatWereSplitOffWhileTheirGroupWasRemoved() {
     cluster.write(List.of(state("ada", "ok")));
     cluster.settle(cluster.write(forItems(ITEMS, item -> link(item, "ada"))));

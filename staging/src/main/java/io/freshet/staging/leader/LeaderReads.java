@@ -134,7 +134,10 @@ public final class LeaderReads {
     int group = request.getGroup();
     ItemId after = ReadReplies.optionalId(request.getId());
     if (shard.linkedGroup(group) == null) {
-      return shard.debts().owing(group, request.getBulk(), after, request.getLimit());
+      // Nobody can pay a removed group's debts, and their inputs are not known.
+      return shard.groups().stream().anyMatch(known -> known.id() == group)
+          ? shard.debts().owing(group, request.getBulk(), after, request.getLimit())
+          : List.of();
     }
     return request.getBulk() ? List.of() : owedParents(shard, group, after, request.getLimit());
   }
