@@ -128,18 +128,19 @@ events are skipped with no error. The consumer does not show topic ids, so an ad
 each committed offset carries its topic's id. The same check replaced the ping for dead brokers. Positions
 repeat in the new topic too, and an old letter there would have stood in for a new one.
 
-## An unexplained failure
+## A frozen node that was gone
 
 The first run of `SourceCrashTest` failed because a node that it had frozen was gone when it came to
 wake it. The nodes' logs had been deleted with the test's folder, which is now kept on failure.
-It did not happen in the five runs that followed, and we do not know the cause.
+The likely cause is in [frozen-test-node-is-gone](bugs/frozen-test-node-is-gone.md).
 
 ## A test that stopped at 1,443 of 3,000 events
 
 The flood test once timed out with the connector running, idle and in step with the broker. The test sends
 to a topic the moment it is made, and ignored the producer's results. That fits KAFKA-15591: a first batch
 is refused because the partition has no leader yet, the second is taken, and the first is retried until it
-expires. The run kept no producer log, so this is the likely cause and not a proven one. The testbed now
+expires. A trial with no Freshet in it bears that out. Of 400 new topics that were sent 3,000 events at once, 4 stuck for the 3 s that it waited,
+with 1,102, 1,441, 1,795 and 2,402 events on the broker. With the wait below, none of 400 did. The test is in `KafkaTest`. The testbed now
 waits until each new partition answers, and the test flushes its producer before the connector starts.
 
 ## A bad event must not slow its stream

@@ -123,6 +123,9 @@ public final class LocalClusterBuilder {
     // In a session of its own, a node survives the terminal that started it.
     if (detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) {
       wrapper.add("/usr/bin/setsid");
+    } else if (Files.isExecutable(Path.of("/usr/bin/nohup"))) {
+      // A paused node is sent SIGHUP when the shell of its process group ends.
+      wrapper.add("/usr/bin/nohup");
     }
     if (!cpus.isEmpty()) {
       wrapper.addAll(List.of("taskset", "-c", cpus.get(node % cpus.size())));

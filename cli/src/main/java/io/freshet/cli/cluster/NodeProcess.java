@@ -60,7 +60,8 @@ public record NodeProcess(long pid, Path data) {
 
   public void signal(String name) {
     if (!isRunning()) {
-      throw new CommandException("the node in " + data + " is not running");
+      throw new CommandException(
+          "the node in " + data + " is not running. Its log ends:\n" + lastWords());
     }
     try {
       // Java can send only TERM and KILL.

@@ -1,11 +1,15 @@
 package io.freshet.testbed.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.testbed.Run;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -91,5 +95,17 @@ class LocalClusterTest {
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.err()).contains("node 0 has stopped", "--no-such-flag");
     assertThat(dir.resolve("cluster.json")).doesNotExist();
+  }
+
+  @Test
+  void aNodeOutlivesTheHangUpThatAnOrphanedGroupIsSent() throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(dir.resolve("own")).nodes(1).start()) {
+      ProcessHandle node = cluster.handles().getFirst();
+      assertThat(new ProcessBuilder("sh", "-c", "kill -HUP " + node.pid()).start().waitFor())
+          .isZero();
+      assertThatThrownBy(() -> node.onExit().get(3, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      cluster.awaitServing();
+    }
   }
 }
