@@ -50,6 +50,10 @@ final class Connector implements Running {
     return own(source.database.connect(activity.secrets(), QUERY_PATIENCE));
   }
 
+  Connection connectForReplication() throws SQLException {
+    return own(source.database.connectForReplication(activity.secrets()));
+  }
+
   /**
    * Reads the catalog. An epoch that is found to miss changes is given up, even if that is mended.
    */
@@ -85,7 +89,7 @@ final class Connector implements Running {
         new IdSpelling(context, activity.name()).requireUnchanged(catalog.tables());
         FoldedFields.of(context.metadata(), activity.name())
             .update(_ -> FoldedFields.in(catalog.tables()));
-        Connection replication = own(source.database.connectForReplication(activity.secrets()));
+        Connection replication = connectForReplication();
         LeftSlots.note(
             context, activity.name(), Database.column(replication, "IDENTIFY_SYSTEM").getFirst());
         Slots.Opened slot = open(replication, catalog);

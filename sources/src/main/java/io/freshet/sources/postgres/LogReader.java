@@ -1,7 +1,5 @@
 package io.freshet.sources.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -15,14 +13,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +49,13 @@ final class LogReader implements AutoCloseable {
   private final Lookahead rows;
   private final HeldChanges items;
   private final HeldChanges parents;
-  private final Map<Long, List<Layout>> layouts = new HashMap<>();
-  private final Map<Long, BitSet> mappedColumns = new HashMap<>();
+  private final Relations relations;
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
 
   private PgOutput.Begin transaction = new PgOutput.Begin(0, 0, 0);
   private PgOutput.Message previous = new PgOutput.Other();
   private long ordinal;
+  private long rowChanges;
   private long committed;
 
   LogReader(Session session, Continuity continuity) {
@@ -73,6 +68,7 @@ final class LogReader implements AutoCloseable {
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);
     sink = new Sink(context, Origin.live(session.activity.name()), session.activity);
+    relations = new Relations(session.tables);
     hot = new HotItems(sink);
     rows = new Lookahead(session, hot);
     HeldChanges.Rules rules =
@@ -85,7 +81,7 @@ final class LogReader implements AutoCloseable {
   /** Reads until something fails. It reads on while earlier changes are being staged. */
   void run(LogStream stream, ServerText text)
       throws SQLException, IOException, InterruptedException {
-    PgOutput log = new PgOutput(stream, text, oid -> requireNonNull(mappedColumns.get(oid)));
+    PgOutput log = new PgOutput(stream, text, relations::mappedColumns);
     long handedOver = 0;
     while (true) {
       PgOutput.Message message = log.next(sent.isEmpty() && hot.isEmpty());
@@ -134,9 +130,10 @@ final class LogReader implements AutoCloseable {
         session.recentCommits.note(begin);
         transaction = begin;
         ordinal = 0;
+        rowChanges = 0;
       }
       case PgOutput.Commit commit -> commit(commit);
-      case PgOutput.Relation relation -> describe(relation);
+      case PgOutput.Relation relation -> relations.describe(relation);
       case PgOutput.RowChange change when !isStaged -> apply(change);
       case PgOutput.Truncate truncate when !isStaged && !epoch.inherits(transaction.commit()) -> {
         for (Table table : session.tables) {
@@ -150,16 +147,6 @@ final class LogReader implements AutoCloseable {
       case PgOutput.Truncate _ -> ordinal += MOST_GROUPS;
       case PgOutput.RowChange _, PgOutput.Other _ -> {}
     }
-  }
-
-  private void describe(PgOutput.Relation relation) {
-    List<Layout> found = Layout.of(relation, session.tables);
-    BitSet columns = new BitSet();
-    for (Layout layout : found) {
-      IntStream.of(layout.indexes()).filter(index -> index >= 0).forEach(columns::set);
-    }
-    layouts.put(relation.oid(), found);
-    mappedColumns.put(relation.oid(), columns);
   }
 
   /**
@@ -185,8 +172,11 @@ final class LogReader implements AutoCloseable {
   private void apply(PgOutput.RowChange change)
       throws SQLException, IOException, InterruptedException {
     Version version = epoch.versionOf(transaction, ++ordinal);
+    if (++rowChanges == Scout.ROWS_OF_A_LARGE_TRANSACTION && continuity.isProven()) {
+      session.scout.lookPast(transaction.commit());
+    }
     boolean inherited = epoch.inherits(transaction.commit());
-    for (Layout layout : requireNonNull(layouts.get(change.oid()))) {
+    for (Layout layout : relations.layouts(change.oid())) {
       if (!inherited) {
         requireAsMapped(layout);
       }

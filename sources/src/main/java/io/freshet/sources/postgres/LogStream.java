@@ -15,6 +15,7 @@ import org.postgresql.copy.CopyDual;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -36,7 +37,10 @@ final class LogStream {
   /** The bytes of the present message that have not been read. */
   private int left;
 
-  LogStream(Connection replication, String slot, String publication, ServerText text)
+  /**
+   * @param from the position before which no commit is sent, if the slot is not further on
+   */
+  LogStream(Connection replication, String slot, long from, String publication, ServerText text)
       throws SQLException {
     Database.column(
         replication,
@@ -48,8 +52,8 @@ final class LogStream {
         driver
             .getCopyAPI()
             .copyDual(
-                "START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '1', publication_names '%s', messages 'true')"
-                    .formatted(slot, publication));
+                "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')"
+                    .formatted(slot, LogSequenceNumber.valueOf(from).asString(), publication));
   }
 
   /** The driver has no public way to its socket once it has set up TLS. */
@@ -134,6 +138,11 @@ final class LogStream {
     report.putLong(confirmed).putLong(confirmed).putLong(confirmed).putLong(micros(Instant.now()));
     copy.writeToCopy(report.array(), 0, report.capacity());
     copy.flushCopy();
+  }
+
+  /** The same, with the next report of {@link #keepAlive}. */
+  synchronized void confirmLater(long position) {
+    confirmed = Math.max(confirmed, position);
   }
 
   /** Tells the server that the reader lives, until the connection ends. */

@@ -35,6 +35,7 @@ final class Session {
   final Catalog catalog;
   final List<Table> tables;
   final Rivals rivals;
+  final Scout scout;
   final Watermark watermark = new Watermark();
   final RecentCommits recentCommits = new RecentCommits();
   final OwedRows owedRows = new OwedRows();
@@ -59,6 +60,7 @@ final class Session {
     tables = catalog.tables();
     this.catalog = catalog;
     rivals = new Rivals(context, epoch);
+    scout = new Scout(this, connector);
   }
 
   Connection connect() throws SQLException {
@@ -121,12 +123,17 @@ final class Session {
     int reader = replication.unwrap(PGConnection.class).getBackendPID();
     LogStream stream =
         new LogStream(
-            replication, connector.slots.name(epoch), connector.source.publication, catalog.text());
+            replication,
+            connector.slots.name(epoch),
+            0,
+            connector.source.publication,
+            catalog.text());
     saveTrail(false);
     List<Running> helpers = startFetchers();
     helpers.add(Task.light("postgres-status", activity, stream::keepAlive));
     helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, stream, reader)));
     helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
+    helpers.add(Task.heavy("postgres-scout", activity, scout::run));
     try (LogReader log = new LogReader(this, continuity)) {
       log.run(stream, catalog.text());
     } catch (SQLException e) {
@@ -153,7 +160,9 @@ final class Session {
   private void seal() {
     boolean interrupted = Thread.interrupted();
     try {
-      saveTrail(epoch.trail().exact() || watermark.acknowledged() >= firstHeartbeat);
+      long position = watermark.acknowledged();
+      saveTrail(
+          (epoch.trail().exact() || position >= firstHeartbeat) && position > scout.reached());
     } catch (UnavailableException e) {
       // The trail stays inexact, which is safe.
     } catch (InterruptedException e) {

@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +93,11 @@ final class Slots {
 
   String name(Epoch epoch) {
     return prefix + epoch.number();
+  }
+
+  /** For a slot that ends with its connection. */
+  String temporaryName(PGConnection connection) {
+    return prefix + "ahead_" + connection.getBackendPID();
   }
 
   @Nullable Epoch current() throws InterruptedException {

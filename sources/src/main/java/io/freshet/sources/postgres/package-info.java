@@ -14,7 +14,7 @@
  * <p>No buffer depends on the size of a row, a table or a transaction: the log is read piece by
  * piece, a query's result is bounded in bytes, and what waits for a commit goes to files.
  *
- * <p>One thread reads the log, one takes the snapshot, and virtual threads keep watch and read
- * single rows again. Each has its own connection.
+ * <p>One thread reads the log, one takes the snapshot, one looks past large transactions, and
+ * virtual threads keep watch and read single rows again. Each has its own connection.
  */
 package io.freshet.sources.postgres;

@@ -1,0 +1,44 @@
+# large-transaction-delays-takedowns
+
+Status: open
+Rank: 3
+
+A takedown that is committed just after a transaction of millions of rows takes longer than 5 s.
+
+## Who found it
+
+A model that loaded the system with large transactions, on real processes.
+
+## How it showed
+
+One transaction of 10 million rows held later takedowns up for minutes. With 2 million rows, a takedown that was committed at once was served for 40 s more
+(one run).
+
+## The cause
+
+A slot sends whole transactions, in commit order, and the connector stages them in that order.
+
+## The attempt
+
+Once a transaction passes 50,000 rows, `Scout` reads a temporary copy of the slot from just past its commit, and announces the takedowns and
+deletes that it meets. A group that can hide does so while it is owed. With 2 million rows, a takedown that was committed at once was hidden after 7.1 and
+7.9 s, and one that was committed 10 s later after 0.1 s. These are single runs, with the node and the server on three cores of a busy machine.
+
+## The test
+
+`PostgresLargeTransactionTest` for what is mended, and `testbed/open-bugs/large-transaction-delays-takedowns` for the rest.
+
+## The cost
+
+For each such transaction the server decodes its log a second time, on one more slot and sender. If it has fewer than two of either to spare, takedowns
+wait as before, and the node's log says so.
+
+## Why it stays open
+
+The server itself is too slow. With `pg_recvlogical` and no Freshet, it took 21.8 s to send those 2 million rows, and 4.3 s merely to pass them. So no
+reader of one stream could do it, whether it spools the rows or has them streamed before the commit, and a second one is late by about 2 s for each million
+rows. A slot that is made after the commit would skip them, but it would miss the very takedowns that are late now. Querying the table for hidden rows
+needs an index that it may not have.
+
+Other changes still wait for the whole transaction, and the source shows `behind`. A deleted item's owner group is only pending until then, so a filter on
+another group still finds it. A split still makes the connector read the transaction anew.

@@ -1,0 +1,174 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.Change;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.Version;
+import io.freshet.sources.sql.Database;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Origin;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.postgresql.PGConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Announces the takedowns and deletes that wait behind a large transaction. It reads a temporary
+ * copy of the slot from just past that commit, which the server reaches much sooner than it can
+ * send the rows, and stops once {@link LogReader} has caught up.
+ *
+ * <p>It stages no value, and no value rests on it. Its versions lie just below their transactions'
+ * changes, which thus pay each debt.
+ */
+final class Scout {
+  static final int ROWS_OF_A_LARGE_TRANSACTION = 50_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Scout.class);
+  private static final int MOST_CHANGES_AT_ONCE = 1000;
+
+  /** It must leave a slot for a new epoch, and a sender for a standby. */
+  private static final String HAS_ROOM =
+      """
+      select (select count(*) from pg_replication_slots) + 1
+          < current_setting('max_replication_slots')::int
+        and (select count(*) from pg_stat_replication) < current_setting('max_wal_senders')::int
+      """;
+
+  private final Session session;
+  private final Connector connector;
+  private final BlockingQueue<Long> largeCommits = new LinkedBlockingQueue<>();
+  private volatile long reached = -1;
+
+  Scout(Session session, Connector connector) {
+    this.session = session;
+    this.connector = connector;
+  }
+
+  void lookPast(long commit) {
+    largeCommits.add(commit);
+  }
+
+  /** The position of the last commit that it has read. */
+  long reached() {
+    return reached;
+  }
+
+  void run() throws InterruptedException {
+    while (true) {
+      long commit = largeCommits.take();
+      if (commit < Math.max(reached, session.watermark.acknowledged())) {
+        continue;
+      }
+      try {
+        readPast(commit);
+      } catch (SQLException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        warn(session.activity.secrets().redact(Activity.describe(e)));
+      }
+    }
+  }
+
+  private void warn(String why) {
+    LOG.warn(
+        "takedowns of source {} wait behind a large transaction: {}", session.activity.name(), why);
+  }
+
+  private void readPast(long commit) throws SQLException, InterruptedException {
+    Connection replication = connector.connectForReplication();
+    try {
+      if (Database.column(replication, HAS_ROOM).contains("f")) {
+        warn("max_replication_slots or max_wal_senders has fewer than two to spare");
+        return;
+      }
+      String own = connector.slots.name(session.epoch);
+      String copy = connector.slots.temporaryName(replication.unwrap(PGConnection.class));
+      Database.column(
+          replication,
+          "select pg_copy_logical_replication_slot(?::name, ?::name, true)",
+          own,
+          copy);
+      ServerText text = session.catalog.text();
+      LogStream stream =
+          new LogStream(replication, copy, commit + 1, connector.source.publication, text);
+      try (Task _ = Task.light("postgres-scout-status", session.activity, stream::keepAlive)) {
+        read(stream);
+      }
+    } finally {
+      Database.abort(replication);
+    }
+  }
+
+  private void read(LogStream stream) throws SQLException, InterruptedException {
+    Relations relations = new Relations(session.tables);
+    PgOutput log = new PgOutput(stream, session.catalog.text(), relations::mappedColumns);
+    List<Change> announcements = new ArrayList<>();
+    Set<Target> hidden = new HashSet<>();
+    long rows = 0;
+    long readTo = Long.MAX_VALUE;
+    while (session.watermark.acknowledged() < readTo) {
+      PgOutput.Message message = log.next(announcements.isEmpty());
+      switch (message) {
+        case PgOutput.Begin begin -> {
+          reached = begin.commit();
+          rows = 0;
+        }
+        case PgOutput.Relation relation -> relations.describe(relation);
+        case PgOutput.RowChange change -> {
+          if (++rows < ROWS_OF_A_LARGE_TRANSACTION && !session.epoch.inherits(reached)) {
+            relations.layouts(change.oid()).forEach(layout -> note(layout, change, hidden));
+          } else {
+            // Its later changes may undo these, as in a reload.
+            hidden.clear();
+          }
+        }
+        case PgOutput.Commit commit -> {
+          Version version = Version.of(session.epoch.number(), reached, 0);
+          hidden.forEach(
+              one -> announcements.add(new Change.Announce(one.id(), one.group(), version)));
+          hidden.clear();
+          readTo = commit.end();
+          stream.confirmLater(readTo);
+        }
+        case null, default -> {}
+      }
+      if (message == null || announcements.size() >= MOST_CHANGES_AT_ONCE) {
+        session.context.deliver(
+            Origin.live(session.activity.name()), List.copyOf(announcements), session.activity);
+        announcements.clear();
+      }
+    }
+  }
+
+  /** Keeps the rows whose last change in the transaction hides an item or deletes it. */
+  private void note(Layout layout, PgOutput.RowChange change, Set<Target> hidden) {
+    Table table = layout.table();
+    Version nowhere = session.epoch.snapshotVersion();
+    Table.Tuple before = layout.tuple(change.before(), null, nowhere);
+    Table.Tuple after = layout.tuple(change.after(), before, nowhere);
+    Table.Tuple row = after != null ? after : before;
+    if (row == null || !layout.isAsMapped() || layout.flaw() != null) {
+      return;
+    }
+    try {
+      Target target = new Target(row.id(), table.group().id());
+      hidden.remove(target);
+      if (after == null
+          ? table.mapping().owns()
+          : table.group().canHide() && table.group().hides(after.fields())) {
+        hidden.add(target);
+      }
+    } catch (InvalidInputException unfit) {
+      // The reader makes its letter.
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What is committed while a large transaction is still being staged. */
+class PostgresLargeTransactionTest extends PostgresFixture {
+  @Test
+  void takedownsAndDeletesAreAnnouncedAheadOfIt() {
+    String yaml = yamlWithVerdicts();
+    sql(
+        "insert into videos values ('bad', 'old'), ('gone', 'old'), ('again', 'old'), ('fine', 'old')");
+    sql("insert into verdicts values ('bad', 'fine'), ('fine', 'fine')");
+    startWithoutAudit(yaml);
+    CompletableFuture<Void> gate = rig.holdBack(change -> change.id().toString().startsWith("big"));
+    sql(
+        """
+        begin;
+        insert into videos select 'big' || n, 'new' from generate_series(1, 60000) n;
+        update videos set name = 'new' where id in ('bad', 'gone');
+        update verdicts set state = 'still fine' where id = 'bad';
+        commit
+        """);
+    sql(
+        "begin; delete from videos where id = 'again'; insert into videos values ('again', 'new'); commit");
+    sql("update verdicts set state = 'good' where id = 'fine'");
+    sql("update verdicts set state = 'banned' where id = 'bad'");
+    sql("delete from videos where id = 'gone'");
+
+    rig.expect("bad", "verdict", "pending");
+    rig.expect("gone", "catalog", "pending");
+    assertThat(rig.shown("again", "catalog")).isEqualTo("{'title':'old'}");
+    assertThat(rig.shown("fine", "verdict")).isEqualTo("{'state':'fine'}");
+
+    gate.complete(null);
+    rig.expect("bad", "verdict", "{'state':'banned'}");
+    rig.expect("gone", "catalog", "deleted");
+    rig.expect("fine", "verdict", "{'state':'good'}");
+    expectTitle("bad", "new");
+    expectTitle("again", "new");
+    Rig.eventually(() ->
+        assertThat(query("select 1 from pg_replication_slots where database = current_database()"))
+            .hasSize(1));
+    assertThat(rig.letters("db")).isEmpty();
+  }
+}
