@@ -20,6 +20,25 @@ So a place also has the database's time and log position, if the event names the
 
 A snapshot's row has no position in its place, since a transaction that was open during the snapshot has lower ones and yet comes later.
 
+## Offsets that are used twice, and tables that share a topic
+
+A broker that loses the end of a partition uses those offsets again, under a new leader epoch. So a place has its record's epoch, and a lower offset in a later epoch orders nothing.
+
+| Option (weighed; only the last was built) | Trouble |
+|---|---|
+| A new stream after each loss | The events that survived are read again in it, and an old delete strikes a newer item |
+| A generation in the bookmark, from the point of divergence | That point is not always known |
+| Order by epoch, then by offset | A broker that is restored from a copy has lower epochs, and its deletes would be dropped until they catch up |
+| **Epoch and offset, which must agree** | Chosen. It needs no state |
+
+A place also has a hash of its table's name, by which a truncation tells its own rows.
+
+## Rows that are made anew
+
+`staging/rules/NewRows` is the one rule for an event that is newer than the cell though its version is no higher. Staging, the letters and the check of nulls all ask it.
+An insert that finds its id's item alive remembers the other groups' versions (`Inheritance`), so the delete that it overtook still ends them. To end them at the insert
+was rejected: in a table that is only appended to, every new version is an insert.
+
 ## Whose offsets count
 
 The consumer group was both the way to get partitions and the record of progress, and other consumers could change either. The reader now assigns
@@ -32,7 +51,7 @@ too, and the source is `paused` while one exists. So none needs a store of its o
 
 ## The cost
 
-A place takes about 12 bytes for each value from Kafka, and about 24 with Debezium's two numbers. A creation keeps a second one.
+A place takes about 17 bytes for each value from Kafka, and about 30 from Debezium. A creation keeps a second one.
 A creation is no longer folded with its next update, which adds a call to staging for such a batch.
 
 One run each of `bench-sources --connectors 200000`, on 2 cores of a busy machine, shared with the broker. It measures all the connector's changes together,

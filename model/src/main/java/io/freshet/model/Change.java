@@ -26,29 +26,58 @@ public sealed interface Change {
    * An event's offset in an ordered stream, such as one partition of a topic. The event of a
    * database may also say when the row changed, which a copy at another offset says too.
    *
+   * @param epoch rises whenever the stream may have lost its end, and so uses offsets again; 0 if
+   *     it is not known
    * @param sourceMillis the database's time of the change; 0 if it is not known
    * @param sourcePosition the change's position in the database's log; 0 if it is not known
+   * @param table a hash of the name of the row's table; 0 if it is not known
    */
-  record Place(long stream, long offset, long sourceMillis, long sourcePosition) {
-    /** Set in a written stream, which is never negative, if the last two parts follow. */
-    private static final long HAS_SOURCE = Long.MIN_VALUE;
+  record Place(
+      long stream, long offset, int epoch, long sourceMillis, long sourcePosition, int table) {
+    /** Set in a written stream, which is never negative, if more than the offset follows. */
+    private static final long HAS_MORE = Long.MIN_VALUE;
 
     public Place(long stream, long offset) {
       this(stream, offset, 0, 0);
     }
 
-    /** Places in different streams have no order, unless the database's log gives them one. */
+    public Place(long stream, long offset, long sourceMillis, long sourcePosition) {
+      this(stream, offset, 0, sourceMillis, sourcePosition, 0);
+    }
+
+    /**
+     * The database's log decides where it gives an order. Else only places in one stream have one.
+     */
     public boolean isBefore(@Nullable Place other) {
       return other != null
-          && (liesBefore(other) || (sourcePosition != 0 && other.wasMadeAfter(this)));
+          && ((sourcePosition != 0 && other.wasMadeAfter(this))
+              || (liesBefore(other) && !(other.sourcePosition != 0 && wasMadeAfter(other))));
     }
 
     public boolean isAtOrBefore(@Nullable Place other) {
-      return isBefore(other) || (other != null && stream == other.stream && offset == other.offset);
+      return isBefore(other) || isAt(other);
     }
 
+    public boolean isAt(@Nullable Place other) {
+      return other != null
+          && stream == other.stream
+          && offset == other.offset
+          && (epoch == other.epoch || epoch == 0 || other.epoch == 0);
+    }
+
+    /**
+     * A lower offset in a later epoch shows that the other's event was lost, so it orders nothing.
+     */
     public boolean liesBefore(@Nullable Place other) {
-      return other != null && stream == other.stream && offset < other.offset;
+      return other != null
+          && stream == other.stream
+          && offset < other.offset
+          && (epoch <= other.epoch || other.epoch == 0);
+    }
+
+    /** Where an event lay that came just before this one, and of which nothing else is known. */
+    public Place previous() {
+      return new Place(stream, Math.max(0, offset - 1), epoch, 0, 0, 0);
     }
 
     /** A clock may step back, and a new database starts its log again. So neither may disagree. */
@@ -72,8 +101,9 @@ public sealed interface Change {
     }
 
     public void writeTo(ByteWriter out) {
-      if (hasSource()) {
-        out.varint(stream | HAS_SOURCE).varint(offset).varint(sourceMillis).varint(sourcePosition);
+      if (hasSource() || epoch != 0 || table != 0) {
+        out.varint(stream | HAS_MORE).varint(offset).varint(epoch);
+        out.varint(sourceMillis).varint(sourcePosition).varint(table);
       } else {
         out.varint(stream).varint(offset);
       }
@@ -81,9 +111,15 @@ public sealed interface Change {
 
     public static Place readFrom(ByteReader in) {
       long stream = in.varint();
-      return (stream & HAS_SOURCE) == 0
+      return (stream & HAS_MORE) == 0
           ? new Place(stream, in.varint())
-          : new Place(stream & ~HAS_SOURCE, in.varint(), in.varint(), in.varint());
+          : new Place(
+              stream & ~HAS_MORE,
+              in.varint(),
+              in.varint32(),
+              in.varint(),
+              in.varint(),
+              in.varint32());
     }
   }
 

@@ -106,6 +106,12 @@ public final class SavedCells {
         out.writeNumberProperty(name + "_millis", place.sourceMillis());
         out.writeNumberProperty(name + "_position", place.sourcePosition());
       }
+      if (place.epoch() != 0) {
+        out.writeNumberProperty(name + "_epoch", place.epoch());
+      }
+      if (place.table() != 0) {
+        out.writeNumberProperty(name + "_table", place.table());
+      }
     }
   }
 
@@ -136,14 +142,20 @@ public final class SavedCells {
         case "unknown" -> known = readUnknownFields(in, group);
         case "inherited" -> inherited = readInherited(in, configuration);
         case "width",
+            "delete_epoch",
+            "delete_table",
             "delete_millis",
             "delete_position",
             "delete_stream",
             "delete_offset",
+            "creation_epoch",
+            "creation_table",
             "creation_millis",
             "creation_position",
             "creation_stream",
             "creation_offset",
+            "value_epoch",
+            "value_table",
             "value_millis",
             "value_position",
             "value_stream",
@@ -238,7 +250,9 @@ public final class SavedCells {
         : new Change.Place(
             stream,
             offset,
+            Math.clamp(numbers.getOrDefault(name + "_epoch", 0L), 0, Integer.MAX_VALUE),
             numbers.getOrDefault(name + "_millis", 0L),
-            numbers.getOrDefault(name + "_position", 0L));
+            numbers.getOrDefault(name + "_position", 0L),
+            Math.clamp(numbers.getOrDefault(name + "_table", 0L), 0, Integer.MAX_VALUE));
   }
 }

@@ -3,6 +3,7 @@ package io.freshet.sources.kafka;
 import static io.freshet.sources.kafka.Columns.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -96,7 +99,26 @@ final class Envelope {
    */
   Change.Place placeOf(KafkaEvent event) {
     return new Change.Place(
-        event.past().stream(), event.offset(), ofSource("ts_ms"), is("r") ? 0 : ofSource("lsn"));
+        event.past().stream(),
+        event.offset(),
+        event.epoch(),
+        ofSource("ts_ms"),
+        is("r") ? 0 : ofSource("lsn"),
+        table(event.topic()));
+  }
+
+  /**
+   * Several tables may share a topic, also the like-named ones of several servers. It is never 0.
+   */
+  private int table(String topic) {
+    JsonNode source = payload.path("source");
+    String name =
+        source.hasNonNull("table")
+            ? Stream.of("name", "db", "schema", "table")
+                .map(key -> text(source.path(key)))
+                .collect(Collectors.joining("/"))
+            : topic;
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(name).asInt() >>> 1 | 1;
   }
 
   /** The log position of the snapshot that the row is from; 0 if there is none. */
@@ -141,7 +163,14 @@ final class Envelope {
   /** Whether a column of a delete's old row has what Debezium puts there if it does not know it. */
   boolean mayBeMadeUp(JsonPath path) {
     JsonNode value = path.find(payload);
-    return value != null && mayBeMadeUp(value, column(JsonPath.of("."), path));
+    return value != null
+        && value.isValueNode()
+        && mayBeMadeUp(value, column(JsonPath.of("."), path));
+  }
+
+  /** Whether the column is there, and null. */
+  boolean isNull(JsonPath path) {
+    return payload.at(path.pointer()).isNull();
   }
 
   private boolean mayBeMadeUp(JsonNode value, String column) {

@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 
 /** Turns a topic's events into changes to one group. No event makes it throw. */
@@ -78,6 +79,19 @@ final class EventReader {
   /** Whether the event is one of Debezium's tombstones, each of which follows a delete. */
   boolean followsADelete(KafkaEvent event) {
     return format == Format.DEBEZIUM && event.value() == null;
+  }
+
+  /** Whether the event is Debezium's, and the id is no column of its table's key. */
+  boolean hasIdOutsideKey(KafkaEvent event) {
+    if (format != Format.DEBEZIUM) {
+      return false;
+    }
+    JsonNode key = orNull(() -> RecordKeys.columns(event.key()));
+    JsonPointer column = mapping.id().pointer().last();
+    return key != null
+        && key.isObject()
+        && column != null
+        && !key.has(column.getMatchingProperty());
   }
 
   private static <T> @Nullable T orNull(Supplier<@Nullable T> reading) {
@@ -161,11 +175,12 @@ final class EventReader {
         throw new InvalidInputException(
             "the table was truncated, and its rows are being withdrawn");
       }
+      if (envelope.is("d")) {
+        requireTrueId(envelope);
+        return delete(id(), version());
+      }
       ItemId id = id();
       Version version = version();
-      if (envelope.is("d")) {
-        return delete(envelope, id, version);
-      }
       if (mapping.isDeleted(document)) {
         return removal(id, version);
       }
@@ -206,6 +221,11 @@ final class EventReader {
       noteIf(
           Trait.LEAVES_OUT_VALUES,
           !envelope.is("d") && !traits.contains(Trait.CREATION) && envelope.leavesOutValues());
+      if (event.followsAHole()) {
+        boolean isOutside = hasIdOutsideKey(event);
+        noteIf(Trait.ID_OUTSIDE_KEY, isOutside);
+        noteIf(Trait.MAY_LACK_ITS_DELETE, !isOutside && owns && envelope.is("c"));
+      }
       noteIf(Trait.STRADDLES_SNAPSHOT, lsn != 0 && lsn <= event.past().snapshot());
     }
 
@@ -215,17 +235,20 @@ final class EventReader {
       }
     }
 
-    private Change delete(Envelope envelope, ItemId id, @Nullable Version version) {
-      JsonNode key = RecordKeys.columns(event.key());
+    /** An old row that is not whole has a default, or null, in each column outside the key. */
+    private void requireTrueId(Envelope envelope) {
       if (foundId == null
-          && key.isObject()
-          && envelope.mayBeMadeUp(mapping.id())
-          && !key.has(mapping.id().pointer().last().getMatchingProperty())) {
+          && (envelope.mayBeMadeUp(mapping.id())
+              || (keys.idInKey() == null && envelope.isNull(mapping.id())))
+          && hasIdOutsideKey(event)) {
         traits.add(Trait.NAMELESS);
         throw new InvalidInputException(
             "the id is not in the table's key, so the delete's item is being looked for in the topic;"
                 + " give the table REPLICA IDENTITY FULL");
       }
+    }
+
+    private Change delete(ItemId id, @Nullable Version version) {
       boolean ofOldRow =
           mapping.version().find(document) != null
               && mapping.version().text().matches("(after|before)\\..*");
@@ -244,7 +267,7 @@ final class EventReader {
     private Change loneTombstone() {
       traits.add(Trait.LONE_TOMBSTONE);
       // It stands for its delete, which an earlier reading may have staged, and which came first.
-      place = new Change.Place(place.stream(), Math.max(0, place.offset() - 1));
+      place = place.previous();
       if (keys.idInKey() == null) {
         document = keyAsRow();
         if (document.path("after").size() != 1) {

@@ -22,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A record of a topic.
  *
+ * @param epoch one more than the epoch of the leader that took it; 0 if that is not known
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
  * @param value null in a tombstone
  * @param keyChanged whether Debezium made this insert from an update of a row's key
@@ -30,6 +31,7 @@ record KafkaEvent(
     String topic,
     int partition,
     long offset,
+    int epoch,
     Past past,
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
@@ -62,6 +64,7 @@ record KafkaEvent(
         record.topic(),
         record.partition(),
         record.offset(),
+        record.leaderEpoch().orElse(-1) + 1,
         past,
         record.key(),
         version == null ? null : version.value(),
@@ -91,6 +94,7 @@ record KafkaEvent(
         topic,
         partition,
         Long.parseLong(position.group(3)),
+        Objects.requireNonNullElse(letter.epoch(), 0),
         new Past(
             stream,
             content.path("snapshot_lsn").asLong(0),
@@ -105,7 +109,20 @@ record KafkaEvent(
 
   KafkaEvent withValue(byte[] other) {
     return new KafkaEvent(
-        topic, partition, offset, past, key, versionHeader, other, keyChanged, canBeReadAgain);
+        topic,
+        partition,
+        offset,
+        epoch,
+        past,
+        key,
+        versionHeader,
+        other,
+        keyChanged,
+        canBeReadAgain);
+  }
+
+  boolean followsAHole() {
+    return past.holeAt() != Past.NO_HOLE;
   }
 
   static String position(String topic, int partition, long offset) {
@@ -119,7 +136,7 @@ record KafkaEvent(
 
   @Override
   public Change.Place inStream() {
-    return new Change.Place(past.stream(), offset);
+    return new Change.Place(past.stream(), offset, epoch, 0, 0, 0);
   }
 
   @Override

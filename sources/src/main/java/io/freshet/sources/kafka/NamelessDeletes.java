@@ -12,26 +12,26 @@ import io.freshet.staging.Origin;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Finds the items of Debezium's deletes whose old rows hold a made-up id. The last event before
  * such a delete with the same key has the true one. The delete waits as a dead letter meanwhile.
- * The sweep's thread uses it.
+ * One thread at a time uses it.
  */
 record NamelessDeletes(KafkaSource source, Context context, Activity activity, Gaps gaps) {
-  /** Their letters' positions start with this. */
-  static final String PREFIX = "nameless:";
-
-  /** Each page costs one reading of the topics. */
+  /** Each page costs one reading of its partitions. */
   private static final int PAGE = 5000;
 
   void settle() throws InterruptedException {
     DeadLetters letters = new DeadLetters(context, activity);
-    for (List<Letter> page = letters.startingWith(PREFIX, PAGE);
+    for (List<Letter> page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE);
         !page.isEmpty();
-        page = letters.startingWith(PREFIX, PAGE)) {
+        page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE)) {
       List<Reading> deletes = source.reread(context, page);
       Map<String, ItemId> ids = findIds(deletes);
       Sink sink = new Sink(context, Origin.live(activity.name()), activity);
@@ -57,15 +57,18 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity, G
   /** By the deletes' positions. */
   private Map<String, ItemId> findIds(List<Reading> deletes) {
     Map<ByteBuffer, List<ReadEvent>> byKey = new HashMap<>();
+    Set<TopicPartition> partitions = new HashSet<>();
     for (Reading delete : deletes) {
       if (delete.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.NAMELESS)) {
         byKey.computeIfAbsent(keyOf(read.event()), _ -> new ArrayList<>()).add(read);
+        partitions.add(new TopicPartition(read.event().topic(), read.event().partition()));
       }
     }
     Map<String, ItemId> ids = new HashMap<>();
     try (TopicScan topics = new TopicScan(source, activity.secrets())) {
       var _ =
           topics.readEvents(
+              topics.partitions().stream().filter(partitions::contains).toList(),
               Map.of(),
               event -> {
                 for (ReadEvent delete : byKey.getOrDefault(keyOf(event), List.of())) {

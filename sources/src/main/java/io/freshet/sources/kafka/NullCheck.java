@@ -13,6 +13,7 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
+import io.freshet.staging.rules.NewRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,18 +71,32 @@ final class NullCheck {
       return readings;
     }
     Map<ItemId, Known> items = new HashMap<>();
+    Map<ItemId, Cell> stored = new HashMap<>();
     Target.read(context, targets, NullCheck::outline)
         .forEach((target, row) -> {
           Cell cell = row.cell(group.id());
           if (!row.isDeleted() || group.id() != context.configuration().owner()) {
+            stored.put(target.id(), cell);
             items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), cell.latest()));
           }
         });
     List<Reading> passed = new ArrayList<>(readings.size());
     for (Reading reading : readings) {
+      if (reading.change() instanceof Change.Valued value
+          && isOfANewRow(reading, value, stored.get(value.id()))) {
+        // Nothing that was stored is of this row.
+        stored.remove(value.id());
+        items.put(value.id(), new Known(null, null, null));
+      }
       passed.add(judge(reading, group, items));
     }
     return passed;
+  }
+
+  private static boolean isOfANewRow(Reading reading, Change.Valued value, @Nullable Cell cell) {
+    Change.Place place = requireNonNull(reading.event().inStream());
+    return value instanceof Change.Create
+        || (cell != null && NewRows.startsAgain(cell, place, value.version(), false));
   }
 
   /** Only whether a value is null, and whether it is an array, counts here. */
@@ -105,10 +120,6 @@ final class NullCheck {
     if (rejection != null) {
       items.computeIfPresent(
           rejection.id(), (_, known) -> new Known(known.value(), known.held(), null));
-    }
-    if (change instanceof Change.Create) {
-      // Nothing that was stored is of this row.
-      items.put(change.id(), new Known(null, null, null));
     }
     Known known = change == null ? null : items.get(change.id());
     if (change != null && change.deletes()) {

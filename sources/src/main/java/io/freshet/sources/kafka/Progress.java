@@ -32,6 +32,7 @@ final class Progress {
   private long holeAt;
   private long holeUntil;
   private boolean hasMetAHole;
+  private boolean mayHaveLostAnId;
 
   Progress(TopicPartition partition, OffsetAndMetadata offset, Topics topics, Sweep sweep) {
     this.partition = partition;
@@ -125,9 +126,21 @@ final class Progress {
     deletedKey = 0;
     if (event instanceof ReadEvent read) {
       deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
+      mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY);
       if (read.snapshot() != 0) {
         snapshot = read.snapshot();
       }
+    }
+  }
+
+  /**
+   * No tombstone marks the end of an id that is outside the key, so any hole may hide one. A single
+   * sweep finds them all, once the compacted backlog is read.
+   */
+  void sweepForLostIds() {
+    if (mayHaveLostAnId && next >= holeUntil) {
+      mayHaveLostAnId = false;
+      callForSweep();
     }
   }
 
@@ -146,7 +159,12 @@ final class Progress {
     Bookmark.Trail trail =
         new Bookmark.Trail(beganAt, eventAt, deletedKey, snapshot, holeAt, holeUntil);
     Bookmark bookmark =
-        new Bookmark(start.life(), start.reader(), start.filling(), trail, sweep.isOwed());
+        new Bookmark(
+            start.life(),
+            start.reader(),
+            start.filling(),
+            trail,
+            sweep.isOwed() || mayHaveLostAnId);
     return new OffsetAndMetadata(next, leaderEpoch, bookmark.metadata());
   }
 

@@ -3,6 +3,7 @@ package io.freshet.sources.kafka;
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
 import io.freshet.sources.stream.Event;
+import io.freshet.sources.stream.Letter;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +34,10 @@ record ReadEvent(
     LEAVES_OUT_VALUES,
     /** Compaction may have taken the event that had the values which it leaves out. */
     LACKS_ITS_BASE,
+    /** It follows a hole, and its key may have had another id in what compaction took. */
+    ID_OUTSIDE_KEY,
+    /** An item's insert that follows a hole, and whose id is in its key. */
+    MAY_LACK_ITS_DELETE,
     TRUNCATION,
     /** A delete whose old row holds a made-up id. */
     NAMELESS
@@ -53,7 +58,7 @@ record ReadEvent(
 
   @Override
   public String position() {
-    String chore = is(Trait.TRUNCATION) ? Truncations.PREFIX : NamelessDeletes.PREFIX;
+    String chore = is(Trait.TRUNCATION) ? Letter.TRUNCATION : Letter.NAMELESS_DELETE;
     return (isChore() ? chore : "") + event.position();
   }
 

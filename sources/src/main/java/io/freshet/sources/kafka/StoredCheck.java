@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
@@ -34,14 +35,18 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
 
   private static boolean needsCell(Reading reading) {
     return isVersionless(reading)
+        || mayLackItsDelete(reading)
         || (reading.event() instanceof ReadEvent read
             && read.leavesOutValues()
-            && (followsAHole(read) || read.event().past().mayOvertake())
+            && (read.event().followsAHole() || read.event().past().mayOvertake())
             && reading.target() != null);
   }
 
-  private static boolean followsAHole(ReadEvent event) {
-    return event.event().past().holeAt() != KafkaEvent.Past.NO_HOLE;
+  /** Whether it is Debezium's insert under an id whose delete compaction may have taken. */
+  private static boolean mayLackItsDelete(Reading reading) {
+    return reading.event() instanceof ReadEvent read
+        && read.is(Trait.MAY_LACK_ITS_DELETE)
+        && reading.target() != null;
   }
 
   private static boolean isVersionless(Reading reading) {
@@ -94,6 +99,9 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
   private Reading judge(Reading reading, Row row) {
     ReadEvent event = (ReadEvent) reading.event();
     Cell cell = row.cell(group.id());
+    if (mayLackItsDelete(reading)) {
+      return afterItsDelete(reading, event, cell);
+    }
     if (!isVersionless(reading)) {
       return row.isDeleted() ? reading : withBase(reading, event, cell);
     }
@@ -123,6 +131,21 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
         event, Context.removal(context.configuration(), change.id(), group.id(), above));
   }
 
+  /** A key is inserted only once, unless it was deleted. So an earlier row's item has ended. */
+  private Reading afterItsDelete(Reading insert, ReadEvent event, Cell cell) {
+    Change.Place value = cell.marks().valueAt();
+    Change.Place place = event.inStream();
+    if (value == null
+        || value.table() != place.table()
+        || !value.liesBefore(place.previous())
+        || !place.wasMadeAfter(value)) {
+      return insert;
+    }
+    ItemId id = requireNonNull(insert.target()).id();
+    ReadEvent lost = new ReadEvent(event.event(), place.previous(), Set.of(), UnsureNulls.NONE, 0);
+    return insert.after(Reading.of(lost, new Change.DeleteLatest(id, group.id(), lost.inStream())));
+  }
+
   /** The stored value is the base only if no event can be missing between the two. */
   private Reading withBase(Reading reading, ReadEvent event, Cell cell) {
     Target target = requireNonNull(reading.target());
@@ -141,7 +164,7 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
     }
     Change.Place base = cell.marks().valueAt();
     Change.Place hole = new Change.Place(event.inStream().stream(), event.event().past().holeAt());
-    boolean mayBeCompacted = followsAHole(event) && (isOwed || !hole.liesBefore(base));
+    boolean mayBeCompacted = event.event().followsAHole() && (isOwed || !hole.liesBefore(base));
     boolean mayBeUnread =
         event.event().past().mayOvertake() && base != null && base.stream() != hole.stream();
     if (!mayBeCompacted && (!mayBeUnread || reading.change() == null)) {

@@ -6,6 +6,8 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,13 @@ final class Sweep {
   private final int group;
   private final AtomicLong calls = new AtomicLong();
   private final AtomicLong choresRead = new AtomicLong(1);
+  private final Lock namelessLock = new ReentrantLock();
   private final Gaps gaps;
   private final Truncations truncations;
   private boolean mayBeApproved;
   private volatile long answered;
   private volatile long choresSettled;
+  private volatile long namelessSettled;
 
   Sweep(KafkaSource source, Context context, Activity activity, Gaps gaps) {
     this.gaps = gaps;
@@ -67,6 +71,24 @@ final class Sweep {
     choresRead.incrementAndGet();
   }
 
+  boolean mayHaveNamelessDeletes() {
+    return namelessSettled < choresRead.get();
+  }
+
+  /** The reader may call too, since the sweep's thread may be waiting for it. */
+  void settleNamelessDeletes() throws InterruptedException {
+    namelessLock.lockInterruptibly();
+    try {
+      long read = choresRead.get();
+      if (read > namelessSettled) {
+        new NamelessDeletes(source, context, activity, gaps).settle();
+        namelessSettled = read;
+      }
+    } finally {
+      namelessLock.unlock();
+    }
+  }
+
   /** What it has yet to do; null if nothing. */
   @Nullable String work() {
     if (choresSettled < choresRead.get()) {
@@ -94,7 +116,7 @@ final class Sweep {
       }
       long read = choresRead.get();
       if (read > choresSettled) {
-        new NamelessDeletes(source, context, activity, gaps).settle();
+        settleNamelessDeletes();
         truncations.settle(false, this::askApproval);
         choresSettled = read;
       }

@@ -102,9 +102,14 @@ final class SweepPass {
   static @Nullable ItemId holder(Context context, int group, Staging.Item item) {
     Cell cell = item.row().cell(group);
     GroupSpec spec = Objects.requireNonNull(context.configuration().group(group));
-    return context.isLinked(group) == (item.parentName() != null)
-            && !item.row().isDeleted()
-            && Context.claimsRow(spec, group == context.configuration().owner(), cell)
+    return Context.claimsRow(spec, group == context.configuration().owner(), cell)
+        ? nameOf(context, group, item)
+        : null;
+  }
+
+  /** The same for any row that the group's events may be about. */
+  static @Nullable ItemId nameOf(Context context, int group, Staging.Item item) {
+    return context.isLinked(group) == (item.parentName() != null) && !item.row().isDeleted()
         ? Objects.requireNonNullElse(item.parentName(), item.id())
         : null;
   }

@@ -157,6 +157,7 @@ final class TopicReader {
           bytes += event.bytes();
           read(event, at, readings);
         }
+        at.sweepForLostIds();
       }
       if (records.isEmpty()) {
         break;
@@ -229,21 +230,50 @@ final class TopicReader {
 
   /** The future completes once these events, and all before them, are durable. */
   private Future<?> stage(List<Reading> readings) throws InterruptedException {
+    int from = 0;
+    for (int creation : creationsThatMayFollowANamelessDelete(readings)) {
+      take(readings.subList(from, creation));
+      from = creation;
+      if (sweep.mayHaveNamelessDeletes()) {
+        sink.flush();
+        sweep.settleNamelessDeletes();
+      }
+    }
+    take(readings.subList(from, readings.size()));
+    return sink.send();
+  }
+
+  private List<Integer> creationsThatMayFollowANamelessDelete(List<Reading> readings)
+      throws InterruptedException {
+    if (source.group.id() != context.configuration().owner()
+        || (!sweep.mayHaveNamelessDeletes() && readings.stream().noneMatch(TopicReader::isChore))
+        || readings.stream().noneMatch(ReusedIds::isInsert)) {
+      return List.of();
+    }
+    sink.flush();
+    return ReusedIds.among(context, readings);
+  }
+
+  private static boolean isChore(Reading reading) {
+    return reading.event() instanceof ReadEvent read && read.isChore();
+  }
+
+  private void take(List<Reading> readings) throws InterruptedException {
     for (List<Reading> left = readings; !left.isEmpty(); ) {
       List<Reading> part = left.subList(0, StoredCheck.together(left));
       if (part.stream().anyMatch(StoredCheck::isNeeded)) {
         sink.flush();
       }
       for (Reading reading : check.passed(part)) {
-        sink.take(reading);
+        for (Reading each : reading.parts()) {
+          sink.take(each);
+        }
       }
       left = left.subList(part.size(), left.size());
     }
-    if (readings.stream()
-        .anyMatch(each -> each.event() instanceof ReadEvent read && read.isChore())) {
+    if (readings.stream().anyMatch(TopicReader::isChore)) {
       sink.flush();
       sweep.noteChores();
     }
-    return sink.send();
   }
 }

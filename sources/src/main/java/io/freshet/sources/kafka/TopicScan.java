@@ -30,7 +30,12 @@ final class TopicScan implements AutoCloseable {
    * @return the offsets at which to go on
    */
   Map<TopicPartition, Long> read(Map<TopicPartition, Long> from, Consumer<ItemId> visitor) {
+    List<TopicPartition> partitions = partitions();
+    if (!partitions.stream().map(TopicPartition::topic).toList().containsAll(source.topics)) {
+      throw new UnavailableException("a topic is missing");
+    }
     return readEvents(
+        partitions,
         from,
         event -> {
           Target target = source.reader.read(event).target();
@@ -40,13 +45,16 @@ final class TopicScan implements AutoCloseable {
         });
   }
 
-  /** The same for the events themselves. */
+  /** Those of the topics that exist. */
+  List<TopicPartition> partitions() {
+    return source.partitions(consumer);
+  }
+
+  /** The same for the events themselves, in these partitions. */
   Map<TopicPartition, Long> readEvents(
-      Map<TopicPartition, Long> from, Consumer<KafkaEvent> visitor) {
-    List<TopicPartition> partitions = source.partitions(consumer);
-    if (!partitions.stream().map(TopicPartition::topic).toList().containsAll(source.topics)) {
-      throw new UnavailableException("a topic is missing");
-    }
+      List<TopicPartition> partitions,
+      Map<TopicPartition, Long> from,
+      Consumer<KafkaEvent> visitor) {
     consumer.assign(partitions);
     consumer
         .beginningOffsets(partitions)

@@ -3,27 +3,26 @@ package io.freshet.sources.kafka;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Letter;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Holds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Withdraws the rows of a table that Debezium reports as truncated. The event waits as a dead
  * letter until that is done, so it outlasts a crash. The sweep's thread uses it.
  */
 final class Truncations {
-  /** Their letters' positions start with this. */
-  static final String PREFIX = "truncated:";
-
   private static final int PAGE = 100;
 
   interface Question {
@@ -52,7 +51,7 @@ final class Truncations {
    * @param askApproval is called before a truncation is left to an operator
    */
   void settle(boolean approved, Question askApproval) throws InterruptedException {
-    String prefix = approved ? Gaps.PREFIX + PREFIX : PREFIX;
+    String prefix = approved ? Gaps.PREFIX + Letter.TRUNCATION : Letter.TRUNCATION;
     for (List<Letter> page = letters.startingWith(prefix, PAGE);
         !page.isEmpty();
         page = letters.startingWith(prefix, PAGE)) {
@@ -74,7 +73,7 @@ final class Truncations {
   }
 
   boolean needsApproval() throws InterruptedException {
-    return !letters.startingWith(Gaps.PREFIX + PREFIX, 1).isEmpty();
+    return !letters.startingWith(Gaps.PREFIX + Letter.TRUNCATION, 1).isEmpty();
   }
 
   /** The event is in one partition, and the rows that it ends may still be unread in the others. */
@@ -90,26 +89,28 @@ final class Truncations {
   /** Says whether every value was known to be from before the truncation, or not to be. */
   private boolean withdraw(ReadEvent truncation, boolean approved) throws InterruptedException {
     Change.Place place = truncation.inStream();
-    Set<Long> ofOtherTopics = streamsOutside(truncation.event().topic());
+    boolean mayHide = source.group.canHide() && group != context.configuration().owner();
+    if (!mayHide) {
+      dropLettersBefore(place);
+    }
     boolean[] isWhole = {true};
     context.scan(items -> {
       List<Change> withdrawals = new ArrayList<>();
       for (Staging.Item item : items) {
-        ItemId id = SweepPass.holder(context, group, item);
         Cell cell = item.row().cell(group);
         Change.Place value = cell.marks().valueAt();
-        if (id == null
-            || (value != null
-                && (ofOtherTopics.contains(value.stream())
-                    || place.isBefore(value)
-                    || value.wasMadeAfter(place)))) {
+        boolean isOwedAnEvent = cell.owed() != null && (value != null || Holds.stampOf(cell) != 0);
+        ItemId id =
+            isOwedAnEvent
+                ? SweepPass.nameOf(context, group, item)
+                : SweepPass.holder(context, group, item);
+        if (id == null || (value != null && spares(place, value))) {
           continue;
         }
-        boolean isOlder =
-            value != null
-                && (value.liesBefore(place) || (source.isOnlyWriter && place.wasMadeAfter(value)));
-        if (isOlder || approved) {
-          withdrawals.add(truncation.placed(new Change.Withdraw(id, group, cell.version(), null)));
+        if (approved || (value != null && ends(place, value))) {
+          // A debt goes with the row, unless it may be a takedown.
+          Version examined = mayHide || !isOwedAnEvent ? cell.version() : cell.owed();
+          withdrawals.add(truncation.placed(new Change.Withdraw(id, group, examined, null)));
         } else {
           isWhole[0] = false;
         }
@@ -119,12 +120,36 @@ final class Truncations {
     return isWhole[0];
   }
 
-  private Set<Long> streamsOutside(String topic) {
-    try (Topics topics = new Topics(source.admin(activity.secrets()), source.topics, activity)) {
-      return topics.partitions().stream()
-          .filter(partition -> !partition.topic().equals(topic))
-          .map(each -> Bookmark.streamOf(topics.life(each.topic()), each.partition()))
-          .collect(Collectors.toSet());
+  private static boolean spares(Change.Place truncation, Change.Place event) {
+    return (event.table() != 0 && event.table() != truncation.table())
+        || truncation.isBefore(event)
+        || event.wasMadeAfter(truncation);
+  }
+
+  private static boolean ends(Change.Place truncation, Change.Place event) {
+    return event.table() == truncation.table()
+        && !spares(truncation, event)
+        && (event.liesBefore(truncation) || truncation.wasMadeAfter(event));
+  }
+
+  /** Those that no cell stands for, which a replay would otherwise bring back. */
+  private void dropLettersBefore(Change.Place truncation) throws InterruptedException {
+    for (List<Letter> page = letters.list("", PAGE);
+        !page.isEmpty();
+        page = letters.list(page.getLast().position(), PAGE)) {
+      // The position of a gap or a chore has a colon.
+      List<Letter> loose =
+          page.stream()
+              .filter(each -> each.withholdsNothing() && !each.position().contains(":"))
+              .toList();
+      List<Reading> readings = source.reread(context, loose);
+      letters.remove(
+          IntStream.range(0, loose.size())
+              .filter(i ->
+                  readings.get(i).event() instanceof ReadEvent event
+                      && ends(truncation, event.inStream()))
+              .mapToObj(loose::get)
+              .toList());
     }
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Names;
@@ -17,6 +16,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.LetterStore;
+import io.freshet.staging.rules.NewRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -174,7 +174,7 @@ public final class DeadLetters {
       letters.add(
           row == null
               ? Letter.of(each.getKey(), rejection, rejection.version(), null)
-              : letterFor(each.getKey(), rejection, row.cell(rejection.group())));
+              : letterFor(each.getKey(), rejection, row));
     }
     return letters;
   }
@@ -186,13 +186,19 @@ public final class DeadLetters {
             || event.leavesOutValues());
   }
 
-  private Letter letterFor(Event event, Rejection rejection, Cell cell) {
+  private Letter letterFor(Event event, Rejection rejection, Row row) {
+    Cell cell = row.cell(rejection.group());
     Version version = rejection.version();
     Version withheld = version;
-    if (rejection.needsHold() || Objects.equals(version, cell.sourceVersion())) {
-      withheld = placeholders.above(cell, version);
-    } else if (rejection.kind() == Rejection.Kind.NOT_HIGHER && isOfANewRow(event, cell.marks())) {
+    Change.Place place = event.inStream();
+    if (place != null
+        && version != null
+        && !version.equals(cell.owed())
+        && !(row.isDeleted() && cell.group() == context.configuration().owner())
+        && NewRows.startsAgain(cell, place, version, event.isCreation())) {
       withheld = placeholders.above(cell, null);
+    } else if (rejection.needsHold() || Objects.equals(version, cell.sourceVersion())) {
+      withheld = placeholders.above(cell, version);
     }
     boolean isNext = event.leavesOutValues() && version != null && version.isAfter(cell.latest());
     return Letter.of(
@@ -200,18 +206,6 @@ public final class DeadLetters {
         rejection,
         withheld,
         isNext ? requireNonNullElse(cell.latest(), Version.of(0)) : null);
-  }
-
-  /** A row that was made anew starts its versions again, so its event is not just an old one. */
-  private static boolean isOfANewRow(Event event, Marks marks) {
-    Change.Place place = event.inStream();
-    Change.Place value = marks.valueAt();
-    if (place == null || value == null) {
-      return false;
-    }
-    return place.wasMadeAfter(value)
-        ? (event.isCreation() || marks.gone())
-        : (event.isCreation() && marks.gone() && value.liesBefore(place));
   }
 
   /** Gives the stored letters in the same order. */

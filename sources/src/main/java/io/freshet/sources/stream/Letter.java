@@ -25,6 +25,7 @@ import tools.jackson.databind.JsonNode;
  * @param withheld the version that the group was made to owe
  * @param event JSON, unless it is not {@code whole}
  * @param stream that of the event's place; null if it has none, and in letters from before 0.4.0
+ * @param epoch that of the event's place, likewise
  * @param follows if the event leaves out values, the version of the item's event before it
  */
 public record Letter(
@@ -37,7 +38,14 @@ public record Letter(
     boolean whole,
     long atMillis,
     @Nullable Long stream,
+    @Nullable Integer epoch,
     long @Nullable [] follows) {
+  /** The positions of Debezium's truncations start with this, until their rows are withdrawn. */
+  public static final String TRUNCATION = "truncated:";
+
+  /** Those of its deletes start with this, while their items are being looked for. */
+  public static final String NAMELESS_DELETE = "nameless:";
+
   /** Escaping may double it, and a letter must fit in one entry of a shard's log. */
   private static final int MAX_EVENT_BYTES = 3 << 20;
 
@@ -58,6 +66,7 @@ public record Letter(
             true,
             System.currentTimeMillis(),
             place == null ? null : place.stream(),
+            place == null ? null : place.epoch(),
             parts(follows))
         .cutTo(MAX_EVENT_BYTES);
   }
@@ -82,6 +91,7 @@ public record Letter(
             false,
             atMillis,
             stream,
+            epoch,
             follows);
   }
 
@@ -109,6 +119,7 @@ public record Letter(
         whole,
         atMillis,
         stream,
+        epoch,
         follows);
   }
 
@@ -156,6 +167,16 @@ public record Letter(
   public String eventPosition() {
     String prefix = isRefusedRow() ? RefusedRows.prefix(target().id()) : "";
     return position.startsWith(prefix) ? position.substring(prefix.length()) : position;
+  }
+
+  /** Whether it is work that its connector has yet to do, and no failure. */
+  boolean isChore() {
+    return position.startsWith(TRUNCATION) || position.startsWith(NAMELESS_DELETE);
+  }
+
+  /** Whether no cell withholds a value for its sake. */
+  public boolean withholdsNothing() {
+    return item == null || isRefusedRow();
   }
 
   boolean isRefusedRow() {

@@ -28,6 +28,7 @@ public final class LetterPass {
   private final Origin origin;
   private final DeadLetters letters;
   private final @Nullable Replay replay;
+  private final boolean hasConnector;
 
   /**
    * @param source reads the events again; null to discard them
@@ -38,6 +39,7 @@ public final class LetterPass {
     // A lane of its own, so that the source's stream does not queue behind the replay.
     origin = Origin.live(activity.name() + " replay");
     letters = new DeadLetters(context, activity);
+    hasConnector = context.configuration().sources().containsKey(activity.name());
     replay = source == null ? null : new Replay(context, origin, letters, source, asNew);
   }
 
@@ -55,11 +57,16 @@ public final class LetterPass {
       if (page.isEmpty()) {
         return new Tally(removed, seen - removed, null);
       }
-      removed += settle(page);
+      removed += settle(page.stream().filter(letter -> !isSpared(letter)).toList());
       seen += page.size();
       reached = page.getLast().position();
     }
     return new Tally(removed, seen - removed, reached);
+  }
+
+  /** A delete that its connector is still working on is discarded only by its position. */
+  private boolean isSpared(Letter letter) {
+    return replay == null && hasConnector && letter.isChore();
   }
 
   private int settle(List<Letter> page) throws InterruptedException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Marks;
 import io.freshet.model.Marks.Inherited;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * An import, a lookup or the audit may bring the owner's value of a new item before the stream
  * brings the old item's delete. So such a value remembers what the other groups held before it, and
  * the delete still ends that. It goes by versions, which a split or a restore leaves as they are.
+ *
+ * <p>A database's insert may be ahead too: of a delete in another partition, or in a dead letter.
+ * There {@link Places} says when the delete has come.
  */
 record Inheritance(Step step) {
   /** Keeps that memory in step with a change of the owner's group. */
@@ -34,12 +38,41 @@ record Inheritance(Step step) {
             && (step.bulk() || change instanceof Change.Fetched || change instanceof Change.Found);
     List<Inherited> inherited = isNewValue ? held() : owner.marks().inherited();
     Version streamed = streamedBy(change);
-    if (streamed != null && !inherited.isEmpty()) {
+    if (!isNewValue && awaitsDelete(ownerIn(step.row()))) {
+      inherited = ownerIn(step.row()).marks().inherited();
+    } else if (streamed != null && !inherited.isEmpty()) {
       inherited = aliveAt(streamed, inherited, owner);
     }
     return inherited.equals(owner.marks().inherited())
         ? decision
         : remembering(inherited, decision.outcome(), decision, row);
+  }
+
+  /** Notes what an insert found, if the item before it has not been deleted yet. */
+  Decision afterCreation(Decision created) {
+    List<Inherited> held = held();
+    return created.outcome() != Outcome.APPLIED || created.row() == null || held.isEmpty()
+        ? created
+        : remembering(held, Outcome.APPLIED, created, created.row());
+  }
+
+  /** Whether the memory is an insert's, which its row's updates do not end. */
+  static boolean awaitsDelete(Cell owner) {
+    Marks marks = owner.marks();
+    return !marks.inherited().isEmpty()
+        && marks.lastCreation() != null
+        && marks.valueAt() != null
+        && !marks.fetched();
+  }
+
+  /** The row as it would be, had the delete come before the insert. */
+  Row withoutEarlierItem() {
+    Cell owner = new SourceRules(step, ownerIn(step.row())).touched();
+    Row row = step.row();
+    for (Inherited value : owner.marks().inherited()) {
+      row = without(value, row);
+    }
+    return row.with(owner.withMarks(owner.marks().withInherited(List.of())));
   }
 
   /** Ends what a delete that lost to the owner's value would have ended, had it come first. */

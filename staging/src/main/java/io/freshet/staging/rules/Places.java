@@ -28,18 +28,33 @@ record Places(Step step, Change.Place place) {
     if (deletedAt != null && mayPrecedeDelete(stated, cell, deletedAt)) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
-    return switch (stated) {
-      case Change.DeleteLatest _
-          when deletedAt == null && place.liesBefore(cell.marks().valueAt()) ->
-          step.conflict(
-              cell, "the item has been written since this delete, which names no version");
-      case Change.DeleteLatest _ -> new WriteRules(step).decideByVersions(stated);
-      case Change.Delete delete -> delete(delete, cell);
-      case Change.Amend amend when cell.marks().gone() && amend.version().isAfter(cell.latest()) ->
-          step.conflict(cell, "the row was deleted, so it has no unchanged fields");
-      case Change.Valued value when startsAgain(value, cell) -> startAgain(change, value);
-      default -> remembering(stated, new WriteRules(step).decide(change));
-    };
+    Decision decision =
+        switch (stated) {
+          case Change.DeleteLatest _
+              when deletedAt == null && place.isBefore(cell.marks().valueAt()) ->
+              step.conflict(
+                  cell, "the item has been written since this delete, which names no version");
+          case Change.DeleteLatest _ -> new WriteRules(step).decideByVersions(stated);
+          case Change.Delete delete -> delete(delete, cell);
+          case Change.Amend amend
+              when (cell.marks().gone() && amend.version().isAfter(cell.latest()))
+                  || startsAgain(change, amend, cell) ->
+              step.conflict(cell, "the row was deleted, so it has no unchanged fields");
+          case Change.Valued value when startsAgain(change, value, cell) ->
+              startAgain(change, value, cell);
+          default -> remembering(stated, new WriteRules(step).decide(change));
+        };
+    boolean mayBeAheadOfADelete =
+        isCreation(stated)
+            && place.hasSource()
+            && isOwner(cell)
+            && deletedAt == null
+            && !place.isAt(cell.marks().lastCreation());
+    return mayBeAheadOfADelete ? new Inheritance(step).afterCreation(decision) : decision;
+  }
+
+  private boolean isOwner(Cell cell) {
+    return cell.group() == step.configuration().owner();
   }
 
   private boolean isOvertaken(Change change, Cell cell) {
@@ -51,6 +66,7 @@ record Places(Step step, Change.Place place) {
     Change.Place value = marks.valueAt();
     if (isRemoval(change)) {
       return place.isBefore(creation)
+          || isOfAChangedKey(creation)
           || place.isCopyOf(marks.lastDelete())
           || (value != null && place.isBefore(value) && value.wasMadeAfter(place));
     }
@@ -62,26 +78,33 @@ record Places(Step step, Change.Place place) {
     };
   }
 
-  /**
-   * Whether the value is of a newer row than the stored one, though its version is no higher. Only
-   * an operator lets such a row pass the owner's tombstone.
-   */
-  private boolean startsAgain(Change.Valued value, Cell cell) {
-    Marks marks = cell.marks();
-    boolean ofOwner = cell.group() == step.configuration().owner();
-    if ((ofOwner && step.row().isDeleted())
-        || value.version().isAfter(Version.max(new SourceRules(step, cell).bar(), cell.owed()))) {
-      return false;
-    }
-    Change.Place lastDelete = marks.lastDelete();
-    boolean isNewer = place.wasMadeAfter(marks.valueAt());
-    if (value instanceof Change.Create) {
-      return isNewer || (marks.gone() && lastDelete != null && lastDelete.liesBefore(place));
-    }
-    return value instanceof Change.Put && isNewer && (marks.gone() || cell.isWithdrawn());
+  /** Whether this delete is of the same change as the last creation, which it then precedes. */
+  private boolean isOfAChangedKey(Change.@Nullable Place creation) {
+    return creation != null && place.isCopyOf(creation) && !creation.liesBefore(place);
   }
 
-  private Decision startAgain(Change change, Change.Valued value) {
+  /** Only an operator lets a row whose versions start again pass the owner's tombstone. */
+  private boolean startsAgain(Change change, Change.Valued value, Cell cell) {
+    if ((isOwner(cell) && step.row().isDeleted()) || value instanceof Change.Remove) {
+      return false;
+    }
+    // A letter that holds nothing may be from before that removal, and no event would undo it.
+    boolean mayBeOlder =
+        change instanceof Change.Replay
+            && NewRows.wasRemovedWithoutAPlace(cell)
+            && Holds.stampOf(cell) == 0
+            && !step.groupOf(cell).hides(value.fields());
+    return !mayBeOlder
+        && NewRows.startsAgain(cell, place, value.version(), value instanceof Change.Create);
+  }
+
+  private Decision startAgain(Change change, Change.Valued value, Cell cell) {
+    if (isOwner(cell) && cell.hasRow() && change instanceof Change.Put) {
+      return step.conflict(
+          cell,
+          "the row is newer than the stored one, but has a lower version. If it is a new item,"
+              + " its other groups are still the old one's");
+    }
     Change.Correct correct =
         new Change.Correct(
             value.id(), value.group(), value.version(), value.fields(), step.sequence() - 1, null);
@@ -91,7 +114,8 @@ record Places(Step step, Change.Place place) {
                 change instanceof Change.Replay replay
                     ? new Change.Replay(correct, replay.stamp())
                     : correct);
-    if (decision.outcome().isFailure()) {
+    if (decision.outcome().isFailure()
+        || (decision.outcome() == Outcome.DELETED && decision.row() == null)) {
       return decision;
     }
     // Even if it equals the stored value, it is no longer from before a truncation.
@@ -103,9 +127,7 @@ record Places(Step step, Change.Place place) {
   /** A delete with a version of its own may have come late, so it overtakes no higher one. */
   private boolean passesExactDelete(Change change, Cell cell) {
     Version deletedAt =
-        cell.group() == step.configuration().owner()
-            ? step.row().deletedAt()
-            : cell.marks().gone() ? cell.sourceVersion() : null;
+        isOwner(cell) ? step.row().deletedAt() : cell.marks().gone() ? cell.sourceVersion() : null;
     return deletedAt != null
         && !Tombstones.isJustAbove(deletedAt)
         && change instanceof Change.Versioned named
@@ -114,6 +136,26 @@ record Places(Step step, Change.Place place) {
 
   /** A letter that was overtaken has nothing left to withhold. */
   private Decision overtaken(Change change, Change stated, Cell cell) {
+    if (stated.deletes() && isNewsOfAnEarlierItem(cell)) {
+      Row row = new Inheritance(step).withoutEarlierItem();
+      Marks marks = row.cell(cell.group()).marks().withLastDelete(place);
+      Step ended = step.on(row.with(row.cell(cell.group()).withMarks(marks)));
+      Row released =
+          change instanceof Change.Replay replay
+              ? new Holds(ended, ended.row().cell(cell.group())).release(replay.stamp()).row()
+              : null;
+      return step.changed(
+          Outcome.APPLIED,
+          requireNonNull(cell.latest()),
+          released != null ? released : ended.row());
+    }
+    if (change instanceof Change.Replay
+        && stated instanceof Change.Valued value
+        && value.version().equals(cell.owed())
+        && place.isAt(cell.marks().valueAt())
+        && !isOwner(cell)) {
+      return payTruncatedDebt(change, cell);
+    }
     Row released =
         change instanceof Change.Replay replay
             ? new Holds(step, cell).release(replay.stamp()).row()
@@ -123,6 +165,33 @@ record Places(Step step, Change.Place place) {
     return released == null
         ? Decision.unchanged(outcome, version)
         : step.changed(outcome, requireNonNull(version), released);
+  }
+
+  /** Whether this delete was not seen before, and the creation that followed it found its item. */
+  private boolean isNewsOfAnEarlierItem(Cell owner) {
+    Marks marks = owner.marks();
+    return !step.row().isDeleted()
+        && Inheritance.awaitsDelete(owner)
+        && place.isBefore(marks.lastCreation())
+        && !place.isCopyOf(marks.lastCreation())
+        && !place.isAtOrBefore(marks.lastDelete())
+        && !place.isCopyOf(marks.lastDelete());
+  }
+
+  /**
+   * A truncation leaves a debt that may be a takedown. Its value is withdrawn as soon as it is
+   * known.
+   */
+  private Decision payTruncatedDebt(Change replay, Cell cell) {
+    Decision paid = new WriteRules(step).decide(replay);
+    if (paid.row() == null) {
+      return paid;
+    }
+    Version examined = paid.row().cell(cell.group()).version();
+    Decision withdrawn =
+        new WriteRules(step.on(paid.row()))
+            .decide(new Change.Withdraw(replay.id(), cell.group(), examined, null));
+    return withdrawn.row() == null ? paid : withdrawn;
   }
 
   /** Nothing orders a creation against a delete that has no version and lay in another stream. */
@@ -161,8 +230,15 @@ record Places(Step step, Change.Place place) {
 
   private Decision remembering(Change change, Decision decision) {
     Row row = decision.row();
-    if (row != null && change instanceof Change.Withdraw) {
-      return marked(decision, row, change, row.cell(change.group()).marks().withLastDelete(place));
+    Cell before = step.row().cell(change.group());
+    if (change instanceof Change.Withdraw && (row != null || before.latest() != null)) {
+      // Even where it withdraws nothing, it overtakes the letters that came before it.
+      Row left = row != null ? row : touched(before);
+      Marks marks = left.cell(change.group()).marks().withLastDelete(place);
+      return marked(decision, left, change, marks);
+    }
+    if (row == null && showsTheTableOfTheValue(change, decision, before)) {
+      return marked(decision, touched(before), change, before.marks().withValueAt(place));
     }
     if (row == null || !(change instanceof Change.Versioned named)) {
       return decision;
@@ -181,9 +257,25 @@ record Places(Step step, Change.Place place) {
     return marked(decision, row, change, marks);
   }
 
+  /** A truncation must know of a value that was stored without a place, or under another name. */
+  private boolean showsTheTableOfTheValue(Change change, Decision decision, Cell cell) {
+    Change.Place value = cell.marks().valueAt();
+    return decision.outcome() == Outcome.DUPLICATE
+        && change instanceof Change.Valued
+        && cell.hasRow()
+        && cell.owed() == null
+        && place.table() != 0
+        && (value == null || (value.table() != place.table() && !place.isBefore(value)));
+  }
+
+  private Row touched(Cell cell) {
+    return step.row().with(new SourceRules(step, cell).touched());
+  }
+
   private Decision marked(Decision decision, Row row, Change change, Marks marks) {
     Cell cell = row.cell(change.group()).withMarks(marks).at(step.sequence());
-    return step.changed(decision.outcome(), requireNonNull(decision.version()), row.with(cell));
+    Version version = decision.version() != null ? decision.version() : cell.latest();
+    return step.changed(decision.outcome(), requireNonNull(version), row.with(cell));
   }
 
   private static boolean isRemoval(Change change) {

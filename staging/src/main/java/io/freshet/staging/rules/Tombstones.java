@@ -187,6 +187,10 @@ record Tombstones(Step step) {
   Cell floor(Cell cell) {
     Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
     Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
+    if (cell.group() != step.configuration().owner()) {
+      // It tells a row that was inserted again, with lower versions, from the old item's.
+      floor = floor.withValueAt(cell.marks().valueAt());
+    }
     if (cell.marks().fetched()) {
       floor = floor.withFetched(true).withStreamed(cell.marks().streamed(), false);
     }

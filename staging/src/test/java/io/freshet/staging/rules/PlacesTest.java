@@ -6,7 +6,9 @@ import static io.freshet.model.Outcome.DUPLICATE;
 import static io.freshet.model.Outcome.SUPERSEDED;
 import static io.freshet.staging.Fixtures.A;
 import static io.freshet.staging.Fixtures.CATALOG;
+import static io.freshet.staging.Fixtures.ENGAGEMENT;
 import static io.freshet.staging.Fixtures.MODERATION;
+import static io.freshet.staging.Fixtures.once;
 import static io.freshet.staging.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,12 +137,107 @@ class PlacesTest {
   @Test
   void placeIsWrittenWithItsSourceAndWithoutItAsBefore() {
     ByteWriter out = new ByteWriter(8);
-    Change.Place full = new Change.Place(Long.MAX_VALUE, 2, 3, 4);
+    Change.Place full = new Change.Place(Long.MAX_VALUE, 2, 3, 4, 5, Integer.MAX_VALUE);
     new Change.Place(7, 9).writeTo(out);
     assertThat(out.toByteArray()).containsExactly(7, 9);
     full.writeTo(out);
     ByteReader in = new ByteReader(out.toByteArray());
     assertThat(Change.Place.readFrom(in)).isEqualTo(new Change.Place(7, 9));
     assertThat(Change.Place.readFrom(in)).isEqualTo(full);
+  }
+
+  private Outcome madeAt(long stream, long position, Change change) {
+    return item.live(new Change.Placed(change, place(stream, position)));
+  }
+
+  private static Change.Place place(long stream, long position) {
+    return new Change.Place(stream, position, 1, position, position, 7);
+  }
+
+  private static Change insert(int group, long version, String value) {
+    return new Change.Create(A, group, Version.of(version), Fields.of(value));
+  }
+
+  @Test
+  void offsetThatIsUsedAgainIsNotOvertakenByTheLostEvents() {
+    item.live(new Change.Placed(create(1, false), new Change.Place(0, 11, 1, 0, 0, 0)));
+    assertThat(item.live(new Change.Placed(delete(2), new Change.Place(0, 1, 2, 0, 0, 0))))
+        .isEqualTo(APPLIED);
+  }
+
+  @Test
+  void databasesOrderOutweighsOffsets() {
+    item.live(new Change.Placed(create(1, false), new Change.Place(0, 11, 10, 100)));
+    assertThat(deleteMadeAt(1, 20, 200)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void rowThatAnEarlierReleaseRemovedStartsAgain() {
+    item.live(new Change.Put(A, MODERATION, Version.of(2, 0, 0, 0, 1), Fields.EMPTY));
+    Change letter = new Change.Replay((Change.Versioned) insert(MODERATION, 1, "ok"), 0);
+    assertThat(madeAt(0, 1, letter)).isEqualTo(SUPERSEDED);
+    assertThat(madeAt(0, 9, insert(MODERATION, 1, "taken_down"))).isEqualTo(APPLIED);
+    assertThat(madeAt(0, 2, put(MODERATION, 2, "ok"))).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void newerUpdateWithALowerVersionIsOfANewRow() {
+    madeAt(0, 1, put(MODERATION, 3, "ok"));
+    assertThat(madeAt(0, 5, put(MODERATION, 2, "taken_down"))).isEqualTo(APPLIED);
+    assertThat(madeAt(0, 1, put(MODERATION, 3, "ok"))).isEqualTo(SUPERSEDED);
+    madeAt(1, 1, put(CATALOG, 3, "old"));
+    assertThat(madeAt(1, 5, put(CATALOG, 2, "new"))).isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void valueThatWasFetchedAheadOfItsStreamStays() {
+    madeAt(0, 1, new Change.Announce(A, MODERATION, Version.of(1)));
+    item.live(
+        new Change.Fetched(A, MODERATION, Version.of(9), Fields.of("taken_down"), Version.of(1)));
+    madeAt(0, 2, put(MODERATION, 2, "ok"));
+    assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.of("taken_down"));
+  }
+
+  @Test
+  void lateDeleteEndsWhatTheNextInsertFound() {
+    madeAt(0, 1, insert(CATALOG, 1, "old"));
+    item.live(new Change.Patch(A, ENGAGEMENT, Fields.of(5L), once(1)));
+    madeAt(1, 3, insert(CATALOG, 3, "new"));
+    madeAt(1, 4, put(CATALOG, 4, "edited"));
+
+    assertThat(madeAt(0, 2, delete(2))).isEqualTo(APPLIED);
+    assertThat(item.cell(ENGAGEMENT).version()).isNull();
+    assertThat(item.cell(CATALOG).fields()).isEqualTo(Fields.of("edited"));
+    item.live(new Change.Patch(A, ENGAGEMENT, Fields.of(6L), once(2)));
+    assertThat(madeAt(0, 2, delete(2))).isEqualTo(DUPLICATE);
+    assertThat(item.cell(ENGAGEMENT).version()).isNotNull();
+  }
+
+  @Test
+  void changeOfAKeyLeavesItsRowInEitherOrder() {
+    madeAt(0, 1, insert(CATALOG, 1, "old"));
+    madeAt(1, 2, insert(CATALOG, 2, "moved"));
+    assertThat(madeAt(0, 2, delete(2))).isEqualTo(DUPLICATE);
+
+    madeAt(2, 2, new Change.Remove(A, MODERATION, Version.of(2, 0, 0, 0, 1)));
+    assertThat(madeAt(3, 2, insert(MODERATION, 2, "taken_down"))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void truncationLeavesADebtThatMayBeATakedownToItsLetter() {
+    madeAt(0, 1, new Change.Announce(A, MODERATION, Version.of(1)));
+    madeAt(0, 2, new Change.Withdraw(A, MODERATION, null, null));
+    assertThat(item.cell(MODERATION).owed()).isNotNull();
+
+    madeAt(0, 1, new Change.Replay((Change.Versioned) insert(MODERATION, 1, "ok"), 0));
+    assertThat(item.cell(MODERATION).owed()).isNull();
+    assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void duplicateGivesItsPlaceToAValueThatHasNone() {
+    item.live(put(CATALOG, 1, "old"));
+    assertThat(madeAt(0, 1, put(CATALOG, 1, "old"))).isEqualTo(DUPLICATE);
+    assertThat(item.cell(CATALOG).marks().valueAt()).isEqualTo(place(0, 1));
   }
 }

@@ -160,6 +160,39 @@ class CompactedTopicTest extends KafkaFixture {
     rig.expect("a", "tags", "{}");
   }
 
+  @Test
+  void idThatACompactedUpdateChangedIsWithdrawn() throws Exception {
+    set("delete.retention.ms", "86400000");
+    filler = "{'op':'r','after':{'slug':'filler','rev':1}}";
+    start("group: catalog, format: debezium, paths: {id: after.slug, version: after.rev}");
+    String update = "{'op':'u','before':{'slug':'%s'},'after':{'slug':'new','rev':%d}}";
+    send(0, "{'pk':1}", "{'op':'c','after':{'slug':'old','rev':1}}");
+    settle();
+    rig.stop();
+    send(0, "{'pk':1}", update.formatted("old", 2));
+    send(0, "{'pk':1}", update.formatted("new", 3));
+    compactUntil("{\"pk\":1}", 1);
+
+    rig.start().expect("old", "catalog", "withdrawn");
+  }
+
+  @Test
+  void insertWhoseDeleteWasCompactedKeepsNothingOfTheOldItem() throws Exception {
+    set("delete.retention.ms", "86400000");
+    filler = "{'op':'r','after':{'id':'filler','rev':1}}";
+    start("group: catalog, format: debezium, paths: {version: after.rev}");
+    change(0, "c", 1, "a", "'rev':1,'title':'old'");
+    settle();
+    rig.write(new Change.Put(ItemId.of("a"), rig.group("tags"), Version.of(1), Fields.of("old")));
+    rig.stop();
+    change(0, "d", 2, "a", "'rev':0");
+    change(0, "c", 3, "a", "'rev':2,'title':'new'");
+    compactUntil("{\"id\":\"a\"}", 1);
+
+    rig.start().expect("a", "catalog", "{'title':'new'}");
+    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
+  }
+
   private void set(String name, String value) throws Exception {
     try (Admin admin = broker.admin()) {
       AlterConfigOp change =

@@ -58,6 +58,7 @@ class DeadLetterTest extends KafkaFixture {
 
     // Another consumer group reads the topic from its start, as after a lost commit.
     rig.node.apply(yaml("group: catalog, properties: {group.id: again-" + topic + "}"));
+    Rig.eventually(() -> assertThat(rig.status("events").changes()).isGreaterThanOrEqualTo(9));
     awaitCommit("again-" + topic, 5);
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newer'}");
     assertThat(rig.sources.discard("events", ALL).join().discarded()).isEqualTo(2);

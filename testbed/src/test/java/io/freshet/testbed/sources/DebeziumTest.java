@@ -111,7 +111,8 @@ class DebeziumTest {
     rig.expect("3", "video", "pending");
     rig.expect("2", "video", "pending");
     assertThat(rig.appliedTo("2")).noneMatch(change -> change.toString().contains("renamed"));
-    assertThat(rig.letters("events").toString()).contains("video.embedding is null");
+    Rig.eventually(
+        () -> assertThat(rig.letters("events").toString()).contains("video.embedding is null"));
   }
 
   @Test
@@ -137,8 +138,7 @@ class DebeziumTest {
     rig.expect("late", "video", "{'title':'one','v':[1.0,0.0]}");
     rig.expect("wasNull", "video", "{'title':'two'}");
     rig.expect("wholeRow", "video", "{'title':'two'}");
-    Stream.of("unsure", "unknown", "keyOnly")
-        .forEach(id -> assertThat(rig.shown(id, "video")).as(id).isEqualTo("pending"));
+    Stream.of("unsure", "unknown", "keyOnly").forEach(id -> rig.expect(id, "video", "pending"));
     Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(4));
     rig.sources.replay("events", DeadLetter.Selection.ALL).join();
     Stream.of("unsure", "unknown", "keyOnly")
@@ -149,18 +149,28 @@ class DebeziumTest {
   void deleteWithAMadeUpOldRowWithholdsTheValueThatItCouldNotRemove() throws IOException {
     read("schemas", "title: text");
 
-    Rig.eventually(() ->
-        assertThat(rig.letters("events").toString())
-            .contains("REPLICA IDENTITY FULL", "truncated"));
+    Rig.eventually(
+        () -> assertThat(rig.letters("events").toString()).contains("REPLICA IDENTITY FULL"));
     rig.expect("3", "video", "pending");
     assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"schemas", "bare"})
+  void truncationEmptiesEveryRow(String file) throws IOException {
+    read(events(file), "title: text");
+
+    Stream.of("1", "2", "3").forEach(id -> rig.expect(id, "video", "{}"));
+  }
+
+  /** Leaves out the truncation, which would soon take away what the test looks at. */
   private void read(String file, String fields) throws IOException {
-    read(
-        Resources.readLines(
-            Resources.getResource(DebeziumTest.class, "debezium-" + file + ".jsonl"), UTF_8),
-        fields);
+    read(events(file).stream().filter(event -> !event.contains("\"op\":\"t\"")).toList(), fields);
+  }
+
+  private static List<String> events(String file) throws IOException {
+    return Resources.readLines(
+        Resources.getResource(DebeziumTest.class, "debezium-" + file + ".jsonl"), UTF_8);
   }
 
   private void read(List<String> events, String fields) {

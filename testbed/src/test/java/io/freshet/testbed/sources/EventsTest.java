@@ -401,4 +401,108 @@ class EventsTest extends KafkaFixture {
     assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining())
         .isPositive();
   }
+
+  @Test
+  void deleteWithAnEmptyOrNullIdFindsItsItemBeforeANewRowTakesTheId() {
+    start(BY_LSN.replace("{", "{id: after.slug, "));
+    String row = "{'op':'%s','%s':{'pk':%d,'slug':%s,'title':null},'source':{'lsn':%d}}";
+    send(0, "{'pk':1}", row.formatted("c", "after", 1, "'a'", 1));
+    send(0, "{'pk':2}", row.formatted("c", "after", 2, "'b'", 2));
+    settle();
+    rig.write(new Change.Put(ItemId.of("a"), rig.group("tags"), Version.of(1), Fields.of("old")));
+    rig.stop();
+    send(0, "{'pk':1}", row.formatted("d", "before", 1, "''", 3));
+    send(0, "{'pk':2}", row.formatted("d", "before", 2, "null", 4));
+    send(0, "{'pk':3}", row.formatted("c", "after", 3, "'a'", 5));
+    producer.flush();
+    rig.applied.clear();
+    rig.start();
+    settle();
+
+    assertThat(rig.appliedTo("a")).extracting(Change::deletes).containsExactly(true, false);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{}");
+    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
+    rig.expect("b", "catalog", "deleted");
+  }
+
+  @Test
+  void truncationSparesTheOtherTablesOfItsTopic() {
+    start(BY_REVISION);
+    String insert = "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}";
+    send(0, null, insert.formatted("new"));
+    send(0, null, insert.formatted("old"));
+    send(0, null, "{'op':'t','source':{'table':'old'}}");
+    settle();
+
+    rig.expect("old", "catalog", "withdrawn");
+    rig.expectState("events", "running", "");
+    assertThat(rig.shown("new", "catalog")).isEqualTo("{}");
+  }
+
+  @Test
+  void noLetterBringsBackATruncatedRow() {
+    start(BY_REVISION, "price: long");
+    change(0, "c", 1, "unfit", "'rev':1,'price':1.5");
+    change(0, "c", 2, "refused", "'rev':5,'price':1");
+    change(0, "d", 3, "refused", "'rev':0");
+    change(0, "c", 4, "refused", "'rev':1,'price':1");
+    send(0, null, "{'op':'t','source':{'lsn':5,'ts_ms':5}}");
+    settle();
+    Rig.eventually(() -> assertThat(rig.letters("events").toString()).doesNotContain("truncated"));
+    restart(yaml(BY_REVISION).replace("title: text, body: text", "price: double"));
+
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL, true).join().remaining())
+        .isZero();
+    assertThat(rig.shown("unfit", "catalog")).isEqualTo("withdrawn");
+    assertThat(rig.shown("refused", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void discardOfAllLettersSparesATruncationThatIsUnderWay() {
+    start(BY_REVISION);
+    CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
+    change(0, "c", 1, "a", "'rev':1");
+    send(0, null, "{'op':'t','source':{'lsn':2,'ts_ms':2}}");
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+
+    assertThat(rig.sources.discard("events", DeadLetter.Selection.ALL).join().discarded()).isZero();
+  }
+
+  @Test
+  void rowThatIsInsertedAgainPassesTheFloorOfItsDeletedItem() {
+    start(BY_REVISION.replace("catalog", "tags"));
+    int catalog = rig.group("catalog");
+    List<String> ids = List.of("row first", "item first");
+    ids.forEach(id -> change(0, "c", 1, id, "'rev':3,'tags':'old'"));
+    change(0, "d", 2, "row first", "'rev':3");
+    settle();
+    ids.forEach(id -> rig.write(new Change.Delete(ItemId.of(id), catalog, Version.of(1))));
+    change(0, "d", 2, "item first", "'rev':3");
+    settle();
+    for (String id : ids) {
+      rig.write(new Change.Create(ItemId.of(id), catalog, Version.of(2), Fields.EMPTY));
+      change(0, "c", 3, id, "'rev':1,'tags':'new'");
+    }
+    settle();
+
+    ids.forEach(id -> assertThat(rig.shown(id, "tags")).as(id).isEqualTo("{'tags':'new'}"));
+  }
+
+  @Test
+  void newerUpdateWithALowerVersionWithholdsItsItemUntilItIsReplayed() {
+    start(BY_REVISION, "title: text, v: {type: vector, dimensions: 1}");
+    List<String> ids = List.of("whole", "placeholder", "unsure");
+    ids.forEach(id -> change(0, "c", 1, id, "'rev':5,'title':'old','v':[1]"));
+    settle();
+    change(0, "u", 2, "whole", "'rev':2,'title':'new','v':[2]");
+    change(0, "u", 2, "placeholder", "'rev':2,'title':'__debezium_unavailable_value','v':[2]");
+    change(0, "u", 2, "unsure", "'rev':2,'title':'new','v':null");
+    settle();
+    ids.forEach(id -> assertThat(rig.shown(id, "catalog")).as(id).isEqualTo("pending"));
+
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isOne();
+    assertThat(rig.shown("whole", "catalog")).isEqualTo("{'title':'new','v':[2.0]}");
+    assertThat(rig.shown("placeholder", "catalog")).isEqualTo("pending");
+    assertThat(rig.shown("unsure", "catalog")).isEqualTo("pending");
+  }
 }

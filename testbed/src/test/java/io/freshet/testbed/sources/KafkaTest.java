@@ -25,6 +25,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaTest extends KafkaFixture {
   @Test
@@ -37,6 +39,7 @@ class KafkaTest extends KafkaFixture {
     send(1, null, "{'id':7,'version':1,'fields':{'title':'a number'}}");
     rig.expect("b", "catalog", "{'title':'id from the key'}");
     rig.expect("7", "catalog", "{'title':'a number'}");
+    settle();
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'newest'}");
   }
 
@@ -103,7 +106,8 @@ class KafkaTest extends KafkaFixture {
     send(0, "k", null);
     send(0, "k", "{'op':'u','after':{'id':'c','rev':2,'body':'__debezium_unavailable_value'}}");
     send(0, "k", "{'op':'m'}");
-    Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(2));
+    settle();
+    assertThat(rig.letters("events")).hasSize(2);
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'two','body':'long'}");
     assertThat(rig.shown("b", "catalog")).isEqualTo("deleted");
     assertThat(rig.shown("c", "catalog")).isEqualTo("pending");
@@ -151,8 +155,9 @@ class KafkaTest extends KafkaFixture {
 
     rig.expect("new0", "catalog", "{}");
     rig.expect("new1", "catalog", "pending");
-    assertThat(rig.letters("events").toString())
-        .contains("broken before", "broken after", "created again");
+    Rig.eventually(() ->
+        assertThat(rig.letters("events").toString())
+            .contains("broken before", "broken after", "created again"));
   }
 
   @Test
@@ -215,10 +220,15 @@ class KafkaTest extends KafkaFixture {
     codecs.forEach(codec -> rig.expect(codec, "catalog", "{}"));
   }
 
-  @Test
-  void offsetFromAnEarlierLifeOfTheTopicDoesNotStallTheReaderWithItsLeaderEpoch() throws Exception {
-    rig = new Rig(yaml("group: catalog"), folder);
-    String group = "freshet-" + rig.node.map().clusterId() + "-events";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offsetFromAnEarlierLifeOfTheTopicDoesNotStallTheReaderWithItsLeaderEpoch(boolean isNamed)
+      throws Exception {
+    rig =
+        new Rig(
+            yaml("group: catalog" + (isNamed ? ", properties: {group.id: " + topic + "}" : "")),
+            folder);
+    String group = isNamed ? topic : "freshet-" + rig.node.map().clusterId() + "-events";
     try (Admin admin = broker.admin()) {
       // What a reader commits just after a topic whose leader had changed 5 times was replaced.
       OffsetAndMetadata stale = new OffsetAndMetadata(40, Optional.of(5), "freshet-topic:earlier");
@@ -230,7 +240,12 @@ class KafkaTest extends KafkaFixture {
     send(0, "a", "{'version':1,'fields':{}}");
 
     rig.start().expect("a", "catalog", "{}");
-    assertThat(rig.letters("events")).singleElement().asString().contains("created again");
+    if (isNamed) {
+      // Nothing shows that the offset was this cluster's, so it has missed nothing.
+      assertThat(rig.letters("events")).isEmpty();
+    } else {
+      assertThat(rig.letters("events")).singleElement().asString().contains("created again");
+    }
   }
 
   @Test

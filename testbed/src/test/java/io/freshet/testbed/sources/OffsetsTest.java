@@ -188,6 +188,30 @@ class OffsetsTest extends KafkaFixture {
     assertThat(rig.largestBatch).hasValueLessThan(20);
   }
 
+  @Test
+  void deleteAtAnOffsetThatTheBrokerHadLostDeletes() throws Exception {
+    send(0, "first", EMPTY).get();
+    Path segment = broker.firstSegment(new TopicPartition(topic, 0));
+    long kept = Files.size(segment);
+    for (String id : new String[] {"b", "c", "a"}) {
+      send(0, id, "{'version':1,'create':true,'fields':{}}");
+    }
+    start("group: catalog");
+    settle();
+    broker.kill();
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(kept);
+    }
+    broker.restart();
+    Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("missed"));
+
+    try (KafkaProducer<String, String> fresh = broker.producer()) {
+      fresh.send(new ProducerRecord<>(topic, 0, "a", "{\"version\":2,\"deleted\":true}")).get();
+    }
+
+    rig.expect("a", "catalog", "deleted");
+  }
+
   private void awaitCheckpoint(String part) {
     Rig.eventually(() ->
         assertThat(rig.sources.backups().checkpoint("events").map(Object::toString).orElse(""))
