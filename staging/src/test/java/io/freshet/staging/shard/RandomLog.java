@@ -15,7 +15,9 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Transition;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Holds;
+import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
@@ -107,9 +109,23 @@ final class RandomLog {
         ByteWriter out = new ByteWriter(64);
         ChangeCodec.write(out, change);
         batch.setChanges(out.toByteString());
+        noteSender(batch, change, current);
       }
     }
     return entry.addBatches(batch).build();
+  }
+
+  /** The sender may have an earlier configuration, and a creation later in its request. */
+  private void noteSender(Batch.Builder batch, Change change, Configuration current) {
+    Configuration previous = current.transition().previous();
+    SenderFields.note(
+        batch, previous != null && random.nextInt(4) == 0 ? previous : current, change.group());
+    if (!batch.getBulk() && random.nextInt(4) == 0) {
+      Change creation = new Change.Create(change.id(), 0, Version.of(1), Fields.EMPTY);
+      ByteWriter named = new ByteWriter(0);
+      LinesBeforeCreations.in(List.of(change, creation)).note(named, change);
+      batch.setLinesBeforeCreations(named.toByteString());
+    }
   }
 
   private Configuration after(Configuration current) {
@@ -168,7 +184,18 @@ final class RandomLog {
       return new Change.Put(
           id, group.id(), cell.latest() == null ? version() : cell.latest(), Fields.of(text()));
     }
-    return group.numberedByStaging() ? numbered(id, cell) : versioned(id, row, cell);
+    return group.numberedByStaging() ? numbered(id, cell) : maybePlaced(versioned(id, row, cell));
+  }
+
+  private Change maybePlaced(Change change) {
+    if (change instanceof Change.DeleteLatest
+        || change instanceof Change.RestoreCell
+        || random.nextInt(3) > 0) {
+      return change;
+    }
+    long offset = Math.max(1, step - random.nextInt(40));
+    long made = random.nextBoolean() ? 0 : offset;
+    return new Change.Placed(change, new Change.Place(random.nextInt(2), offset, made, made));
   }
 
   private Change numbered(ItemId id, Cell cell) {
@@ -200,7 +227,7 @@ final class RandomLog {
     long stamp = random.nextBoolean() ? Holds.stampOf(cell) : step;
     Version over = random.nextBoolean() ? null : row.deletedAt();
     boolean isParent = Parents.isParent(id);
-    return switch (random.nextInt(isParent ? 5 : 0, 22)) {
+    return switch (random.nextInt(isParent ? 5 : 0, 26)) {
       case 0 -> new Change.Delete(id, group, version);
       case 1 -> new Change.DeleteLatest(id, group, new Change.Place(random.nextInt(2), step));
       case 2, 3 -> new Change.Create(id, group, version, value, over);
@@ -220,6 +247,11 @@ final class RandomLog {
           isParent || cell.latest() == null
               ? put
               : new Change.RestoreCell(item(), cell, row.deletedAt());
+      case 17, 18 ->
+          new Change.Fetched(
+              id, group, version, value, Version.of(random.nextLong(version.part(0) + 1)));
+      case 19 -> new Change.Remove(id, group, version, random.nextBoolean());
+      case 20 -> isParent ? put : new Change.Delete(id, 0, version());
       default -> put;
     };
   }
