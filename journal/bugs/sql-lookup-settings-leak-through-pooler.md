@@ -19,7 +19,7 @@ The settings were made once for each connection, for its session.
 
 ## The fix
 
-A lookup makes them in the transaction of each query (`Database.inTransaction`).
+A lookup makes them in the transaction of each query (`Database.queryShared`).
 
 ## The test
 
@@ -27,7 +27,7 @@ A lookup makes them in the transaction of each query (`Database.inTransaction`).
 
 ## The cost
 
-Three round trips for each batch, where there was one.
+Two more statements in the request of each batch.
 
 ## What remains
 

@@ -115,12 +115,8 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     try {
       return inOrder(
           ids,
-          Database.inTransaction(
-              connection,
-              timeout,
-              () ->
-                  Database.query(
-                      connection, query.sql(), row -> read(link, row), SqlText.array(ids))));
+          Database.queryShared(
+              connection, timeout, query.sql(), row -> read(link, row), SqlText.array(ids)));
     } catch (SQLException e) {
       if (Database.isBadValue(e)) {
         throw new Endpoint.RefusedException(Activity.describe(e));

@@ -62,11 +62,6 @@ public final class Database {
     T read(ResultSet row) throws SQLException;
   }
 
-  /** Queries on one connection. */
-  public interface Queries<T> {
-    T run() throws SQLException;
-  }
-
   private final String url;
   private final Map<String, String> login = new HashMap<>();
 
@@ -94,34 +89,48 @@ public final class Database {
   }
 
   /**
-   * Opens a connection for {@link #inTransaction} alone. It changes no setting of its session,
-   * which behind a pooler may be other programs' as well.
+   * Opens a connection for {@link #queryShared}. It leaves nothing in its session, which behind a
+   * pooler is other clients' as well: no setting, and no statement under a name that they use too.
    *
    * @param resultBytes a larger result fails with {@link #isTooLarge}, and ruins the connection
    */
   public Connection connectShared(Secrets secrets, Duration patience, long resultBytes)
       throws SQLException {
-    return connect(secrets, patience, Map.of("maxResultBuffer", Long.toString(resultBytes)), false);
+    return connect(
+        secrets,
+        patience,
+        Map.of(
+            "maxResultBuffer", Long.toString(resultBytes),
+            "prepareThreshold", "0",
+            "preferQueryMode", "extended"),
+        false);
   }
 
-  /** Makes queries with the settings of any other connection, which end with them. */
-  public static <T> T inTransaction(Connection connection, Duration patience, Queries<T> queries)
+  /**
+   * As {@link #query}, with the settings of any other connection, which end with it. In the
+   * extended protocol the statements of one request are one transaction, and no pooler parts or
+   * refuses them.
+   */
+  public static <T> List<T> queryShared(
+      Connection connection,
+      Duration patience,
+      String sql,
+      RowReader<T> reader,
+      String... parameters)
       throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("begin isolation level read committed; " + pinned(patience, true));
-      T result;
-      try {
-        result = queries.run();
-      } catch (SQLException | RuntimeException e) {
-        if (e instanceof SQLException refusal && isBadValue(refusal)) {
-          statement.execute("rollback");
-        } else {
-          abort(connection);
-        }
-        throw e;
+    String request =
+        "set transaction_isolation = 'read committed'; " + pinned(patience, true) + "; " + sql;
+    try (PreparedStatement statement = prepare(connection, request, parameters)) {
+      statement.execute();
+      statement.getMoreResults(); // The settings' rows come before the query's.
+      if (!statement.getMoreResults()) {
+        throw new SQLException("the query gave no result");
       }
-      statement.execute("commit");
-      return result;
+      List<T> rows = rowsOf(statement.getResultSet(), reader);
+      if (statement.getMoreResults() || statement.getUpdateCount() >= 0) {
+        throw new SQLException("the query must be one statement");
+      }
+      return rows;
     }
   }
 
@@ -205,18 +214,26 @@ public final class Database {
   public static <T> List<T> query(
       Connection connection, String sql, RowReader<T> reader, String... parameters)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int i = 0; i < parameters.length; i++) {
-        statement.setObject(i + 1, parameters[i], Types.OTHER);
-      }
-      List<T> rows = new ArrayList<>();
-      try (ResultSet results = statement.executeQuery()) {
-        while (results.next()) {
-          rows.add(reader.read(results));
-        }
-      }
-      return rows;
+    try (PreparedStatement statement = prepare(connection, sql, parameters)) {
+      return rowsOf(statement.executeQuery(), reader);
     }
+  }
+
+  private static PreparedStatement prepare(Connection connection, String sql, String... parameters)
+      throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int i = 0; i < parameters.length; i++) {
+      statement.setObject(i + 1, parameters[i], Types.OTHER);
+    }
+    return statement;
+  }
+
+  private static <T> List<T> rowsOf(ResultSet results, RowReader<T> reader) throws SQLException {
+    List<T> rows = new ArrayList<>();
+    while (results.next()) {
+      rows.add(reader.read(results));
+    }
+    return rows;
   }
 
   /** Runs a query for the text of its first column. */

@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lookups by a query, on a real server. */
 class SqlLookupTest extends PostgresFixture {
+  private static final Duration PATIENCE = Duration.ofSeconds(7);
+
   private void start(String table, String settings) {
     sql(table);
     rig.node.apply(
@@ -131,10 +133,45 @@ class SqlLookupTest extends PostgresFixture {
     String show = "select current_setting('statement_timeout') || current_setting('row_security')";
     try (Connection shared =
         new Database(login.get("url"), login).connectShared(new Secrets(), timeout, 1000)) {
-      assertThat(Database.inTransaction(shared, timeout, () -> Database.column(shared, show)))
+      assertThat(Database.queryShared(shared, timeout, show, row -> row.getString(1)))
           .containsExactly("7soff");
       assertThat(Database.column(shared, show)).containsExactly("0on");
     }
+  }
+
+  /** A pooler would run another client's statement of the same name. */
+  @Test
+  void everyQueryHasItsSettingsAndLeavesNoNamedStatement() throws SQLException {
+    sql("alter database " + database + " set default_transaction_isolation = 'serializable'");
+    String show =
+        """
+        select concat_ws(' ', current_setting('transaction_isolation'), current_setting('row_security'),
+            (select count(*) from pg_prepared_statements)) where 'a' = any(?) -- a comment\
+        """;
+    try (Connection shared = shared("?prepareThreshold=1&preferQueryMode=simple")) {
+      for (int ids = 0; ids < 300; ids++) {
+        String array = "{a" + ("," + "b".repeat(500)).repeat(ids) + "}";
+        assertThat(Database.queryShared(shared, PATIENCE, show, row -> row.getString(1), array))
+            .containsExactly("read committed off 0");
+      }
+      assertThat(Database.column(shared, "show transaction_isolation"))
+          .containsExactly("serializable");
+    }
+  }
+
+  /** A pooler in statement mode refuses one. */
+  @Test
+  void queryOpensNoTransactionBlock() throws SQLException {
+    try (Connection shared = shared("")) {
+      assertThatThrownBy(() -> Database.queryShared(shared, PATIENCE, "savepoint s", _ -> true))
+          .hasMessageContaining("only be used in transaction blocks");
+      assertThat(Database.column(shared, "select 1")).containsExactly("1");
+    }
+  }
+
+  private Connection shared(String options) throws SQLException {
+    Setting login = Setting.root("url: '" + server.url(database) + options + "'");
+    return new Database(login.get("url"), login).connectShared(new Secrets(), PATIENCE, 1000);
   }
 
   /** The second server is slow to accept, since its queue is full. */
