@@ -24,7 +24,7 @@ the log's order.
 
 ## The test
 
-`PostgresItemsTest.deleteIsNotOvertakenByItsItemsOtherRows` and `HeldChangesTest.deletedItemGoesFirstAndNewOneLast`.
+`PostgresItemsTest.deleteIsNotOvertakenByItsItemsOtherRows`.
 
 ## The cost
 

@@ -29,4 +29,4 @@ For an epoch of 0.3.0 only the present name counts.
 
 ## The cost
 
-A row that is deleted while its table has a passing name is only withdrawn.
+See [passing-name-deletes-live-items](passing-name-deletes-live-items.md).

@@ -141,6 +141,15 @@ final class Catalog {
     return publication;
   }
 
+  static boolean hasRelation(Connection connection, Table.Name name) throws SQLException {
+    return !Database.column(
+            connection,
+            "select 1 from pg_class c join pg_namespace n on n.oid = relnamespace where nspname = ? and relname = ?",
+            name.schema(),
+            name.table())
+        .isEmpty();
+  }
+
   /** A problem if the server could not give the source another slot. */
   static Optional<Source.Problem> checkRoomForSlot(Connection connection) throws SQLException {
     String sql =

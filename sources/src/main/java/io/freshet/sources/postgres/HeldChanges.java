@@ -6,18 +6,18 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * A transaction's changes, which wait for its commit. Only its last word on each row comes out, so
  * no state is served that was never committed, and a delete with an insert is an update. An id's
- * changes come out together: a deleted item goes before its other rows, and a new one after them.
+ * changes come out together, in the order in which their rows were first changed.
  *
  * <p>What does not fit in memory goes to files, by a hash of the id. Each file is then sorted out
  * in the same way, so the result does not depend on the size.
@@ -29,11 +29,11 @@ final class HeldChanges implements AutoCloseable {
    * @param isLinked whether a group's ids are those of parents
    * @param maxWeight of the changes in memory
    */
-  record Rules(int owner, IntPredicate isLinked, Supplier<Path> scratch, long maxWeight) {}
+  record Rules(IntPredicate isLinked, Supplier<Path> scratch, long maxWeight) {}
 
-  /** Takes what comes out. */
+  /** Takes the changes of one id. */
   interface Taker {
-    void take(HeldChange change) throws IOException, InterruptedException;
+    void take(List<HeldChange> changes) throws IOException, InterruptedException;
   }
 
   private final Rules rules;
@@ -58,18 +58,24 @@ final class HeldChanges implements AutoCloseable {
     // A parent's last value decides whether a ban outlasts its row.
     boolean keepsValue = change.deletes() && rules.isLinked().test(change.group());
     HeldChange merged = change;
+    int place = changes.size();
     for (int i = changes.size() - 1; i >= 0; i--) {
       HeldChange earlier = changes.get(i);
       if (earlier.group() == change.group() && (earlier.deletes() || !keepsValue)) {
         merged = merged.after(earlier);
         weight -= changes.remove(i).weight();
+        place = i;
       }
     }
-    changes.add(merged);
+    changes.add(place, merged);
     weight += merged.weight();
     if (weight > rules.maxWeight() && byId.size() > 1) {
       spill();
     }
+  }
+
+  boolean isEmpty() {
+    return byId.isEmpty() && files.isEmpty();
   }
 
   /** Whether the rows in the files take so much of the free disk that they must not wait. */
@@ -77,23 +83,28 @@ final class HeldChanges implements AutoCloseable {
     return crowdsTheDisk;
   }
 
-  /** Hands over all but the deletes, which a later insert may still undo. */
-  void releaseRows(Taker next) throws IOException, InterruptedException {
-    if (byId.isEmpty() && files.isEmpty()) {
+  /** Hands over some rows. The others stay, and so do deletes, which an insert may still undo. */
+  void releaseRows(Predicate<HeldChange> which, Taker next)
+      throws IOException, InterruptedException {
+    if (isEmpty()) {
       return;
     }
-    try (HeldChanges deletes = new HeldChanges(rules, depth)) {
-      release(change -> {
-        if (change.deletes()) {
-          deletes.add(change);
-        } else {
-          next.take(change);
+    try (HeldChanges rest = new HeldChanges(rules, depth)) {
+      release(changes -> {
+        List<HeldChange> going = new ArrayList<>();
+        for (HeldChange change : changes) {
+          if (!change.deletes() && which.test(change)) {
+            going.add(change);
+          } else {
+            rest.add(change);
+          }
         }
+        next.take(going);
       });
-      byId.putAll(deletes.byId);
-      weight = deletes.weight;
-      files.putAll(deletes.files);
-      deletes.files.clear();
+      byId.putAll(rest.byId);
+      weight = rest.weight;
+      files.putAll(rest.files);
+      rest.files.clear();
     }
   }
 
@@ -112,17 +123,9 @@ final class HeldChanges implements AutoCloseable {
       }
     }
     for (List<HeldChange> changes : byId.values()) {
-      changes.sort(Comparator.comparingInt(this::turn));
-      for (HeldChange change : changes) {
-        next.take(change);
-      }
+      next.take(changes);
     }
     close();
-  }
-
-  /** Those of one turn keep the order of the log. */
-  private int turn(HeldChange change) {
-    return change.group() != rules.owner() ? 0 : change.deletes() ? -1 : change.isNew() ? 1 : 0;
   }
 
   private void spill() throws IOException {

@@ -70,6 +70,14 @@ record Layout(
         .orElse(hasPresentName);
   }
 
+  /** Whether the relation is the table now, and was in an earlier epoch, under whatever name. */
+  boolean isTheTableOf(Epoch.Span span) {
+    return table.oid() == relation.oid()
+        && span.tables().stream()
+            .anyMatch(then ->
+                then.group() == table.group().id() && Objects.equals(then.table(), relation.oid()));
+  }
+
   /** An insert has its whole row, whatever the replica identity. */
   boolean names(PgOutput.RowChange change) {
     return namesRows || (change.inserts() && indexes[0] >= 0);

@@ -4,17 +4,21 @@ import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -30,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class LogReader implements AutoCloseable {
   private static final Duration BATCH = Duration.ofMillis(20);
   private static final Duration LOOK_PERIOD = Duration.ofMillis(3);
+
+  /** One of no more rows mostly fits one batch, and is not worth a wait for staging. */
+  private static final int SMALL_TRANSACTION = 100;
+
   private static final int MOST_GROUPS = 64;
   private static final long MAX_HELD_WEIGHT = 8 << 20;
 
@@ -50,12 +58,17 @@ final class LogReader implements AutoCloseable {
   private final HeldChanges items;
   private final HeldChanges parents;
   private final Relations relations;
+  private final Map<Table.Name, Boolean> takenNames = new HashMap<>();
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
 
   private PgOutput.Begin transaction = new PgOutput.Begin(0, 0, 0);
   private PgOutput.Message previous = new PgOutput.Other();
   private long ordinal;
   private long rowChanges;
+
+  /** The ordinal of the transaction's first change of an item, other than a creation. */
+  private long firstEdit;
+
   private long committed;
 
   LogReader(Session session, Continuity continuity) {
@@ -72,8 +85,7 @@ final class LogReader implements AutoCloseable {
     hot = new HotItems(sink);
     rows = new Lookahead(session, hot);
     HeldChanges.Rules rules =
-        new HeldChanges.Rules(
-            context.configuration().owner(), context::isLinked, context.scratch(), MAX_HELD_WEIGHT);
+        new HeldChanges.Rules(context::isLinked, context.scratch(), MAX_HELD_WEIGHT);
     items = new HeldChanges(rules);
     parents = new HeldChanges(rules);
   }
@@ -131,6 +143,7 @@ final class LogReader implements AutoCloseable {
         transaction = begin;
         ordinal = 0;
         rowChanges = 0;
+        firstEdit = Long.MAX_VALUE;
       }
       case PgOutput.Commit commit -> commit(commit);
       case PgOutput.Relation relation -> relations.describe(relation);
@@ -150,12 +163,18 @@ final class LogReader implements AutoCloseable {
   }
 
   /**
-   * A parent's row comes before the items, and its delete after them. A truncated table is swept
-   * only now, so that rows which the transaction put back stay.
+   * A parent's ban comes before the items, and its pardon or its delete after them. A truncated
+   * table is swept only now, so that rows which the transaction put back stay.
    */
   private void commit(PgOutput.Commit commit) throws IOException, InterruptedException {
-    parents.releaseRows(this::handOn);
+    parents.releaseRows(this::precedesTheItems, this::handOn);
     items.release(this::handOn);
+    if (firstEdit != Long.MAX_VALUE && rowChanges > SMALL_TRANSACTION && !parents.isEmpty()) {
+      // Batches do not wait for each other, so a pardon could pass the takedowns before it.
+      rows.drain();
+      hot.releaseAll();
+      sink.flush();
+    }
     parents.release(this::handOn);
     if (!truncations.isEmpty()) {
       rows.drain();
@@ -180,11 +199,30 @@ final class LogReader implements AutoCloseable {
       if (!inherited) {
         requireAsMapped(layout);
       }
-      if (layout.names(change)
-          && (!inherited || layout.wasMappedIn(epoch.spanOf(transaction.commit())))) {
+      if (layout.names(change) && (!inherited || wasMapped(layout))) {
         apply(layout, change, version, inherited);
       }
     }
+  }
+
+  /**
+   * A table that was renamed and renamed back counts under its passing name, unless another has
+   * that name now: then the two take turns, and it was the idle one.
+   */
+  private boolean wasMapped(Layout layout) throws SQLException {
+    Epoch.Span span = epoch.spanOf(transaction.commit());
+    if (layout.wasMappedIn(span) || !layout.isTheTableOf(span)) {
+      return layout.wasMappedIn(span);
+    }
+    Table.Name name = layout.relation().name();
+    Boolean isTaken = takenNames.get(name);
+    if (isTaken == null) {
+      try (Connection connection = session.connect()) {
+        isTaken = Catalog.hasRelation(connection, name);
+      }
+      takenNames.put(name, isTaken);
+    }
+    return !isTaken;
   }
 
   /** Gives the epoch up over a change that it would misread. The next one inherits the change. */
@@ -208,6 +246,10 @@ final class LogReader implements AutoCloseable {
       throws IOException, InterruptedException {
     int group = layout.table().group().id();
     HeldChanges held = layout.table().group().link() == null ? items : parents;
+    if (layout.table().group().link() == null
+        && !(change.inserts() && layout.table().mapping().owns())) {
+      firstEdit = Math.min(firstEdit, ordinal);
+    }
     Table.Tuple before = layout.tuple(change.before(), null, version);
     Table.Tuple after = layout.tuple(change.after(), before, version);
     boolean moved =
@@ -224,8 +266,9 @@ final class LogReader implements AutoCloseable {
       held.add(new HeldChange(id, group, ordinal, after.values(), isNew, lacksBase));
     }
     if (held.crowdsTheDisk()) {
-      parents.releaseRows(this::handOn);
-      items.releaseRows(this::handOn);
+      parents.releaseRows(
+          parents.crowdsTheDisk() ? _ -> true : this::precedesTheItems, this::handOn);
+      items.releaseRows(_ -> true, this::handOn);
     }
   }
 
@@ -239,7 +282,29 @@ final class LogReader implements AutoCloseable {
     }
   }
 
-  private void handOn(HeldChange held) throws InterruptedException {
+  /** A parent that may be pardoned waits for the changes of items that came before it. */
+  private boolean precedesTheItems(HeldChange parent) {
+    Table.Tuple row = toStage(parent, true).row();
+    return parent.ordinal() < firstEdit || !row.table().group().canHide() || ItemOrder.hides(row);
+  }
+
+  private void handOn(List<HeldChange> ofOneId) throws InterruptedException {
+    List<LoggedRow> changes = new ArrayList<>();
+    ofOneId.forEach(held -> changes.add(toStage(held, ofOneId.size() == 1)));
+    if (changes.size() > 1 && changes.getFirst().row().table().group().link() == null) {
+      Configuration configuration = session.context.configuration();
+      new ItemOrder(configuration, truncations.containsKey(configuration.owner())).sort(changes);
+    }
+    for (LoggedRow change : changes) {
+      rows.add(change);
+    }
+  }
+
+  /**
+   * @param isAlone if not, a row that replaces another is a plain update, and so travels with the
+   *     item's other rows, which a creation does not
+   */
+  private LoggedRow toStage(HeldChange held, boolean isAlone) {
     Table table = session.tableOf(held.group());
     Version version = epoch.versionOf(transaction, held.ordinal());
     @Nullable Object[] values = held.values();
@@ -248,16 +313,15 @@ final class LogReader implements AutoCloseable {
       Change removal =
           Context.removal(session.context.configuration(), held.id(), held.group(), version);
       Table.Tuple row = new Table.Tuple(table, version, onlyId, false);
-      rows.add(new LoggedRow(row, transaction.xid(), false, removal));
-      return;
+      return new LoggedRow(row, transaction.xid(), false, removal);
     }
-    Table.Tuple row =
-        new Table.Tuple(table, version, values, held.isNew() && table.mapping().owns());
+    boolean creates = held.isNew() && table.mapping().owns() && (isAlone || !held.hadRow());
+    Table.Tuple row = new Table.Tuple(table, version, values, creates);
     boolean mustBeRead =
         row.isPartial()
             ? held.lacksBase() || !session.holdsOnlyThisEpoch() || session.owedRows.has(row)
             : epoch.inherits(transaction.commit()) && !row.isUsable();
-    rows.add(new LoggedRow(row, transaction.xid(), mustBeRead));
+    return new LoggedRow(row, transaction.xid(), mustBeRead);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +28,7 @@ class HeldChangesTest {
 
   private HeldChanges held(long maxWeight) {
     return new HeldChanges(
-        new HeldChanges.Rules(OWNER, group -> group == LINKED, () -> folder, maxWeight));
+        new HeldChanges.Rules(group -> group == LINKED, () -> folder, maxWeight));
   }
 
   private static HeldChange row(int group, long ordinal, boolean isNew, Object... values) {
@@ -40,19 +41,29 @@ class HeldChangesTest {
       for (HeldChange change : changes) {
         held.add(change);
       }
-      held.release(out::add);
+      held.release(out::addAll);
     }
     return out;
   }
 
   @Test
-  void deletedItemGoesFirstAndNewOneLast() throws Exception {
-    assertThat(outcome(row(OTHER, 1, false, "x"), HeldChange.deletion(A, OWNER, 2)))
-        .extracting(HeldChange::group)
-        .containsExactly(OWNER, OTHER);
-    assertThat(outcome(row(OWNER, 1, true, "x"), HeldChange.deletion(A, OTHER, 2)))
-        .extracting(HeldChange::group)
-        .containsExactly(OTHER, OWNER);
+  void rowKeepsThePlaceOfItsFirstChange() throws Exception {
+    assertThat(
+            outcome(
+                row(OWNER, 1, false, "x"), row(OTHER, 2, false, "x"), row(OWNER, 3, false, "y")))
+        .extracting(HeldChange::ordinal)
+        .containsExactly(3L, 2L);
+  }
+
+  @Test
+  void onlyARowThatWasThereBeforeIsReplaced() throws Exception {
+    HeldChange delete = HeldChange.deletion(A, OWNER, 2);
+    assertThat(outcome(delete, row(OWNER, 3, true, "y")))
+        .singleElement()
+        .matches(HeldChange::hadRow);
+    assertThat(outcome(row(OWNER, 1, true, "x"), delete, row(OWNER, 3, true, "y")))
+        .singleElement()
+        .matches(row -> row.isNew() && !row.hadRow());
   }
 
   @Test
@@ -88,7 +99,7 @@ class HeldChangesTest {
     }
     Map<String, Object[]> staged = new TreeMap<>(table);
     Map<ItemId, Integer> times = new HashMap<>();
-    HeldChanges.Taker staging =
+    Consumer<HeldChange> staging =
         change -> {
           String id = change.id().toString();
           assertThat(times.merge(change.id(), 1, Integer::sum)).isEqualTo(1);
@@ -116,14 +127,16 @@ class HeldChangesTest {
         }
         held.add(new HeldChange(ItemId.of(id), OWNER, ordinal, logged, before == null, false));
         if (ordinal == 3000) {
-          held.releaseRows(change -> {
-            assertThat(change.deletes()).isFalse();
-            staging.take(change);
-          });
+          held.releaseRows(
+              _ -> true,
+              changes -> {
+                assertThat(changes).noneMatch(HeldChange::deletes);
+                changes.forEach(staging);
+              });
           times.clear();
         }
       }
-      held.release(staging);
+      held.release(changes -> changes.forEach(staging));
     }
     assertThat(staged.keySet()).isEqualTo(table.keySet());
     table.forEach(

@@ -378,4 +378,45 @@ class PostgresItemsTest extends PostgresFixture {
     sql("update videos set name = 'corrected'");
     expectTitle("a", "corrected");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "delete from verdicts; delete from videos; insert into videos values ('a', 'mended')",
+        "update videos set name = 'mended'; update verdicts set state = 'fine'; update videos set views = 1",
+        "truncate videos; delete from verdicts; insert into videos values ('a', 'mended')"
+      })
+  void mendedTitlePrecedesItsRelease(String statements) {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'slur'); insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml);
+    rig.applied.clear();
+    sql("begin; " + statements + "; commit");
+    Rig.eventually(
+        () -> assertThat(groupsInOrderOfArrival("a")).containsExactly("catalog", "verdict"));
+  }
+
+  @Test
+  void parentsBanPrecedesItsItemsAndItsPardonFollowsThem() {
+    sql("create table creators (id text primary key, state text)");
+    sql("insert into creators values ('pardoned', 'banned'), ('caught', 'fine')");
+    sql("insert into videos values ('a', 'slur')");
+    String yaml =
+        yaml()
+                .replace("body: text", "body: keyword")
+                .replace(
+                    "sources:",
+                    "  creator: {link: catalog.body, fields: {state: keyword}, hide_when: {state: [banned]}}\nsources:")
+            + "      - {table: creators, group: creator}\n";
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    rig.applied.clear();
+    sql(
+        "begin; update videos set name = 'mended'; update creators set state = case state when 'fine' then 'banned' else 'fine' end; commit");
+    Rig.eventually(() ->
+        assertThat(List.copyOf(rig.applied))
+            .extracting(change -> change.id().toString())
+            .containsExactly("caught", "a", "pardoned"));
+  }
 }

@@ -356,4 +356,23 @@ class PostgresUpkeepTest extends PostgresFixture {
     rig.start();
     expectTitle("a", "new");
   }
+
+  @Test
+  void statementsUnderAPassingNameCount() {
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    startWithoutAudit(yaml());
+    sql(
+        """
+        begin;
+        delete from videos where id = 'a';
+        alter table videos rename to offline;
+        insert into offline values ('a', 'new');
+        delete from offline where id = 'b';
+        alter table offline rename to videos;
+        commit
+        """);
+    expectTitle("a", "new");
+    rig.expect("b", "catalog", "deleted");
+    assertThat(rig.appliedTo("a")).noneMatch(Change::deletes);
+  }
 }

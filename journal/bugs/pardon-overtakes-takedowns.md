@@ -1,0 +1,35 @@
+# pardon-overtakes-takedowns
+
+Status: fixed
+Rank: 2
+
+A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment.
+
+## Who found it
+
+A second independent tester, a model, who tried the fix of [uncommitted-state-flashes](uncommitted-state-flashes.md) on real processes. No release had this
+bug.
+
+## How it showed
+
+Up to 853 of 20,000, for 0.2 s.
+
+## The cause
+
+All parents' rows went before any item's.
+
+## The fix
+
+A parent's row that does not hide, of a group that can, goes after the items, unless it came before the transaction's first change of an existing item.
+
+## The test
+
+`PostgresItemsTest.parentsBanPrecedesItsItemsAndItsPardonFollowsThem`.
+
+## The cost
+
+In a transaction of over 100 rows, such a row waits until the items are durable.
+
+## What remains
+
+In a smaller one it is only sent after them, and another shard may apply it first.
