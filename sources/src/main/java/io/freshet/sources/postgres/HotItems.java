@@ -89,7 +89,7 @@ final class HotItems {
       settle(key, wait);
       return logged;
     }
-    if (logged.removal() != null) {
+    if (logged.removal() != null || isTakedown(logged)) {
       release(key);
       return logged;
     }
@@ -116,7 +116,11 @@ final class HotItems {
    */
   void add(LoggedRow logged, @Nullable Sighting later) throws InterruptedException {
     Wait wait = waits.isEmpty() ? null : waits.get(Key.of(logged));
-    if (wait != null) {
+    if ((wait != null || later != null) && isTakedown(logged)) {
+      // A takedown waits for nothing, and hides its item whether it is whole or owed.
+      release(Key.of(logged));
+      logged.stage(sink);
+    } else if (wait != null) {
       append(wait, logged);
     } else if (later == null) {
       logged.stage(sink);
@@ -183,5 +187,9 @@ final class HotItems {
         change.stage(sink);
       }
     }
+  }
+
+  private static boolean isTakedown(LoggedRow logged) {
+    return !logged.row().table().group().serveStale() && ItemOrder.hides(logged.row());
   }
 }

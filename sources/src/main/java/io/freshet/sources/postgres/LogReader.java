@@ -58,6 +58,7 @@ final class LogReader implements AutoCloseable {
   private final HeldChanges items;
   private final HeldChanges parents;
   private final Relations relations;
+  private final LastVerdicts verdicts = new LastVerdicts();
   private final Map<Table.Name, Boolean> takenNames = new HashMap<>();
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
 
@@ -291,13 +292,28 @@ final class LogReader implements AutoCloseable {
   private void handOn(List<HeldChange> ofOneId) throws InterruptedException {
     List<LoggedRow> changes = new ArrayList<>();
     ofOneId.forEach(held -> changes.add(toStage(held, ofOneId.size() == 1)));
+    changes.removeIf(this::isTruncatedAway);
     if (changes.size() > 1 && changes.getFirst().row().table().group().link() == null) {
       Configuration configuration = session.context.configuration();
       new ItemOrder(configuration, truncations.containsKey(configuration.owner())).sort(changes);
     }
     for (LoggedRow change : changes) {
+      LoggedRow verdict = verdicts.before(change);
+      if (verdict != null) {
+        rows.add(verdict);
+      }
       rows.add(change);
     }
+  }
+
+  /** A verdict is staged all the same, since the sweep goes by it. */
+  private boolean isTruncatedAway(LoggedRow change) {
+    Epoch.Truncation truncation = truncations.get(change.group());
+    Table.Tuple row = change.row();
+    return truncation != null
+        && change.removal() == null
+        && row.place().part(Epoch.ORDINAL_PART) < truncation.ordinal()
+        && (row.table().mapping().owns() ? !ItemOrder.hides(row) : !row.table().group().canHide());
   }
 
   /**

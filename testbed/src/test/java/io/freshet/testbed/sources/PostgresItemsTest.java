@@ -2,6 +2,7 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -418,5 +419,47 @@ class PostgresItemsTest extends PostgresFixture {
         assertThat(List.copyOf(rig.applied))
             .extracting(change -> change.id().toString())
             .containsExactly("caught", "a", "pardoned"));
+  }
+
+  @Test
+  void rowThatItsOwnTransactionTruncatesIsNeverStaged() {
+    startWithoutAudit(yaml());
+    sql(
+        "begin; insert into videos values ('a', 'draft'); truncate videos; insert into videos values ('b', 'final'); commit");
+    expectTitle("b", "final");
+    assertThat(rig.appliedTo("a")).isEmpty();
+  }
+
+  @Test
+  void parentThatIsDeletedBeforeItsRowIsReadIsBannedOnlyIfTheLogSaysSo() {
+    sql(
+        "create table creators (id text primary key, state text, slug text generated always as (upper(id)) stored)");
+    sql("insert into creators values ('good', 'fine'), ('bad', 'fine')");
+    String yaml =
+        yaml()
+                .replace("body: text", "body: keyword")
+                .replace(
+                    "sources:",
+                    "  creator: {link: catalog.body, fields: {state: keyword, slug: keyword}, hide_when: {state: [banned]}}\nsources:")
+            + "      - {table: creators, group: creator}\n";
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql("update creators set state = case id when 'bad' then 'banned' else 'closed' end");
+    sql("delete from creators");
+    rig.start();
+    Rig.eventually(() -> {
+      for (String id : List.of("good", "bad")) {
+        Cell cell =
+            rig.staging
+                .readParent(rig.group("creator"), ItemId.of(id))
+                .join()
+                .cell(rig.group("creator"));
+        assertThat(cell.marks().gone()).isTrue();
+        assertThat(cell.owed()).isNull();
+        assertThat(cell.fields().get(0)).isEqualTo(id.equals("bad") ? "banned" : null);
+      }
+    });
   }
 }
