@@ -10,7 +10,7 @@ another sequence, the two differ for good. The log's hash covers entries and not
 Each entry names its format, and each format has its `Edition` of the rules. Whatever alters a row, a sequence, a writer's window or a link's key asks the edition.
 That includes the check of a converted value. Answers and leaders need no edition, and neither does a refusal that used to stop every replica.
 
-`ReleasedLogsTest` guards this. It replays logs that release 0.3.0 wrote, and compares each sequence and, every 16 entries, all that is stored. Logs of simulated
+`ReleasedLogsTest` guards this. It replays logs that releases 0.3.0 and 0.4.0 wrote, and compares each sequence and, every 16 entries, all that is stored. Logs of simulated
 clusters bring splits, and made-up ones bring every kind of change on a few rows, with changes of configuration and rollbacks between them.
 
 New marks are written after the old ones, so a cell of 0.3.0 keeps its bytes. The folder's format rises before any other file is written, so that earlier releases refuse it.

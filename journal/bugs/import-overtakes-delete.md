@@ -41,6 +41,11 @@ While an owner's value is such a one, and has replaced another, its cell has two
 A value that was written between the import and the delete stays, though it may be the old item's. So does a bulk row whose version lies between the delete's and
 the owner's: an export is loaded group by group, perhaps with the owner last.
 
+## A wrong guess
+
+The owner's cell at first lost its mark as fetched, which this rule does not need. `Places` does: it took a later event with a lower version for a row made anew
+(`PlacesTest.ownersValueThatWasFetchedAheadOfItsStreamStays`).
+
 ## What was weighed
 
 One pair of the earlier version and the import's sequence fails behind two imports, and across a split. A stamp on each other cell would resend its value to search.

@@ -13,7 +13,7 @@ import io.freshet.staging.rules.WriteRules.Decision;
 /**
  * The rules for a lookup's reply, which may be ahead of its stream. Until the stream has caught up,
  * the cell remembers how far that has come: a delete on its way divides the versions there, and not
- * at the reply's. An owner's reply is a matter of {@link Inheritance}.
+ * at the reply's. What a delete does behind an owner's reply is for {@link Inheritance}.
  */
 record Fetches(Step step, Cell cell) {
   Decision store(Change.Fetched reply) {
@@ -22,9 +22,6 @@ record Fetches(Step step, Cell cell) {
       return source.conflictWithTakedown(reply.version());
     }
     Decision decision = source.put(reply.version(), reply.fields());
-    if (cell.group() == step.configuration().owner()) {
-      return decision;
-    }
     Version before = cell.marks().fetched() ? cell.marks().streamed() : source.bar();
     Version streamed = Version.max(reply.announced(), Version.max(before, cell.owed()));
     Row row = decision.row();

@@ -229,6 +229,9 @@ record Places(Step step, Change.Place place) {
   }
 
   private Decision remembering(Change change, Decision decision) {
+    if (decision.outcome().isFailure()) {
+      return decision;
+    }
     Row row = decision.row();
     Cell before = step.row().cell(change.group());
     if (change instanceof Change.Withdraw && (row != null || before.latest() != null)) {

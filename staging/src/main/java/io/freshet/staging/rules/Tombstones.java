@@ -191,7 +191,7 @@ record Tombstones(Step step) {
       // It tells a row that was inserted again, with lower versions, from the old item's.
       floor = floor.withValueAt(cell.marks().valueAt());
     }
-    if (cell.marks().fetched()) {
+    if (cell.marks().fetched() && cell.group() != step.configuration().owner()) {
       floor = floor.withFetched(true).withStreamed(cell.marks().streamed(), false);
     }
     return new Cell(cell.group(), step.sequence(), null, null, false, step.sequence(), null, floor);

@@ -108,12 +108,15 @@ public final class WriteRules {
     if (deletedAt != null && !(change instanceof Change.RestoreCell)) {
       return decideForTombstone(change, deletedAt);
     }
-    Decision decision = decideForGroup(change);
-    if (step.isSince04() && change.group() == step.configuration().owner()) {
-      return new Inheritance(step).after(change, decision);
-    }
+    Decision decision = notingStream(change, decideForGroup(change));
+    return (step.isSince04() && change.group() == step.configuration().owner())
+        ? new Inheritance(step).after(change, decision)
+        : decision;
+  }
+
+  private Decision notingStream(Change change, Decision decision) {
     return switch (change) {
-      case Change.Fetched _, Change.Found _, Change.Withhold _ -> decision;
+      case Change.Fetched _, Change.Found _, Change.Withhold _, Change.Delete _ -> decision;
       case Change.Versioned streamed when !step.bulk() ->
           new Fetches(step, step.row().cell(change.group())).noting(streamed.version(), decision);
       default -> decision;

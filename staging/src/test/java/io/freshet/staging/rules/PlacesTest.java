@@ -18,6 +18,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import org.junit.jupiter.api.Test;
 
 class PlacesTest {
@@ -196,6 +197,24 @@ class PlacesTest {
         new Change.Fetched(A, MODERATION, Version.of(9), Fields.of("taken_down"), Version.of(1)));
     madeAt(0, 2, put(MODERATION, 2, "ok"));
     assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.of("taken_down"));
+  }
+
+  @Test
+  void ownersValueThatWasFetchedAheadOfItsStreamStays() {
+    madeAt(0, 1, new Change.Announce(A, CATALOG, Version.of(1)));
+    item.live(
+        new Change.Fetched(A, CATALOG, Version.of(9), Fields.of("taken_down"), Version.of(1)));
+    assertThat(madeAt(0, 2, put(CATALOG, 2, "ok"))).isEqualTo(SUPERSEDED);
+    assertThat(item.cell(CATALOG).fields()).isEqualTo(Fields.of("taken_down"));
+  }
+
+  @Test
+  void withdrawalFromARemovedGroupIsRefused() {
+    item.live(put(MODERATION, 1, "ok"));
+    item.configuration = Configuration.parse("{owner: a, groups: {a: {fields: {f: text}}}}");
+    Change withdrawal = new Change.Withdraw(A, MODERATION, null, null);
+    assertThat(item.decide(new Change.Placed(withdrawal, new Change.Place(0, 1)), false))
+        .isEqualTo(WriteRules.Decision.invalid("the group is no longer configured"));
   }
 
   @Test

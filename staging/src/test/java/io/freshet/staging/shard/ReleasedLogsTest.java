@@ -1,6 +1,7 @@
 package io.freshet.staging.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,19 @@ class ReleasedLogsTest {
       }
     }
     assertThat(entries).isGreaterThan(1000);
+  }
+
+  /** An entry that throws would stop every replica, at every start. */
+  @Test
+  void noMadeUpLogStopsAReplica() {
+    for (int seed = 0; seed < 400; seed++) {
+      Replica replica = new Replica(ShardFormat.stateOf(null));
+      RandomLog log = new RandomLog(seed, replica.shard);
+      assertThatCode(
+              () -> IntStream.range(0, 400).forEach(_ -> replica.apply(log.next().toByteString())))
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test
