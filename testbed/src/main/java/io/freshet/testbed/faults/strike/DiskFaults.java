@@ -156,4 +156,16 @@ final class DiskFaults {
     blows.note("wipe", victim);
     blows.start(victim);
   }
+
+  /** Every write of a shard's leader ends in an error: those of its log, stores and indexes. */
+  void failWrites() throws IOException {
+    int victim = victims.shardLeader();
+    blows.note("fail every write to the disk of", victim);
+    Disks.allowWrites(nodes.pid(victim), false);
+    blows.hold();
+    nodes.requireRunning();
+    blows.note("mend the disk of", victim);
+    Disks.allowWrites(nodes.pid(victim), true);
+    blows.makeServe(victim, victims);
+  }
 }

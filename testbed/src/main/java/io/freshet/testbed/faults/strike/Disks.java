@@ -85,6 +85,15 @@ public final class Disks {
     try (Stream<Path> entries = Files.list(folder)) {
       entries.map(Path::toString).forEach(command::add);
     }
+    run(command);
+  }
+
+  /** Lets a process write to no file, by a soft limit on their size. Only Linux can. */
+  static void allowWrites(long pid, boolean allowed) throws IOException {
+    run(List.of("prlimit", "--pid=" + pid, allowed ? "--fsize=unlimited:" : "--fsize=0:"));
+  }
+
+  private static void run(List<String> command) throws IOException {
     if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
       throw new CommandException(command + " failed, so the fault did not happen");
     }

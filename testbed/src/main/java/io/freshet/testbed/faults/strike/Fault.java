@@ -47,11 +47,13 @@ public enum Fault {
   LOST_INDEX,
   CRASH_IN_TRANSFER,
   FULL_DISK,
+  FAILING_DISK,
   ISOLATE_SHARD_LEADER,
   ISOLATE_CONTROL_LEADER,
   MUTE_LEADER,
   DEAFEN_LEADER,
   CUT_ONE_LINK,
+  CUT_LINKS_IN_TURN,
   CUT_ALL_LINKS,
   PARTITION_IN_MOVE,
   MUTE_IN_MOVE,
@@ -63,7 +65,8 @@ public enum Fault {
 
   /** Whether changes must stay searchable within 5 s. */
   public boolean isTimed() {
-    return compareTo(FREEZE_SEARCH) <= 0 || this == CUT_ONE_LINK;
+    return compareTo(FREEZE_SEARCH) <= 0
+        || EnumSet.of(CUT_ONE_LINK, CUT_LINKS_IN_TURN, FAILING_DISK).contains(this);
   }
 
   public boolean needsConnectors() {

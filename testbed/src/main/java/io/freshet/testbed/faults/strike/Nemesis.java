@@ -125,11 +125,13 @@ public final class Nemesis {
       }
       case CRASH_IN_TRANSFER -> disks.crashInTransfer();
       case FULL_DISK -> disks.fill();
+      case FAILING_DISK -> disks.failWrites();
       case ISOLATE_SHARD_LEADER -> blows.partition(victims.shardLeader(), true, true);
       case ISOLATE_CONTROL_LEADER -> blows.partition(victims.controlLeader(), true, true);
       case MUTE_LEADER -> blows.partition(victims.shardLeader(), true, false);
       case DEAFEN_LEADER -> blows.partition(victims.shardLeader(), false, true);
       case CUT_ONE_LINK -> cutOneLink();
+      case CUT_LINKS_IN_TURN -> cutLinksInTurn();
       case CUT_ALL_LINKS -> {
         nodes.all().forEach(node -> blows.cutOff(node, true, true));
         holdAndHeal();
@@ -191,10 +193,27 @@ public final class Nemesis {
 
   private void cutOneLink() {
     int leader = victims.shardLeader();
-    int follower = victims.stagingOtherThan(leader);
-    blows.note("cut the link between", leader, follower);
-    nodes.relay().cut(leader, follower);
-    nodes.relay().cut(follower, leader);
+    cutLink(leader, victims.stagingOtherThan(leader));
+  }
+
+  /** A link of each kind that a change crosses on its way from staging to a query. */
+  private void cutLinksInTurn() {
+    cutLinkAndRecover(victims.controlLeader(), "staging");
+    cutLinkAndRecover(victims.shardLeader(), "assembler");
+    cutLinkAndRecover(victims.withRole("assembler"), "search");
+    cutLinkAndRecover(victims.withRole("gateway"), "search");
+  }
+
+  private void cutLinkAndRecover(int node, String roleOfPeer) {
+    cutLink(node, victims.withRoleOtherThan(roleOfPeer, node));
+    blows.awaitHealth();
+    blows.rest();
+  }
+
+  private void cutLink(int one, int other) {
+    blows.note("cut the link between", one, other);
+    nodes.relay().cut(one, other);
+    nodes.relay().cut(other, one);
     holdAndHeal();
   }
 

@@ -213,7 +213,7 @@ public final class Nodes implements AutoCloseable {
   void powerOff(List<Integer> nodes) throws IOException {
     List<Path> notes = new ArrayList<>();
     for (int node : nodes) {
-      notes.addAll(Disks.openInMemory(requireNonNull(processes.get(node)).pid()));
+      notes.addAll(Disks.openInMemory(pid(node)));
     }
     kill(nodes);
     for (Path note : notes) {
@@ -230,6 +230,10 @@ public final class Nodes implements AutoCloseable {
         !process.onExit().completeOnTimeout(process, 1, TimeUnit.MINUTES).join().isAlive();
     kill(List.of(node));
     return stopped;
+  }
+
+  long pid(int node) {
+    return requireNonNull(processes.get(node)).pid();
   }
 
   void signal(int node, String name) {

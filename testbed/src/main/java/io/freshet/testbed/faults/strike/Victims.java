@@ -30,8 +30,12 @@ final class Victims {
   }
 
   int stagingOtherThan(Integer... excluded) {
+    return withRoleOtherThan("staging", excluded);
+  }
+
+  int withRoleOtherThan(String role, Integer... excluded) {
     return any(
-        nodes.withRole("staging").stream().filter(it -> !List.of(excluded).contains(it)).toList());
+        nodes.withRole(role).stream().filter(it -> !List.of(excluded).contains(it)).toList());
   }
 
   /** Two of the three staging nodes, and two of the three control nodes. */
