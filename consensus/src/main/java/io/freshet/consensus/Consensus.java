@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.Joiner;
 import com.google.protobuf.BoolValue;
 import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.consensus.wire.GroupState;
 import io.freshet.consensus.wire.LossInquiry;
 import io.freshet.consensus.wire.Standing;
 import io.freshet.runtime.Environment;
@@ -172,13 +173,17 @@ public final class Consensus {
             && (replica == null || replica.wouldKeep(asker))
             && log.groups().stream()
                 .filter(group -> group.name().equals(inquiry.getGroup()))
-                .map(StoredGroup::state)
-                .allMatch(state ->
-                    state.getHistory() == 0
-                        && state.getFormerMembersIndex() <= inquiry.getMembersIndex()
-                        && state.getIncarnation() != inquiry.getIncarnation()
-                        && (state.getIncarnation() != 0 || !state.getHeld()));
+                .allMatch(group -> hasLost(group, inquiry));
     return log.sync().thenApply(_ -> BoolValue.of(lost));
+  }
+
+  /** A replica with earlier members than the asker's came with a folder that was put back. */
+  private static boolean hasLost(StoredGroup group, LossInquiry inquiry) {
+    GroupState state = group.state();
+    return (!group.hasJoined() || group.latestMembership().getIndex() < inquiry.getMembersIndex())
+        && state.getFormerMembersIndex() <= inquiry.getMembersIndex()
+        && state.getIncarnation() != inquiry.getIncarnation()
+        && (state.getIncarnation() != 0 || !state.getHeld());
   }
 
   /**

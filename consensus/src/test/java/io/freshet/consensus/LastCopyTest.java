@@ -186,9 +186,15 @@ class LastCopyTest {
   void leaderThatHearsOnlyALearnerStepsDown() {
     NodeId leader = cluster.leader();
     List<NodeId> followers = cluster.followers();
-    cluster.start(id(3));
-    cluster.reconcile(List.of(a, b, c, id(3)));
+    List.of(id(3), id(4)).forEach(cluster::start);
+    cluster.world.network().drop(message -> message.header().name().equals(CopySource.PAGE.name()));
+    cluster.reconcile(List.of(a, b, c, id(3), id(4)));
+    cluster.world.runUntil(() -> cluster.replica(leader).members().learners().size() == 2);
+    cluster.node(id(4)).kill();
+    cluster.world.network().heal();
     cluster.world.runUntil(() -> cluster.replica(id(3)).members().learners().contains(id(3)));
+    // The other learner's removal cannot be committed, so this one is never promoted.
+    cluster.reconcile(List.of(a, b, c, id(3)));
     followers.forEach(node -> cluster.node(node).kill());
     cluster.world.runFor(ofSeconds(3));
     assertThat(cluster.replica(leader).isLeader()).isFalse();
@@ -235,6 +241,27 @@ class LastCopyTest {
       cluster.assertConverges();
     }
     assertThat(cluster.history(GROUP).seen).isEqualTo(82);
+  }
+
+  @Test
+  void groupOfTwoHealsEachTimeThatANodeSwapsItsTwoFolders() {
+    cluster = new TestCluster(new World(1), 2, GROUP);
+    cluster.reconcile(cluster.founders);
+    cluster.write(5);
+    cluster.node(b).kill();
+    DiskImage former = cluster.node(b).disk().copy();
+    cluster.node(b).disk().wipe();
+    for (int swap = 0; swap < 3; swap++) {
+      cluster.start(b);
+      cluster.world.runFor(ofSeconds(2));
+      cluster.write(5);
+      cluster.assertConverges();
+      cluster.node(b).kill();
+      DiskImage present = cluster.node(b).disk().copy();
+      cluster.node(b).disk().restoreFiles(former);
+      former = present;
+    }
+    assertThat(cluster.history(GROUP).seen).isEqualTo(23);
   }
 
   @Test

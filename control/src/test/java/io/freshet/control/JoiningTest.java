@@ -121,6 +121,24 @@ class JoiningTest {
   }
 
   @Test
+  void aFormerFoundersAddressMayGoToANewClusterWithOtherSeeds() {
+    TestCluster old = TestCluster.of(1, 4);
+    old.world.node("n0").crash();
+    old.world.runUntil(() -> old.map().nodes().size() == 3);
+    old.world.node("n0").disk().wipe();
+    old.world.node("n0").restart();
+
+    TestCluster fresh = new TestCluster(old.world, ClusterSettings.of(2), "n0", "n9");
+    fresh.add(0);
+    old.world.runFor(Duration.ofSeconds(2));
+    fresh.add(9);
+    fresh.settle();
+
+    assertThat(fresh.map().clusterId()).isNotEqualTo(old.control("n1").view().map().clusterId());
+    assertThat(fresh.map().nodes()).hasSize(2);
+  }
+
+  @Test
   void theOnlySeedRejoinsThoughItsPeersNeedSomeSecondsToReachIt() {
     TestCluster cluster = withItsOnlySeedWipedAndCutOffFor(Duration.ofSeconds(6));
 

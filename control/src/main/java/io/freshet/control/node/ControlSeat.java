@@ -210,7 +210,11 @@ public final class ControlSeat implements ControlServer.Seat {
             .send(
                 founder,
                 Protocol.BULLETIN,
-                Bulletin.newBuilder().setCluster(layout.cluster()).setPassedOn(true).build());
+                Bulletin.newBuilder()
+                    .setCluster(layout.cluster())
+                    .setPassedOn(true)
+                    .addAllFounders(founders.stream().map(NodeId::address).toList())
+                    .build());
       }
     }
   }
@@ -233,8 +237,15 @@ public final class ControlSeat implements ControlServer.Seat {
     return founders.contains(env.self());
   }
 
+  /** Whether it calls a founder whose address has gone to a node with other seeds. */
+  private boolean isForAFormerNode(NodeId from, Bulletin bulletin) {
+    return bulletin.getFoundersCount() > 0
+        && !seeds.contains(from)
+        && !Layout.nodeIds(bulletin.getFoundersList()).containsAll(founders);
+  }
+
   private void read(NodeId from, Bulletin bulletin) {
-    if (refusal(from, bulletin.getCluster()) == null) {
+    if (!isForAFormerNode(from, bulletin) && refusal(from, bulletin.getCluster()) == null) {
       if (!bulletin.getPassedOn() && bulletin.getDeltasCount() == 0) {
         link.answerCall(from);
       } else if (!bulletin.getPassedOn()) {
