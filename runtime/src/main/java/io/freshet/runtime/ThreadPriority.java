@@ -20,6 +20,12 @@ public enum ThreadPriority {
    */
   URGENT(-10),
 
+  /**
+   * About three times a usual thread's share, for HTTP. Only a request that has been read can be
+   * refused, so a starved reader lets a queue grow in the sockets, where gets wait behind a flood.
+   */
+  BRISK(-5),
+
   USUAL(0),
 
   /** About a fourteenth of a usual thread's share, so upkeep never stops altogether. */

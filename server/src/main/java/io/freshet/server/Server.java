@@ -120,6 +120,7 @@ public final class Server implements AutoCloseable {
     List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
     own(new HttpListener(routes, door, environment.memory(), meters))
+        .favoured()
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
     warmUp.start(

@@ -16,6 +16,7 @@ import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,30 @@ class OverloadTest {
     resend(cluster, lines, outcomes);
 
     assertThat(cluster.world.await(cluster.staging().read(A)).isDeleted()).isTrue();
+  }
+
+  @Test
+  void anIndexThatHasProvedSlowIsGivenNoMoreThanItCanServeInTime() {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    int shard = cluster.map().shardOf(A);
+    AtomicLong indexed = new AtomicLong();
+    cluster.index = notice -> notice.getShard() == shard ? indexed.get() : notice.getSequence();
+    long longestBacklog = 0;
+
+    // In each 100 ms the index serves 100 changes, and is offered 400.
+    for (int step = 0; step < 600; step++) {
+      List<Change> lines =
+          IntStream.range(400 * step, 400 * (step + 1)).mapToObj(v -> title(A, v + 1, "")).toList();
+      var _ = cluster.staging().write(cluster.configuration(), Origin.live("edits"), lines);
+      cluster.world.runFor(Duration.ofMillis(100));
+      long head = cluster.machine(shard).sequence();
+      indexed.set(Math.min(head, indexed.get() + 100));
+      longestBacklog = step < 200 ? 0 : Math.max(longestBacklog, head - indexed.get());
+    }
+
+    assertThat(longestBacklog).as("changes, of a millisecond each").isLessThan(5000);
+    assertThat(indexed.get()).as("the index is kept busy").isGreaterThan(50_000);
   }
 
   @Test

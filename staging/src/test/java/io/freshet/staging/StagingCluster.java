@@ -21,6 +21,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.Released;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,8 +29,10 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three simulated staging nodes, with a stand-in assembler that releases whatever it is told of.
@@ -50,6 +53,9 @@ final class StagingCluster {
 
   /** How long it takes over a release, which paces bulk work. */
   Duration releaseTime = Duration.ZERO;
+
+  /** If set, it says how far each notice is released. */
+  @Nullable ToLongFunction<Noticed> index;
 
   StagingCluster(long seed, String yaml) {
     this(seed, yaml, 256 << 20);
@@ -91,7 +97,10 @@ final class StagingCluster {
               Released cut =
                   Released.newBuilder()
                       .setShard(notices.getShard())
-                      .setSequence(releases ? notices.getSequence() : 0)
+                      .setSequence(
+                          index != null
+                              ? index.applyAsLong(notices)
+                              : releases ? notices.getSequence() : 0)
                       .build();
               Runnable answer = () -> env.rpc().send(leader, StagingMethods.RELEASED, cut);
               if (releaseTime.isZero()) {

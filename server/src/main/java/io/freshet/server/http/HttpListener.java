@@ -1,5 +1,6 @@
 package io.freshet.server.http;
 
+import io.freshet.runtime.ThreadPriority;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
@@ -38,6 +39,7 @@ public final class HttpListener implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final Connections connections;
+  private volatile @Nullable ThreadPriority priority;
 
   public HttpListener(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     dispatcher = new Dispatcher(routes, door, budget, meters);
@@ -57,6 +59,12 @@ public final class HttpListener implements AutoCloseable {
                     new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
                         .setFileCachingEnabled(false)));
+  }
+
+  /** Puts its threads ahead of the node's searches and indexing, where the system allows it. */
+  public HttpListener favoured() {
+    priority = ThreadPriority.BRISK;
+    return this;
   }
 
   /** Returns once the port is open. With credentials it speaks only TLS. */
@@ -85,6 +93,9 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private Future<HttpServer> listenOnThisEventLoop(HttpServerOptions options) {
+    if (priority != null) {
+      var _ = priority.take();
+    }
     UploadTurns turns = new UploadTurns(vertx, dispatcher.newRouter(vertx));
     return vertx
         .createHttpServer(options)

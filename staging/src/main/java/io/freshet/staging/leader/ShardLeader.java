@@ -56,6 +56,7 @@ public final class ShardLeader {
   private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
+  private final LiveWindow liveWindow;
   private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
   private final LargeBacklog largeBacklog = new LargeBacklog();
@@ -93,6 +94,7 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
+    this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
     this.bulkRate = new BulkRate(electedAtNanos);
     this.headWhenElected = shard.sequence();
@@ -153,6 +155,10 @@ public final class ShardLeader {
    */
   public void indexed(long sequence) {
     if (sequence > indexed) {
+      if (sequence > paced()) {
+        liveWindow.released(
+            sequence - paced(), shard.sequence() - paced(), lagNanos(), env.loop().nanoTime());
+      }
       indexed = sequence;
       boolean windowBinds =
           admission.hasFanOutWaiting()
@@ -246,8 +252,11 @@ public final class ShardLeader {
     if (proposing || resigned || !leads(replica)) {
       return;
     }
+    long backlog = shard.sequence() - paced();
     boolean open =
-        Pacer.admitsLive(shard.sequence() - paced(), lagNanos()) && !shard.isBehindOnWriteBack();
+        Pacer.admitsLive(backlog, lagNanos())
+            && !liveWindow.isShut(backlog)
+            && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? bulkRoom() : 0;
     if (waitsForTick(bulkRoom)) {
       return;
@@ -256,12 +265,14 @@ public final class ShardLeader {
     ByteString configuration = newer == null ? ByteString.EMPTY : newer.encode();
     admission.backlogIs(paced(), shard.sequence());
     boolean holdsLarge = largeBacklog.isFull(paced());
+    boolean slows = liveWindow.slows(backlog, env.loop().nanoTime());
     List<Admission.Write> writes =
         admission.take(
             open || !env.has(Defence.BULK_PACING),
             bulkRoom,
             !links.isFull(),
-            request -> holdsLarge && largeBacklog.mayAddTo(request),
+            request ->
+                (holdsLarge && largeBacklog.mayAddTo(request)) || (slows && isOrdinary(request)),
             Admission.MOST_BYTES - configuration.size());
     if (writes.isEmpty() && newer == null && !shard.awaitsUpgrade()) {
       return;
@@ -272,6 +283,9 @@ public final class ShardLeader {
     proposing = true;
     long proposedAt = env.loop().nanoTime();
     commitTick.proposed(proposedAt);
+    if (writes.stream().anyMatch(write -> isOrdinary(write.request()))) {
+      liveWindow.tookLive(proposedAt);
+    }
     long before = shard.sequence();
     Futures.guard(
         env.loop(),
@@ -289,6 +303,10 @@ public final class ShardLeader {
               }
               return true;
             }));
+  }
+
+  private static boolean isOrdinary(WriteRequest request) {
+    return !request.getBatch().getBulk() && request.getUrgent() == 0;
   }
 
   /** A fan-out carries a live change, so it does not yield to searches. */
