@@ -7,6 +7,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | Entry | The question, and the answer |
 |---|---|
 | [Bugs](bugs/README.md) | One file for each bug that testers found: its cause, its fix and its test. |
+| [Leads](leads.md) | What is suspected and not yet shown, and what nobody has tried. |
 | **The target** | |
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |

@@ -7,13 +7,16 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happened |
 |---|---|---|
+| 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete and insert, and leaves an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
 | 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
 | 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
-| 2 | [known-deleted-write-lands-on-new-item](known-deleted-write-lands-on-new-item.md) | A line that was answered `deleted` lands on the new item when a second copy of its request arrives, if the line and the creation went in different batches. |
-| 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut is cut fails its queries for that shard. |
-| 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passes for a torn write, so the acknowledged writes in them are lost. |
-| 3 | [hot-toast-row-stays-pending](hot-toast-row-stays-pending.md) | A row whose changes lack a value, and that changes faster than it can be read again, stays pending until it rests. |
+| 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
+| 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
+| 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
+| 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
+| 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
+| 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
 
 ## Fixed
 
@@ -53,6 +56,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [emptied-sole-seed-founds-second-cluster](emptied-sole-seed-founds-second-cluster.md) | A sole seed that returned with an empty folder founded a second cluster beside its own, and acknowledged writes. |
 | 1 | [facet-on-many-keywords-kills-node](facet-on-many-keywords-kills-node.md) | One facet or sort on a keyword field with many distinct values ran a node out of heap. |
 | 1 | [failing-log-looks-healthy](failing-log-looks-healthy.md) | A node whose every fsync failed counted as a sound voter: `status` was healthy, and the next orderly restart stopped all writes. |
+| 1 | [fan-out-ignores-room](fan-out-ignores-room.md) | The copies of parents reached their items with no check of room, so 100 acknowledged lines ran a node out of heap, again after a restart. |
 | 1 | [feed-notices-out-of-order](feed-notices-out-of-order.md) | After a scan the feed gave an item's notices out of order, and across a split a deleted item could end on an older put. |
 | 1 | [field-named-deleted-lifts-takedown](field-named-deleted-lifts-takedown.md) | In flat events, a field named `deleted` was taken for the delete flag, so a takedown emptied its group. |
 | 1 | [folded-creation-revives-deleted-item](folded-creation-revives-deleted-item.md) | An old creation and a later plain update in one poll brought a deleted item back. |
@@ -68,6 +72,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [large-delete-never-ends](large-delete-never-ends.md) | A DELETE that took over a minute to stage was read again for ever, and nothing after it was served. |
 | 1 | [large-fan-out-kills-all](large-fan-out-kills-all.md) | One write of a 900 KB parent with 1,500 items killed the cluster for good. |
 | 1 | [large-parent-wedges-shard](large-parent-wedges-shard.md) | A parent of 17 KB with 512 new items stopped all writes to the shard, takedowns too, and the items never got their parent. |
+| 1 | [lost-tail-drops-later-deletes](lost-tail-drops-later-deletes.md) | After a broker had lost the end of a partition, deletes at the offsets that it used again were dropped in silence. Release 0.3.0 did not have this. |
 | 1 | [marks-stall-shard](marks-stall-shard.md) | One legal text with a long run of combining marks stopped its shard's index for minutes, takedowns included. |
 | 1 | [moved-slot-after-crash](moved-slot-after-crash.md) | A slot that was advanced while Freshet was down, after a crash or a full stop, was not noticed, and the skipped changes were lost. |
 | 1 | [new-cluster-skips-events-of-named-group](new-cluster-skips-events-of-named-group.md) | A new cluster with a named `group.id` started at the old cluster's offsets, and missed every earlier takedown. |
@@ -80,10 +85,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [parquet-nested-name-shadows-column](parquet-nested-name-shadows-column.md) | A Parquet struct member with a wanted column's name was read in its place, so data was dropped or the file refused. |
 | 1 | [partition-column-left-empty](partition-column-left-empty.md) | A folder such as `state=taken_down/part-0.parquet` imported with exit 0 and no `state`, so the item was served. |
 | 1 | [patch-outgrows-limits](patch-outgrows-limits.md) | `patch` grew a group past every size limit, until the nodes ran out of heap. |
+| 1 | [pooled-lookups-swap-answers](pooled-lookups-swap-answers.md) | Behind PgBouncer in transaction mode one SQL lookup got another's rows, so blocked items were served. |
 | 1 | [rederive-resume-skips-items](rederive-resume-skips-items.md) | A restart during a new derivation skipped a random part of the shard, for good and in silence. |
 | 1 | [reinsert-loses-groups](reinsert-loses-groups.md) | A row that was inserted under a deleted id lost every group that is listed before the owner. |
 | 1 | [repair-asks-one-donor](repair-asks-one-donor.md) | A replica with a damaged store asked only the peer that it had heard last for a copy, so a cluster with every node up could stay down for good. |
 | 1 | [repeatable-read-skips-rows](repeatable-read-skips-rows.md) | Under a default isolation of repeatable read, a migration during a snapshot ended it early, and the rest of the table was never served. |
+| 1 | [replace-serves-taken-down-content](replace-serves-taken-down-content.md) | Replacing a taken-down item by `DELETE` and `INSERT` in one transaction, with its takedown removed, served the old content for a moment. |
 | 1 | [replay-drops-deletes](replay-drops-deletes.md) | After a mended path, `dead-letters replay` threw deletes away, and the deleted rows were served for good. |
 | 1 | [replay-runs-out-of-heap](replay-runs-out-of-heap.md) | After a crash, replaying a small log ran every node out of heap at each start, and so did catching up after an orderly stop. |
 | 1 | [replayed-tombstone-kills-newer-item](replayed-tombstone-kills-newer-item.md) | Replaying an old tombstone's dead letter deleted the newer item under that id. |
@@ -96,6 +103,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [restore-into-emptied-cluster-restores-nothing](restore-into-emptied-cluster-restores-nothing.md) | `restore` accepted a cluster that held only tombstones, restored nothing, and reported success. |
 | 1 | [restore-uses-stale-kafka-checkpoint](restore-uses-stale-kafka-checkpoint.md) | A backup across a change of a Kafka source's group restored with the old offsets, and the new group's events were lost. |
 | 1 | [resume-serves-item-without-required-row](resume-serves-item-without-required-row.md) | After `TRUNCATE` and `sources resume`, a rejected item was served with no `required` row. |
+| 1 | [reused-id-loses-rows-under-sync-standby](reused-id-loses-rows-under-sync-standby.md) | If a deleted id was used again while the commit waited for a synchronous standby, the new item lost its rows in the source's other tables. |
 | 1 | [rollback-loses-ban-in-fan-out](rollback-loses-ban-in-fan-out.md) | A ban that was still spreading when its linked group was removed was lost for good after `config rollback`. |
 | 1 | [rollback-of-linked-group-crashes-cluster](rollback-of-linked-group-crashes-cluster.md) | `config rollback` of a removed linked group stopped the nodes, and they stopped again at every start. |
 | 1 | [second-citext-table-lifts-takedowns](second-citext-table-lifts-takedowns.md) | Mapping a second table with a `citext` id renamed every item, which lifted takedowns and lost the values of other writers. |
@@ -109,24 +117,29 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [sql-lookup-floods-connections](sql-lookup-floods-connections.md) | A SQL lookup whose queries timed out took every connection of the source's database. |
 | 1 | [truncate-lifts-owed-takedown](truncate-lifts-owed-takedown.md) | `TRUNCATE` lifted a takedown that was a dead letter, with no pause. |
 | 1 | [two-copies-never-heal](two-copies-never-heal.md) | With two staging copies, one damaged byte on one disk stopped the shard for good, though the other copy was whole. |
+| 1 | [two-copies-stuck-on-former-folder](two-copies-stuck-on-former-folder.md) | With two staging copies, a node that started once on an empty folder and then on its own again left its shard without a leader for good. |
 | 1 | [two-sources-one-consumer-group](two-sources-one-consumer-group.md) | Two Kafka sources with one topic and one `group.id` each got half the events. |
 | 1 | [unmapped-blob-kills-nodes](unmapped-blob-kills-nodes.md) | One row with a large value in a column that was not even mapped took the cluster down, again after each restart. |
+| 1 | [upgrade-reinserted-takedown-lost](upgrade-reinserted-takedown-lost.md) | A row that was deleted under 0.3.0, and inserted again as a takedown after the upgrade, was dropped in silence. |
 | 1 | [write-key-fills-metadata](write-key-fills-metadata.md) | A write key could fill the control group's metadata, after which no admin could make a key or revoke the first one. |
 | 1 | [writer-close-drops-accepted-changes](writer-close-drops-accepted-changes.md) | `ChangeWriter.close()` returned normally after dropping changes that other threads had written while it flushed. |
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 2 | [add-across-type-change-is-dropped](add-across-type-change-is-dropped.md) | An `add` that was on its way during a change from `double` to `long` was answered `applied` and added nothing. |
 | 2 | [adding-a-field-hides-kafka-items](adding-a-field-hides-kafka-items.md) | Adding a field to a group that Kafka fills turned good events into dead letters, and hid their items. |
+| 2 | [announce-swallows-takedown-before-creation](announce-swallows-takedown-before-creation.md) | In one request for a deleted id, a takedown between an announcement of its version and the id's creation was acknowledged and dropped. |
 | 2 | [announced-input-serves-old-derivation](announced-input-serves-old-derivation.md) | While an input or link group was pending, the tokens and the parent of its older version were still served and matched. |
 | 2 | [announcement-ignores-create](announcement-ignores-create.md) | With `format: announcements`, `create` was ignored, so a new item under a used id was never served. |
 | 2 | [approval-passes-throttled-edit](approval-passes-throttled-edit.md) | A line that lifted a takedown passed its item's throttled edit, so the offending version was served. |
 | 2 | [as-new-drops-update-with-placeholder](as-new-drops-update-with-placeholder.md) | `replay --as-new` threw away an update with a placeholder, and left the item pending for good. |
 | 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
+| 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
 | 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
+| 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
 | 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
 | 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
@@ -146,19 +159,23 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [debezium-placeholder-overtakes-update](debezium-placeholder-overtakes-update.md) | On a topic that had been given another partition, a placeholder overtook the update before it, and an outdated large value was served. |
 | 2 | [decomposed-query-first-letter](decomposed-query-first-letter.md) | A query in half-width katakana, or in decomposed Japanese or Korean, was searched as its first character alone. |
 | 2 | [deep-keyword-sort-kills-all-nodes](deep-keyword-sort-kills-all-nodes.md) | Three legal searches, sorted by a long keyword at a deep offset, killed all three nodes. |
+| 2 | [delete-with-empty-id-leaves-item-served](delete-with-empty-id-leaves-item-served.md) | If the id was a text or nullable column outside the table's key, a delete was never looked for by its key, and the item stayed served. |
 | 2 | [deriver-gets-input-of-old-type](deriver-gets-input-of-old-type.md) | A derived group that was added after its input changed type was computed from values of the old type. |
 | 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
 | 2 | [drain-of-last-assembler](drain-of-last-assembler.md) | The last assembler could be drained, and once it was stopped no change became searchable. |
+| 2 | [drained-seed-captures-new-cluster](drained-seed-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if a former founder's emptied machine was a seed of the new one. |
 | 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
 | 2 | [expect-takedown-after-delete-is-lost](expect-takedown-after-delete-is-lost.md) | A takedown that was sent with `expect` after the delete was acknowledged and dropped, so the reused id was served. |
 | 2 | [feed-misses-new-hide-rule](feed-misses-new-hide-rule.md) | The feed of records said nothing when a change of configuration hid items, so a sink served them for good. |
+| 2 | [feed-parents-exhaust-heap](feed-parents-exhaust-heap.md) | Readers of `/v1/feed/records` ran a node out of heap when small items were linked to many large parents. |
 | 2 | [feed-records-show-banned-creators-items-visible](feed-records-show-banned-creators-items-visible.md) | `/v1/feed/records` called a banned creator's items `visible` after the ban was acknowledged. |
 | 2 | [filter-cuts-vector-recall](filter-cuts-vector-recall.md) | Vector recall fell to 39% under a filter that rejects the target's own cluster, and to 32% for a target unlike the stored vectors. |
 | 2 | [fork-below-commit-unseen](fork-below-commit-unseen.md) | After a wrong `vouch`, a leader could count a follower of the other history towards its majority, and no check fired. |
 | 2 | [fork-remedy-leaves-cluster-dead](fork-remedy-leaves-cluster-dead.md) | After "has forked" on three nodes, the surviving history was down for good, and the manual's remedy could not work. |
 | 2 | [garbled-debezium-takedown-served](garbled-debezium-takedown-served.md) | A Debezium event that could not be read did not withhold its item, although its key named it. |
 | 2 | [gzip-damaged-member-ends-import](gzip-damaged-member-ends-import.md) | One damaged bit between the members of a gzip file ended the import there, with exit 0. |
+| 2 | [held-delete-lets-hidden-item-flash](held-delete-lets-hidden-item-flash.md) | A transaction that deleted a taken-down item and then changed its verdict, or deleted a required row and then inserted its item, served the item for a moment. |
 | 2 | [hidden-row-flashes](hidden-row-flashes.md) | A row that was inserted as hidden was served for a moment, if its table fed the hiding group apart from the owner. |
 | 2 | [hidden-uploads-bypass-throttling](hidden-uploads-bypass-throttling.md) | Writes that matched a `hide_when` were never throttled, so a flood of drafts shut every other source out of a shard. |
 | 2 | [hiding-key-moves-out-of-fields](hiding-key-moves-out-of-fields.md) | An event whose `hide_when` key had moved out of `fields` lifted a takedown, with no letter. |
@@ -170,6 +187,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [id-collation-skips-rows](id-collation-skips-rows.md) | Changing the id's collation during a snapshot made it skip rows in silence. |
 | 2 | [ids-page-never-answers](ids-page-never-answers.md) | On several search nodes, a slow search for ids alone started over until its timeout, while writes went on. |
 | 2 | [import-one-sentinel-date-flips-column](import-one-sentinel-date-flips-column.md) | One "no end" date such as `999912312359` made `import` read a column of compact dates as 1976. |
+| 2 | [import-overtakes-delete](import-overtakes-delete.md) | An import brought a reused id's new row before the stream's delete, so the new item kept all the old item's values. |
 | 2 | [import-resumes-into-a-new-group](import-resumes-into-a-new-group.md) | An import that was run again after its group was made anew skipped the earlier run's rows, and said that all were applied. |
 | 2 | [incremental-backup-after-folder-put-back](incremental-backup-after-folder-put-back.md) | After a data folder was put back from an older copy, `backup` built on points that held the lost writes, and left out the new ones. |
 | 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
@@ -178,8 +196,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
 | 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
 | 2 | [known-bad-replica-answers](known-bad-replica-answers.md) | A search replica that the audit had found wrong went on answering until its turn, and an only copy was never repaired. |
+| 2 | [known-deleted-write-lands-on-new-item](known-deleted-write-lands-on-new-item.md) | A line that was answered `deleted` landed on the new item when a second copy of its request arrived. |
 | 2 | [known-wait-for-succeeds-without-linked-item](known-wait-for-succeeds-without-linked-item.md) | `wait_for` with a link write's token succeeded without the item, if its parent could not be read soon. |
 | 2 | [lagging-voter-looks-healthy](lagging-voter-looks-healthy.md) | `status` was healthy while a voter was far behind in the log, which invited the restart that stops its shard. |
+| 2 | [large-delete-loses-to-import](large-delete-loses-to-import.md) | A `DELETE` of 20,000 rows or more left the items served that an import had written at a higher version. |
+| 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
+| 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
 | 2 | [lookup-ahead-loses-new-value](lookup-ahead-loses-new-value.md) | A lookup that ran ahead of a delete made the new item under that id lose its value for good. |
@@ -193,27 +215,42 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [many-shards-direct-memory](many-shards-direct-memory.md) | A node with over about 170 search replicas stopped for want of direct memory after a few small edits. |
 | 2 | [mapped-read-error-stops-node](mapped-read-error-stops-node.md) | A read error under a mapped index file stopped the whole node. |
 | 2 | [monitor-key-sees-hidden-values](monitor-key-sees-hidden-values.md) | `GET /v1/config/change` showed a `monitor` key the ids and values of items that did not convert, hidden ones included. |
+| 2 | [new-hide-rule-misses-reused-id](new-hide-rule-misses-reused-id.md) | If a table's group got its `hide_when` after an item was deleted, the id's next item never got its row in that table. |
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
+| 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
 | 2 | [old-backup-revives-lifted-takedown](old-backup-revives-lifted-takedown.md) | Restoring an incremental backup of 0.2.0 put a long-lifted takedown on a tombstone, where it hid the id's next item. |
 | 2 | [old-export-fills-new-item](old-export-fills-new-item.md) | An old export put a deleted item's value on the new item, below a version that had been served. |
 | 2 | [one-bad-result-fails-whole-batch](one-bad-result-fails-whole-batch.md) | One `NaN` in a deriver's reply failed its whole batch, so good inputs stayed pending for minutes. |
 | 2 | [one-upgraded-node-stops-the-others](one-upgraded-node-stops-the-others.md) | One node that was started with a newer release was not refused, and stopped the other two, again at each start. |
+| 2 | [only-wrong-copy-deleted](only-wrong-copy-deleted.md) | A search copy that the audit found wrong was deleted before any replacement existed, and wrong copies went on answering if the shard had no other. |
+| 2 | [oversized-group-after-upgrade](oversized-group-after-upgrade.md) | A group that 0.3.0 had grown past its limit failed every read of its item at 32 MiB, and stalled a split in silence at 8 MiB. |
 | 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
+| 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
 | 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
 | 2 | [parquet-null-in-nested-map-gets-other-value](parquet-null-in-nested-map-gets-other-value.md) | In a Parquet map of nested lists, a null value was imported as a number from another row. |
 | 2 | [partial-empties-slow-search](partial-empties-slow-search.md) | With `"partial": true`, a search that needed over a quarter of its timeout returned no hits from a healthy cluster. |
 | 2 | [partition-came-and-went](partition-came-and-went.md) | Rows of a partition that was added and dropped between two looks were served, though the table had none of them. |
+| 2 | [passing-name-deletes-live-items](passing-name-deletes-live-items.md) | If a table was renamed and renamed back, the statements under its passing name were dropped, so a reload in between deleted every item. |
 | 2 | [paused-hides-dead-source](paused-hides-dead-source.md) | A paused source that had since stopped still said "live changes go on", and never showed the reason. |
 | 2 | [phrase-misses-joined-word](phrase-misses-joined-word.md) | The phrase `"wifi setup"` missed `Wi-Fi setup`. |
+| 2 | [phrase-misses-stemmed-joined-word](phrase-misses-stemmed-joined-word.md) | In a field with a language the phrase `"email arrive"` missed `e-mails arrive`, and any phrase missed a word written in more than eight joined parts. |
 | 2 | [placeholder-letter-never-replays](placeholder-letter-never-replays.md) | A Debezium update with a placeholder could never be replayed, and its item stayed pending through all later updates. |
+| 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
+| 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
+| 2 | [refused-creation-stays-deleted](refused-creation-stays-deleted.md) | If staging refused an `INSERT` under a deleted id, as for its size, correcting the row did not bring the item back. |
+| 2 | [reinsert-overtakes-nameless-delete](reinsert-overtakes-nameless-delete.md) | If a new row took an id before the old row's delete had been staged, the new item kept the old one's other groups, such as its approval. |
+| 2 | [reinserted-row-of-reused-id-dropped](reinserted-row-of-reused-id-dropped.md) | When an item and its row in another table were both deleted and inserted again, and the row's revision started again, its events were dropped in silence. |
+| 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
 | 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
+| 2 | [replay-revives-truncated-row](replay-revives-truncated-row.md) | Replaying the dead letter of an insert, after its table was truncated, served the row for good. |
 | 2 | [reread-after-as-new-serves-deleted-item](reread-after-as-new-serves-deleted-item.md) | After `--as-new`, reading the topic again put the deleted item's values on the new item. |
 | 2 | [reread-hides-item-by-discarded-letter](reread-hides-item-by-discarded-letter.md) | When a topic was read again, a garbled event that was long overtaken and discarded hid its item anew. |
 | 2 | [reread-of-lone-tombstone-kills-newer-item](reread-of-lone-tombstone-kills-newer-item.md) | Reading a compacted Debezium topic again let an old tombstone delete the newer item. |
 | 2 | [resend-after-type-change-is-invalid](resend-after-type-change-is-invalid.md) | After a change of type, the resend of an applied `add` was answered `invalid`, as a different write. |
 | 2 | [resent-as-of-row-replaces-newer](resent-as-of-row-replaces-newer.md) | A resent as-of row replaced the acknowledged row that came after it under the same fence. |
+| 2 | [respelled-parent-loses-standing-ban](respelled-parent-loses-standing-ban.md) | If the parents' id column became a `citext`, links were spelled in lower case with no question asked, which lifted each ban that had outlasted its row. |
 | 2 | [restore-drops-letters-of-removed-source](restore-drops-letters-of-removed-source.md) | A backup left out the dead letters of a source that had been removed, so after a restore nothing was left to replay or discard. |
 | 2 | [restore-forgets-id-spelling](restore-forgets-id-spelling.md) | After a restore, a PostgreSQL source took a new spelling of its `citext` ids unasked, so a taken-down item was served under its new id. |
 | 2 | [restore-keys-says-admin-revoked-but-it-works](restore-keys-says-admin-revoked-but-it-works.md) | `restore --keys` said that the key admin "is revoked here too", and it went on working. |
@@ -221,8 +258,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [restore-opens-before-paused-sweep](restore-opens-before-paused-sweep.md) | If a Kafka source was `paused` for a gap, `restore` opened the cluster during that source's sweep, and items that had been deleted since the backup were served until it ended. |
 | 2 | [restore-serves-items-hidden-by-derived-group](restore-serves-items-hidden-by-derived-group.md) | After a restore, items that a derived group had hidden were served, while `restore` and `status --check` both exited 0. |
 | 2 | [restore-serves-takedowns-while-loading](restore-serves-takedowns-while-loading.md) | While `restore` loaded, and until its sources had caught up, the cluster was ready and served items that were taken down. Also found as `restore-serves-before-sources-catch-up`. |
+| 2 | [restore-skips-sources-after-a-change](restore-skips-sources-after-a-change.md) | If the configuration was changed between two runs of `restore`, the second could open the cluster without the backup's sources, and serve what they had taken down since. |
 | 2 | [restore-to-other-shape-refuses-resends](restore-to-other-shape-refuses-resends.md) | After a restore into shards of other ranges, writes that the backup lacked were refused as too old when they were sent again. |
+| 2 | [restore-waits-for-ever-on-owed-parent](restore-waits-for-ever-on-owed-parent.md) | One parent that stayed owed, in a linked group that can hide, kept a restored cluster closed for ever. |
+| 2 | [resume-means-two-things](resume-means-two-things.md) | `sources resume NAME` gave up a former server's slot or lifted takedowns, whichever was waiting at that moment. |
 | 2 | [retried-rollback-undoes-itself](retried-rollback-undoes-itself.md) | A rollback that timed out asked to be sent again, and the second one put the bad configuration back. |
+| 2 | [reused-id-owes-unfit-id-for-ever](reused-id-owes-unfit-id-for-ever.md) | If a deleted id was used again, and another table's id column could not hold it, that group stayed pending and the source `retrying`. |
+| 2 | [reused-id-served-before-its-ban](reused-id-served-before-its-ban.md) | An item under a deleted id was served for a moment without the rows that its transaction gave it, and so before its creator's ban was checked. |
 | 2 | [revoked-key-acts-in-open-request](revoked-key-acts-in-open-request.md) | A revoked key still read new records, and still wrote, through a request that it had opened earlier. |
 | 2 | [rewind-misses-delete](rewind-misses-delete.md) | After the server was put back in time, a DELETE lost to an edit that the server had lost. |
 | 2 | [rollback-of-field-hides-kafka-items](rollback-of-field-hides-kafka-items.md) | `config rollback` of a removed field turned good Kafka events into dead letters. Also found as `restore-breaks-filling-a-field`. |
@@ -231,9 +273,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [rollback-serves-former-parent](rollback-serves-former-parent.md) | After `config rollback` of a linked group, items were served with their former parent's value, also items of a banned creator. |
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
 | 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
+| 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
+| 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
 | 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |
 | 2 | [split-waits-for-removed-linked-group](split-waits-for-removed-linked-group.md) | After the only linked group was removed while its source wrote, a split never ended. |
 | 2 | [sql-lookup-case-and-padding](sql-lookup-case-and-padding.md) | A SQL lookup served an item whose citext state was a takedown, and never found a char(n) id. |
+| 2 | [sql-lookup-folds-more-than-server](sql-lookup-folds-more-than-server.md) | In a database with the `C` locale, a SQL lookup on a `citext` could give `É` the row of `é`. |
+| 2 | [sql-lookup-settings-leak-through-pooler](sql-lookup-settings-leak-through-pooler.md) | Through PgBouncer in transaction mode, a SQL lookup left its settings on a connection that the application then used. |
 | 2 | [staging-read-keeps-old-type](staging-read-keeps-old-type.md) | After a change of type, `GET /v1/staging` gave values of the old type, and read-modify-write was refused for good. |
 | 2 | [staging-reads-exhaust-heap](staging-reads-exhaust-heap.md) | A burst of `GET /v1/staging`, or of the feed, for large items killed the shard's leader, and then the next. |
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
@@ -243,18 +289,28 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [tie-changes-value-at-same-version](tie-changes-value-at-same-version.md) | A stream write that won a tie with a bulk row was served at the very same version, with other content. |
 | 2 | [tombstone-outbids-epoch](tombstone-outbids-epoch.md) | A row of a deleted item made the connector bid against another source's version, which cost a snapshot or ended the source for good. |
 | 2 | [tombstone-with-numeric-key-misses-item](tombstone-with-numeric-key-misses-item.md) | A lone Debezium tombstone with a `numeric` key deleted the key's base64, and the item stayed served. |
+| 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost. |
 | 2 | [tried-old-copy-condemns-true-disk](tried-old-copy-condemns-true-disk.md) | An old copy that only waited for its witnesses made them condemn the true disk, whose log was then deleted. |
+| 2 | [truncated-rows-are-served](truncated-rows-are-served.md) | Rows that a transaction inserted and then truncated away were served until the sweep. |
+| 2 | [truncation-withdraws-other-tables-rows](truncation-withdraws-other-tables-rows.md) | If several tables shared a topic, truncating one withdrew the rows of all, in silence. Release 0.3.0 did not have this. |
+| 2 | [two-copies-stuck-in-move](two-copies-stuck-in-move.md) | With two staging copies, a disk that was lost while a replica moved stopped the shard for good, though the other copy was whole. |
 | 2 | [two-revocations-remove-last-admin](two-revocations-remove-last-admin.md) | Two revocations at once removed the last admin key. |
+| 2 | [two-swaps-delete-live-items](two-swaps-delete-live-items.md) | If two tables took turns under the mapped name while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
+| 2 | [uncommitted-state-flashes](uncommitted-state-flashes.md) | A row that a transaction inserted and then hid was served for a moment in its first state, which the database never committed. |
 | 2 | [unfit-takedown-at-stored-version-served](unfit-takedown-at-stored-version-served.md) | A garbled takedown at the stored version did not hide its item. |
 | 2 | [update-after-unfit-event-leaves-no-letter](update-after-unfit-event-leaves-no-letter.md) | A Debezium update with a placeholder that followed an unfit event in one poll was dropped with no letter. |
 | 2 | [update-changes-untouched-json](update-changes-untouched-json.md) | The Java client's `update` rounded long numbers in a `json` field that its function never touched. |
+| 2 | [updated-then-deleted-parent-bans-items](updated-then-deleted-parent-bans-items.md) | A parent with a generated column, whose row was updated and then deleted before it was read, hid all its items for good, though it was never banned. |
 | 2 | [upgrade-keeps-stale-split-copies](upgrade-keeps-stale-split-copies.md) | After the upgrade, copies that 0.2.0 had left in a split shard were served twice, and outlived a takedown. |
 | 2 | [vector-count-500](vector-count-500.md) | A vector search with `"limit": 0` answered 500 wherever no node had over a quarter of the shards. |
 | 2 | [vector-merge-hides-damage](vector-merge-hides-damage.md) | A merge gave a damaged vector file a new checksum, so the damage was never found and its items were missed for good. |
 | 2 | [version-overflow-poisons-log](version-overflow-poisons-log.md) | A staging version of 2^63-1 made the next patch a log entry that stopped every replica, at every start. |
 | 2 | [waits-for-drained-peer](waits-for-drained-peer.md) | A node that rebooted after a peer had been drained in its absence waited for that peer for ever. |
+| 2 | [withdrawal-from-removed-group-stops-replicas](withdrawal-from-removed-group-stops-replicas.md) | A withdrawal with a place, for a group that had just been removed, was a log entry that every replica would throw on. |
 | 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |
 | 2 | [without-cjk-drops-others](without-cjk-drops-others.md) | `without` with a Japanese, Korean or Chinese word also dropped items that lack the word. |
+| 2 | [without-mixed-cjk-drops-others](without-mixed-cjk-drops-others.md) | `without` with a Japanese or Korean word that holds a digit or a Latin letter, or with a Thai word, dropped items that have only a piece of it. |
+| 2 | [without-symbol-drops-bare-word](without-symbol-drops-bare-word.md) | In a field with a language, or in quotes, `without: "C++"` also dropped `C language` and `C# basics`. |
 | 2 | [woken-gateway-calls-new-field-invalid](woken-gateway-calls-new-field-invalid.md) | A gateway that had missed a change of configuration answered a good takedown `invalid`, which is final. |
 | 2 | [writer-close-outlasts-retry-for](writer-close-outlasts-retry-for.md) | While the cluster was away, `flush` and `close` of a full writer blocked for some 16 times `retryFor`. |
 | 2 | [writes-stop-without-control](writes-stop-without-control.md) | Without a majority of the control nodes, writes stopped after 10,000 changes a shard, though they are promised to go on. |
@@ -263,6 +319,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [bad-ids-hold-up-lookups](bad-ids-hold-up-lookups.md) | Ids that a SQL lookup refused used up the primary's budget ahead of good ones. |
 | 3 | [ban-waits-behind-parent-import](ban-waits-behind-parent-import.md) | A live ban waited for the fan-outs of a whole import of parents. |
 | 3 | [bulk-announcements-starve-live-lookups](bulk-announcements-starve-live-lookups.md) | A bulk job of announcements kept the items of live announcements hidden until its own lookups were done. |
+| 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
 | 3 | [curl-example-fails-after-restore](curl-example-fails-after-restore.md) | `examples/curl.sh` failed with 400 on any restored cluster. |
@@ -272,23 +329,36 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
 | 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
 | 3 | [feed-refuses-own-cursor](feed-refuses-own-cursor.md) | The feed refused its own cursor when a scan stopped at a parent with a name of 510 to 512 bytes. |
+| 3 | [frozen-test-node-is-gone](frozen-test-node-is-gone.md) | A node that a test had frozen died if the shell that had started the test ended meanwhile. |
 | 3 | [generated-insert-slow](generated-insert-slow.md) | An INSERT into a table with a generated column took up to 10 s to be searchable, on an idle cluster. |
+| 3 | [hot-toast-row-stays-pending](hot-toast-row-stays-pending.md) | A row whose changes lack a value, and that changed faster than it could be read again, stayed pending until it rested. |
+| 3 | [import-starves-wait-for](import-starves-wait-for.md) | While items that link to parents of 3 KB were imported, every `wait_for` failed after 10 s. |
+| 3 | [insert-without-key-is-skipped](insert-without-key-is-skipped.md) | An `INSERT` under a deleted id, made between two steps of a key's migration, became a dead letter. |
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
 | 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
 | 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |
 | 3 | [pardon-cannot-be-replayed](pardon-cannot-be-replayed.md) | After `delete_pardons` was set as a dead letter advised, replaying that letter did not lift the ban. |
+| 3 | [partial-fails-with-short-timeout](partial-fails-with-short-timeout.md) | While a node with only copies was frozen, every search with `partial` and a timeout under about 80 ms failed with 503. |
 | 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
 | 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |
+| 3 | [removed-group-lists-debts-without-inputs](removed-group-lists-debts-without-inputs.md) | A deriver that had not yet heard of its group's removal was given that group's debts with no inputs. |
 | 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
 | 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
+| 3 | [restore-fails-on-cut-configuration](restore-fails-on-cut-configuration.md) | An emoji on the 1,025th character of a configuration, or a rare form of YAML, made the text without `sources` unreadable, so that no point could be restored. |
 | 3 | [restore-fails-on-long-configuration](restore-fails-on-long-configuration.md) | A cluster with a long but legal configuration could not be restored. |
+| 3 | [restore-opens-before-stale-lookups](restore-opens-before-stale-lookups.md) | With a lookup, `hide_when` and `serve_stale`, `restore` opened the cluster before the lookups were paid, and served what had been taken down since the backup. |
 | 3 | [restore-rerun-refused-after-last-step](restore-rerun-refused-after-last-step.md) | A restore that was interrupted in its last step could not be run again. |
 | 3 | [restore-trips-over-its-own-index-build](restore-trips-over-its-own-index-build.md) | `restore` failed with "another change is under way", and that change was its own. |
 | 3 | [resumed-snapshot-false-letters](resumed-snapshot-false-letters.md) | A snapshot that resumed after a crash made dead letters of sound rows. |
 | 3 | [silent-replica-ignores-timeout](silent-replica-ignores-timeout.md) | When a SQL lookup's replica went silent, items stayed hidden for 10 s whatever `timeout_ms` said. |
 | 3 | [slot-creation-never-times-out](slot-creation-never-times-out.md) | If the server vanished while a slot was made, the connector waited for hours. |
+| 3 | [sql-lookup-refused-by-statement-pooler](sql-lookup-refused-by-statement-pooler.md) | A SQL lookup through PgBouncer in statement mode never succeeded. |
+| 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
 | 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
 | 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
 | 3 | [unserved-age-resets-on-restart](unserved-age-resets-on-restart.md) | After the restart of a shard's leader, `unserved_ms` called an old unserved takedown new. |
+| 3 | [upgrade-forgets-slot-of-stopped-source](upgrade-forgets-slot-of-stopped-source.md) | A source that was stopped at the upgrade from 0.3.0, and then removed, kept its slot for good. |
+| 3 | [upgrade-refuses-changes-over-rounded-values](upgrade-refuses-changes-over-rounded-values.md) | After 0.3.0 had let a change of type round a value, every later change that builds a second index was refused. |
+| 3 | [virtual-column-error-stops-snapshot](virtual-column-error-stops-snapshot.md) | One row whose mapped virtual column could not be computed stopped the snapshot. |
 | 3 | [way-back-closed-by-next-backup](way-back-closed-by-next-backup.md) | The first backup after the upgrade, into the usual folder, made 0.3.0 refuse that folder, and with it the backup that was taken as the way back. |

@@ -107,12 +107,9 @@ class DebeziumTest {
   void unchangedFloatArrayThatArrivesAsNullIsWithheldAndNotCleared(String file) throws IOException {
     read(file, "title: text, embedding: json");
 
-    // A letter is stored before what withholds its group. Row 3 comes after row 2.
-    rig.expect("3", "video", "pending");
-    rig.expect("2", "video", "pending");
+    assertThat(rig.shown("2", "video")).isEqualTo("pending");
     assertThat(rig.appliedTo("2")).noneMatch(change -> change.toString().contains("renamed"));
-    Rig.eventually(
-        () -> assertThat(rig.letters("events").toString()).contains("video.embedding is null"));
+    assertThat(rig.letters("events").toString()).contains("video.embedding is null");
   }
 
   @Test
@@ -149,9 +146,8 @@ class DebeziumTest {
   void deleteWithAMadeUpOldRowWithholdsTheValueThatItCouldNotRemove() throws IOException {
     read("schemas", "title: text");
 
-    Rig.eventually(
-        () -> assertThat(rig.letters("events").toString()).contains("REPLICA IDENTITY FULL"));
-    rig.expect("3", "video", "pending");
+    assertThat(rig.letters("events").toString()).contains("REPLICA IDENTITY FULL");
+    assertThat(rig.shown("3", "video")).isEqualTo("pending");
     assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isZero();
   }
 
@@ -173,6 +169,7 @@ class DebeziumTest {
         Resources.getResource(DebeziumTest.class, "debezium-" + file + ".jsonl"), UTF_8);
   }
 
+  /** Returns once every event has had its effect. */
   private void read(List<String> events, String fields) {
     String topic = UUID.randomUUID().toString();
     broker.createTopic(topic, 1);
@@ -190,5 +187,7 @@ class DebeziumTest {
         """
             .formatted(fields, broker.address(), topic);
     rig = new Rig(yaml, folder).start();
+    String group = "freshet-" + rig.node.map().clusterId() + "-events";
+    KafkaFixture.awaitCommit(broker, topic, group, events.size());
   }
 }

@@ -74,6 +74,10 @@ abstract class KafkaFixture {
   }
 
   void awaitCommit(String group, long offset) {
+    awaitCommit(broker, topic, group, offset);
+  }
+
+  static void awaitCommit(KafkaBroker broker, String topic, String group, long offset) {
     try (Admin admin = broker.admin()) {
       Rig.eventually(() ->
           assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())

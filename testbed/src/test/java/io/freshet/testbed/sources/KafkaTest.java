@@ -155,9 +155,8 @@ class KafkaTest extends KafkaFixture {
 
     rig.expect("new0", "catalog", "{}");
     rig.expect("new1", "catalog", "pending");
-    Rig.eventually(() ->
-        assertThat(rig.letters("events").toString())
-            .contains("broken before", "broken after", "created again"));
+    assertThat(rig.letters("events").toString())
+        .contains("broken before", "broken after", "created again");
   }
 
   @Test
