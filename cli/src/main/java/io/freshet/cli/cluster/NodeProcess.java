@@ -34,10 +34,15 @@ public record NodeProcess(long pid, Path data) {
             .redirectOutput(Redirect.appendTo(log(data).toFile()))
             .start();
     NodeProcess node = new NodeProcess(process.pid(), data);
-    while (process.isAlive() && !node.isRunning()) {
+    // A process has no command line for a moment at each exec, and would pass for one that ended.
+    while (process.isAlive() && !(isJvm(process) && node.isRunning())) {
       LocalCluster.sleep(POLL);
     }
     return node;
+  }
+
+  private static boolean isJvm(Process process) {
+    return process.info().command().orElse("").endsWith("/java");
   }
 
   public static Path log(Path data) {

@@ -153,7 +153,9 @@ record Inheritance(Step step) {
     Tombstones tombstones = new Tombstones(step);
     Cell cell = row.cell(value.group());
     boolean isOwedAnew = !value.version().equals(cell.latest());
-    if ((isOwedAnew && !value.version().equals(cell.sourceVersion())) || tombstones.isKept(cell)) {
+    Version stored = cell.sourceVersion();
+    if ((isOwedAnew && (stored == null || stored.isAfter(value.version())))
+        || tombstones.isKept(cell)) {
       return row;
     }
     Row ended =

@@ -63,6 +63,18 @@ class InheritanceTest {
   }
 
   @Test
+  void valueBelowADebtEndsAlsoIfItsGroupIsAnnouncedAgain() {
+    oldItem();
+    item.live(new Change.Announce(A, TRANSCRIPT, Version.of(2)));
+    item.bulk(put(CATALOG, 7, "new"));
+    item.live(new Change.Announce(A, TRANSCRIPT, Version.of(10)));
+    delete(6);
+
+    assertThat(item.cell(TRANSCRIPT).version()).isNull();
+    assertThat(item.cell(TRANSCRIPT).owed()).isEqualTo(Version.of(10));
+  }
+
+  @Test
   void deleteThatAnImportOvertookStillEndsItsItem() {
     oldItem();
     item.live(put(MODERATION, 1, "taken_down"));
