@@ -32,4 +32,4 @@ Nothing.
 
 ## What remains, and what was tried
 
-A header that shares only the id's name is still a row, since `id,Indonesian` may be one.
+For a header that shares only the id's name, see [the later fix](joined-csv-other-header-lifts-takedown.md).

@@ -52,17 +52,16 @@ final class AbsentColumns {
     }
     if (!fields.isEmpty()) {
       throw new InvalidInputException(
-          "the file has no column for %s. Each row replaces its whole group, so that would be erased. If you mean that, say so with %s%s"
+          "the file has no column for %s. Each row replaces its whole group, so that would be erased. If the export leaves out a column where it has no value, as a table's older files do, say so with %s. To erase it in every row of every file, say %s"
               .formatted(
                   String.join(", ", fields),
-                  fields.stream()
-                      .map(field -> "--column " + field + "=")
-                      .collect(Collectors.joining(" ")),
-                  table.namesColumnsByRow()
-                      ? "; or, if the export leaves out keys that have no value, with --column %1$s=%1$s"
-                          .formatted(fields.getFirst())
-                      : ""));
+                  flags("--column %1$s=%1$s", fields),
+                  flags("--column %s=", fields)));
     }
+  }
+
+  private static String flags(String form, List<String> fields) {
+    return fields.stream().map(form::formatted).collect(Collectors.joining(" "));
   }
 
   /** An export that is partitioned by a column has its value only in a folder's name. */
@@ -80,7 +79,7 @@ final class AbsentColumns {
   }
 
   private boolean isSaidToBeRare(Column column) {
-    return table.namesColumnsByRow() && column.name().equals(options.columns.get(column.name()));
+    return column.name().equals(options.columns.get(column.name()));
   }
 
   /** JSON Lines may leave a key out of most rows. A pipe cannot be read twice to find it. */

@@ -41,6 +41,7 @@ final class Cells {
 
   private final boolean typed;
   private final boolean commasAreText;
+  private final boolean bracketsAreText;
   private final Numbers numbers;
   private final Times times;
   private final @Nullable Splitter lists;
@@ -51,6 +52,7 @@ final class Cells {
     times = new Times(options);
     String separator = options.listSeparator;
     commasAreText = separator != null && !separator.contains(",");
+    bracketsAreText = "".equals(separator);
     lists =
         separator == null || separator.isEmpty()
             ? null
@@ -117,6 +119,9 @@ final class Cells {
 
   /** The list that a cell's text spells out; null if it is plain text, such as {@code [draft]}. */
   private @Nullable JsonNode writtenList(String text) {
+    if (bracketsAreText && !text.startsWith("[\"") && !text.equals("[]")) {
+      return null;
+    }
     if (text.startsWith("[") && text.endsWith("]")) {
       try {
         return LISTS.readTree(text);

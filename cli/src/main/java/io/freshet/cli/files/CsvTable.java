@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -149,7 +150,21 @@ final class CsvTable implements Table {
               + line
               + " is a header with other columns, or another order, than the first. Import the files that were joined one by one, or as a folder");
     }
+    if (namesIdColumn(cells)) {
+      throw new InvalidInputException(
+          "line "
+              + line
+              + " is a header with other columns than the first. Import the files that were joined one by one. If it is an item, give the column of ids another name, and say that with --column id=NAME");
+    }
     return false;
+  }
+
+  /** Letter for letter, since {@code ID} is an ordinary id in a table of countries. */
+  private boolean namesIdColumn(List<String> cells) {
+    return IntStream.range(0, Math.min(cells.size(), header.names().size()))
+        .filter(column -> idHeader.matcher(header.names().get(column)).matches())
+        .anyMatch(column ->
+            cells.get(column).replaceAll("[\uFEFF\"]", "").equals(header.names().get(column)));
   }
 
   /** Without the empty ones at the end. */

@@ -205,9 +205,9 @@ final class ParquetTable implements Table {
       case PqMap map when schema instanceof SchemaNode.GroupNode group -> {
         ObjectNode object = NODES.objectNode();
         for (PqMap.Entry entry : map.getEntries()) {
-          object.set(
-              key(toJson(entry.getKey(), group.getMapKey(), sign)),
-              toJson(valueOf(entry, group.getMapValue()), group.getMapValue(), sign));
+          JsonNode held = toJson(valueOf(entry, group.getMapValue()), group.getMapValue(), sign);
+          refuseIfNullIsInDoubt(held, group.getMapValue());
+          object.set(key(toJson(entry.getKey(), group.getMapKey(), sign)), held);
         }
         yield object;
       }
@@ -224,6 +224,30 @@ final class ParquetTable implements Table {
       case SchemaNode.GroupNode group when group.isMap() -> entry.getMapValue();
       case null, default -> entry.getValue();
     };
+  }
+
+  /**
+   * If a map's struct begins with a list of lists, the reader asks another entry's leaf whether the
+   * struct is null. Only a struct that holds something is then known to be read rightly.
+   */
+  private static void refuseIfNullIsInDoubt(JsonNode value, @Nullable SchemaNode schema) {
+    if (!(schema instanceof SchemaNode.GroupNode struct) || struct.isList() || struct.isMap()) {
+      return;
+    }
+    SchemaNode leaf = struct;
+    while (leaf instanceof SchemaNode.GroupNode group) {
+      leaf = group.children().getFirst();
+    }
+    if (leaf.maxRepetitionLevel() > struct.maxRepetitionLevel() + 1 && holdsNothing(value)) {
+      throw new InvalidInputException(
+          "a map's struct with nested lists seems null or empty, which cannot be read safely; export the column as JSON text");
+    }
+  }
+
+  private static boolean holdsNothing(JsonNode value) {
+    return value.isObject()
+        ? value.valueStream().allMatch(ParquetTable::holdsNothing)
+        : value.isNull() || (value.isArray() && value.isEmpty());
   }
 
   private static String key(JsonNode key) {

@@ -443,6 +443,40 @@ class TypedRowsTest {
         .hasMessageContaining("line 3 is a header");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id,reason", "\uFEFF\"id\",reason"})
+  void laterHeaderThatSharesOnlyTheIdStopsTheFile(String header) throws IOException {
+    Path file = write("a.csv", "id,state\nID,ok\n" + header + "\nb,spam\n");
+    assertThatThrownBy(() -> read(file, "state:keyword"))
+        .hasMessageContaining("line 3 is a header");
+  }
+
+  @Test
+  void columnThatOnlySomeFilesHaveIsKeptWhereItIs() throws IOException {
+    Path older = write("a.csv", "id,n\na,1");
+    assertThatThrownBy(() -> read(older, "n:long", "state:keyword"))
+        .hasMessageContaining("--column state=state");
+    options.columns.put("state", "state");
+    assertThat(read(older, "n:long", "state:keyword")).containsExactly("[\"a\", 1, null]");
+    assertThat(read(write("b.csv", "id,n,state\nb,2,down"), "n:long", "state:keyword"))
+        .containsExactly("[\"b\", 2, \"down\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[2024]", "[1.5]", "['90s]"})
+  void bracketsAreTextIfEachCellIsSaidToBeOneKeyword(String cell) throws IOException {
+    options.listSeparator = "";
+    assertThat(read(write("a.csv", "id;k\na;" + cell), "k:keyword"))
+        .containsExactly("[\"a\", \"" + cell + "\"]");
+  }
+
+  @Test
+  void structOfAMapThatMayBeMisreadAsNullIsABadRow() throws Exception {
+    List<String> rows = read(resource("null-struct.parquet"), "regions:json");
+    assertThat(rows.getFirst()).isEqualTo("[\"a\", {\"fr\":{\"polygon\":[[1.5],[2.5]]}}]");
+    assertThat(rows.subList(1, 3)).allMatch(row -> row.contains("cannot be read safely"));
+  }
+
   @Test
   void ruleOfAMarkdownTableIsNoItem() throws IOException {
     assertThat(read(write("a.md", "| id | t |\n|----|:--|\n| a | x |\n"), "t:text"))
