@@ -19,7 +19,7 @@ None: it was found too late to change and test the scheduling. Left to try: mark
 
 ## The test
 
-`testbed/open-bugs/outage-backlog-starves-behind-edits`
+`testbed/open-bugs/outage-backlog-starves-behind-edits`. It does not show the bug reliably: four later runs, one on the tester's build, paid all debts in 7 to 9 s, with the scheduling unchanged. Why is not known.
 
 ## The cost
 
