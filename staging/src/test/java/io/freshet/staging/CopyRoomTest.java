@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** The copies of a parent take room in the shards of its items. */
 class CopyRoomTest {
   private static final int ITEMS = 900;
+  private static final int WAITING = 2400;
   private static final int SHARDS = 3;
   private static final int CREATOR = 1;
   private static final int BYTES_A_COPY = 2 * 48;
@@ -110,6 +111,44 @@ class CopyRoomTest {
 
     cluster.write(List.of(parent("ada", 1, BANNED)));
 
+    assertThat(copiesOf(BANNED)).isEqualTo(ITEMS);
+    assertThat(copiesOf(OK)).isZero();
+  }
+
+  private void letManyFanOutsWait() {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    List<Integer> others = IntStream.range(ITEMS, ITEMS + WAITING).boxed().toList();
+    cluster.settle(cluster.write(others.stream().map(n -> link(n, 1, "c" + n)).toList()));
+    cluster.settle(
+        cluster.write(others.stream().map(n -> parent("c" + n, 1, Fields.EMPTY)).toList()));
+    cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.of("ok", 2L)))));
+    grant(0, false);
+    cluster.write(others.stream().map(n -> parent("c" + n, 2, OK)).toList());
+  }
+
+  @Test
+  void editPassesFanOutsThatWaitAndTheyEndOnceThereIsRoom() {
+    letManyFanOutsWait();
+    Fields edited = Fields.of("ok", 3L);
+    var written = cluster.write(List.of(parent("ada", 2, edited)));
+    assertThat(copiesOf(edited)).isEqualTo(ITEMS);
+    assertThat(copiesOf(OK)).isZero();
+
+    grant(WAITING, false);
+    cluster.settle(written);
+    cluster.eventually(() ->
+        IntStream.range(0, SHARDS)
+            .allMatch(shard -> cluster.machine(shard).links().unspread(0, 1).isEmpty()));
+    assertThat(copiesOf(OK)).isEqualTo(WAITING);
+  }
+
+  @Test
+  void importedBanPassesFanOutsThatWait() {
+    letManyFanOutsWait();
+    var _ =
+        cluster
+            .staging()
+            .write(cluster.configuration(), Origin.bulk("job"), List.of(parent("ada", 2, BANNED)));
     assertThat(copiesOf(BANNED)).isEqualTo(ITEMS);
     assertThat(copiesOf(OK)).isZero();
   }

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Changes are taken up in their order, for a bounded number of parents. While an import has
  * filled those places, the parents of live writes are opened ahead of their turn.
+ *
+ * <p>A parent that only waits for room gives up its place once places are scarce. Its changes stay
+ * in the durable list, which is walked again for them, in half of the places at most.
  */
 public final class ParentSpreader {
   public static final int MAX_OPEN = 256;
@@ -57,6 +60,7 @@ public final class ParentSpreader {
   /** Nodes say once a second how much room they have. */
   private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(500);
 
+  private static final long NONE = Long.MAX_VALUE;
   private static final int MOST_CHANGES = 16_384;
   private static final int MOST_CHANGES_A_STEP = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
@@ -76,6 +80,9 @@ public final class ParentSpreader {
     /** The sequence of its newest known change. */
     long wanted;
 
+    /** Whether it has changes that were set aside before. */
+    boolean isRetried;
+
     /** By shard. */
     List<Lap> laps = List.of();
 
@@ -91,6 +98,13 @@ public final class ParentSpreader {
     long covered() {
       return laps.stream().mapToLong(lap -> lap.covered).min().orElse(0);
     }
+
+    /** Whether its newest value found no room, and nothing else is left to do for it. */
+    boolean onlyWaits() {
+      return covered() < wanted
+          && (changes.isEmpty() || changes.element().sequence() > covered())
+          && laps.stream().allMatch(lap -> lap.covered >= wanted || lap.isRefused());
+    }
   }
 
   /** How far one parent has come in one shard. */
@@ -101,6 +115,9 @@ public final class ParentSpreader {
 
     /** Every item has the parent's changes up to this sequence. */
     long covered;
+
+    /** The parent's sequence in its last round. */
+    long carried;
 
     long lastRound;
     boolean sending;
@@ -116,6 +133,10 @@ public final class ParentSpreader {
       return !sending
           && covered < of.wanted
           && (heldUntilNanos == null || nowNanos - heldUntilNanos >= 0);
+    }
+
+    boolean isRefused() {
+      return !sending && heldUntilNanos != null && carried >= of.wanted;
     }
 
     void reach(ByteString item, long nowNanos) {
@@ -148,6 +169,14 @@ public final class ParentSpreader {
   private boolean full;
   private boolean lacksRoom;
 
+  /** The oldest change that was set aside since the last walk for such changes began. */
+  private long oldestSetAside = NONE;
+
+  /** How far that walk has come, if it is under way. */
+  private long retriedThrough = NONE;
+
+  private long retryAtNanos;
+
   ParentSpreader(
       Loop loop,
       Shard shard,
@@ -161,6 +190,7 @@ public final class ParentSpreader {
     this.shardsInMap = shardsInMap;
     this.staging = staging;
     this.wake = wake;
+    this.retryAtNanos = loop.nanoTime();
   }
 
   /** Whether so many changes are waiting that bulk rows must not add to them. */
@@ -170,7 +200,11 @@ public final class ParentSpreader {
 
   /** Whether its last step left nothing to do. */
   boolean isIdle() {
-    return open.isEmpty();
+    return open.isEmpty() && !hasSetAside();
+  }
+
+  private boolean hasSetAside() {
+    return oldestSetAside != NONE || retriedThrough != NONE;
   }
 
   void step() {
@@ -180,6 +214,12 @@ public final class ParentSpreader {
       open.values().forEach(Open::startOver);
     }
     open.values().removeIf(parent -> parent.changes.isEmpty() && parent.covered() >= parent.wanted);
+    if ((full || hasSetAside()) && !finishing) {
+      open.values().stream().filter(Open::onlyWaits).toList().forEach(this::setAside);
+    }
+    if (hasSetAside() && loop.nanoTime() - retryAtNanos >= 0) {
+      retrySetAside();
+    }
     takeChanges();
     if (full) {
       openLiveParents();
@@ -195,26 +235,73 @@ public final class ParentSpreader {
   private void takeChanges() {
     full = false;
     for (LinkIndex.Unspread change : shard.links().unspread(takenThrough, MAX_OPEN + 1)) {
-      Open known = open.get(change.parent());
-      boolean isNew = known == null || known.changes.isEmpty();
-      full = openChanges == MOST_CHANGES || (isNew && parentsInTurn == MAX_OPEN);
+      full = !take(change);
       if (full) {
         return;
       }
-      want(change).changes.add(change);
-      openChanges++;
-      parentsInTurn += isNew ? 1 : 0;
       takenThrough = change.sequence();
     }
   }
 
-  /** Places that wait for room may not come free, so a ban then passes the changes before it. */
+  /** False if there is no place for it. */
+  private boolean take(LinkIndex.Unspread change) {
+    Open known = open.get(change.parent());
+    boolean isNew = known == null || known.changes.isEmpty();
+    if (openChanges == MOST_CHANGES || (isNew && parentsInTurn == MAX_OPEN)) {
+      return false;
+    }
+    want(change).changes.add(change);
+    openChanges++;
+    parentsInTurn += isNew ? 1 : 0;
+    return true;
+  }
+
+  private void setAside(Open waiting) {
+    open.remove(waiting.parent);
+    while (!waiting.changes.isEmpty()) {
+      oldestSetAside = Math.min(oldestSetAside, waiting.changes.element().sequence());
+      forgetOldestChange(waiting);
+    }
+    if (waiting.isRetried) {
+      retryAtNanos = loop.nanoTime() + WAIT_FOR_ROOM.toNanos();
+    }
+  }
+
+  private void retrySetAside() {
+    if (retriedThrough == NONE) {
+      retriedThrough = oldestSetAside - 1;
+      oldestSetAside = NONE;
+    }
+    long places = MAX_OPEN / 2 - open.values().stream().filter(parent -> parent.isRetried).count();
+    List<LinkIndex.Unspread> changes = shard.links().unspread(retriedThrough, MAX_OPEN);
+    for (LinkIndex.Unspread change : changes) {
+      if (change.sequence() <= takenThrough && !isTaken(change)) {
+        if (places-- <= 0 || !take(change)) {
+          return;
+        }
+        want(change).isRetried = true;
+      }
+      retriedThrough = change.sequence();
+    }
+    if (changes.size() < MAX_OPEN || retriedThrough >= takenThrough) {
+      retriedThrough = NONE;
+    }
+  }
+
+  private boolean isTaken(LinkIndex.Unspread change) {
+    Open known = open.get(change.parent());
+    return known != null
+        && known.changes.stream().anyMatch(taken -> taken.sequence() == change.sequence());
+  }
+
+  /** While parents wait for room, a ban passes the changes before it. */
   private void openLiveParents() {
     boolean lackedRoom = lacksRoom;
     lacksRoom =
-        open.values().stream()
-            .flatMap(spreading -> spreading.laps.stream())
-            .anyMatch(lap -> lap.heldUntilNanos != null);
+        hasSetAside()
+            || open.values().stream()
+                .flatMap(spreading -> spreading.laps.stream())
+                .anyMatch(lap -> lap.heldUntilNanos != null);
     seenThrough = lacksRoom && !lackedRoom ? takenThrough : Math.max(seenThrough, takenThrough);
     for (LinkIndex.Unspread change : shard.links().unspread(seenThrough, MOST_CHANGES_A_STEP)) {
       ItemId parent = change.parent();
@@ -326,6 +413,7 @@ public final class ParentSpreader {
     round.forEach((lap, parent) -> {
       lap.sending = true;
       lap.lastRound = rounds;
+      lap.carried = parent.sequence();
       lap.beganAt = lap.place.isEmpty() ? parent.sequence() : lap.beganAt;
       int copies = COPIED_BYTES_PER_ROUND / round.size() / parent.bytes().length;
       batch.addSpreads(

@@ -1,0 +1,31 @@
+# waiting-parents-stop-imported-takedowns
+
+Status: fixed
+Rank: 2
+
+While 256 parents' copies waited for room, every bulk row of their shard was throttled, imported takedowns and bans too.
+
+## Who found it
+
+An independent tester, a model that wrote none of the code, on real processes. It came with the fix of fan-out-ignores-room, and was in no release.
+
+## How it showed
+
+Short of disk, 300 creators were imported with one more value. A bulk takedown and a bulk ban were then throttled for as long as the shortage lasted.
+
+## The cause
+
+Parents that waited for room kept their places in `ParentSpreader`. With no place free, it took up no further change and shut the bulk lane.
+
+## The fix
+
+Once places are scarce, a parent whose newest value found no room is set aside. Its changes stay in the durable list, which is walked again for them in half
+of the places at most, with a pause after each refusal.
+
+## The test
+
+`CopyRoomTest.importedBanPassesFanOutsThatWait`
+
+## What it cost
+
+A parent that was set aside starts its laps over, and skips the items that have its value. The tokens of later parents in that shard still wait for room.
