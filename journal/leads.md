@@ -18,6 +18,8 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Cluster | With two copies, and old disks on both nodes 16 s apart, seed 1003 of `RandomFaultsTest` does not heal |
 | | A cluster with one assembler node has no way round a cut link to it |
 | | An emptied sole seed that no member reaches in its first 10 s founds a second cluster |
+| Imports | PostgreSQL's array of one entry, such as `{taken_down}`, is stored as that keyword with exit 0, so `hide_when` misses it |
+| | A gzip file with zeros at its end is refused, though 0.3.0 read it |
 | Restores | A backup of 0.2.0 restores stream values as bulk rows, so other content at the same version wins where it was a `conflict` |
 | | A damaged top `manifest.json` stops `restore --at` and `backup --full`, though `points/` has a copy |
 
@@ -34,4 +36,4 @@ Each followed an intended change of behaviour, and a model that did not write it
 
 ## Not tried
 
-Debezium itself; an unclean election among several brokers; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine; 0.3.0's Java client as a library.
+The throttle by the index's rate, by a tester; the console, since its fixes; Debezium itself; an unclean election among several brokers; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine; 0.3.0's Java client as a library.

@@ -7,6 +7,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happened |
 |---|---|---|
+| 1 | [wide-bans-spend-takedown-reserve](wide-bans-spend-takedown-reserve.md) | On a node that is short of heap, bans of parents with many values use up the reserve for takedowns, so their items stay served and other takedowns are `throttled`. |
 | 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete and insert, and leaves an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
 | 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
@@ -15,8 +16,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
+| 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
 | 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
+| 3 | [outage-backlog-starves-behind-edits](outage-backlog-starves-behind-edits.md) | After a deriver has answered 500 to everything for a while, the debts of that time are paid slowly as long as ordinary edits go on. |
 | 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
+| 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
 
 ## Fixed
 
@@ -135,6 +139,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
+| 2 | [bracketed-keyword-changes-unannounced](bracketed-keyword-changes-unannounced.md) | CSV keywords such as `[2024]`, which 0.3.0 stored as written, became lists or bad rows even with `--list-separator ''`, and no upgrade step said so. |
 | 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
@@ -160,6 +165,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [decomposed-query-first-letter](decomposed-query-first-letter.md) | A query in half-width katakana, or in decomposed Japanese or Korean, was searched as its first character alone. |
 | 2 | [deep-keyword-sort-kills-all-nodes](deep-keyword-sort-kills-all-nodes.md) | Three legal searches, sorted by a long keyword at a deep offset, killed all three nodes. |
 | 2 | [delete-with-empty-id-leaves-item-served](delete-with-empty-id-leaves-item-served.md) | If the id was a text or nullable column outside the table's key, a delete was never looked for by its key, and the item stayed served. |
+| 2 | [delta-added-column-cannot-be-imported](delta-added-column-cannot-be-imported.md) | A Delta table or folder that had gained a column was refused, and the flag that the refusal advised erased that column in all files, which lifted takedowns. |
 | 2 | [deriver-gets-input-of-old-type](deriver-gets-input-of-old-type.md) | A derived group that was added after its input changed type was computed from values of the old type. |
 | 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
@@ -192,6 +198,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [incremental-backup-after-folder-put-back](incremental-backup-after-folder-put-back.md) | After a data folder was put back from an older copy, `backup` built on points that held the lost writes, and left out the new ones. |
 | 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
 | 2 | [item-without-inputs-never-derived](item-without-inputs-never-derived.md) | An item that was created without a derivation's inputs was never derived; with `required` it was hidden for good. Also found as `restore-skips-derivation-without-input`. |
+| 2 | [joined-csv-other-header-lifts-takedown](joined-csv-other-header-lifts-takedown.md) | In joined CSV files, a later header that shared only `id` with the first was stored as a row, and its rows were read under the first header's columns. |
 | 2 | [jsonl-null-takes-other-keys-value](jsonl-null-takes-other-keys-value.md) | In JSON Lines, a `null` field was imported with the value of another key that differs only in punctuation. |
 | 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
 | 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
@@ -202,6 +209,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [large-delete-loses-to-import](large-delete-loses-to-import.md) | A `DELETE` of 20,000 rows or more left the items served that an import had written at a higher version. |
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
+| 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
 | 2 | [lookup-ahead-loses-new-value](lookup-ahead-loses-new-value.md) | A lookup that ran ahead of a delete made the new item under that id lose its value for good. |
@@ -228,6 +236,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
 | 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
 | 2 | [parquet-null-in-nested-map-gets-other-value](parquet-null-in-nested-map-gets-other-value.md) | In a Parquet map of nested lists, a null value was imported as a number from another row. |
+| 2 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, one null value made another entry's value be stored as null, with exit 0. |
 | 2 | [partial-empties-slow-search](partial-empties-slow-search.md) | With `"partial": true`, a search that needed over a quarter of its timeout returned no hits from a healthy cluster. |
 | 2 | [partition-came-and-went](partition-came-and-went.md) | Rows of a partition that was added and dropped between two looks were served, though the table had none of them. |
 | 2 | [passing-name-deletes-live-items](passing-name-deletes-live-items.md) | If a table was renamed and renamed back, the statements under its passing name were dropped, so a reload in between deleted every item. |
@@ -305,6 +314,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [vector-count-500](vector-count-500.md) | A vector search with `"limit": 0` answered 500 wherever no node had over a quarter of the shards. |
 | 2 | [vector-merge-hides-damage](vector-merge-hides-damage.md) | A merge gave a damaged vector file a new checksum, so the damage was never found and its items were missed for good. |
 | 2 | [version-overflow-poisons-log](version-overflow-poisons-log.md) | A staging version of 2^63-1 made the next patch a log entry that stopped every replica, at every start. |
+| 2 | [waiting-parents-hold-up-edits](waiting-parents-hold-up-edits.md) | While 512 parents' copies waited for room, no other parent's edit reached its items, though it added nothing. |
+| 2 | [waiting-parents-stop-imported-takedowns](waiting-parents-stop-imported-takedowns.md) | While 256 parents' copies waited for room, every bulk row of their shard was throttled, imported takedowns and bans too. |
 | 2 | [waits-for-drained-peer](waits-for-drained-peer.md) | A node that rebooted after a peer had been drained in its absence waited for that peer for ever. |
 | 2 | [withdrawal-from-removed-group-stops-replicas](withdrawal-from-removed-group-stops-replicas.md) | A withdrawal with a place, for a group that had just been removed, was a log entry that every replica would throw on. |
 | 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |
@@ -335,6 +346,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [import-starves-wait-for](import-starves-wait-for.md) | While items that link to parents of 3 KB were imported, every `wait_for` failed after 10 s. |
 | 3 | [insert-without-key-is-skipped](insert-without-key-is-skipped.md) | An `INSERT` under a deleted id, made between two steps of a key's migration, became a dead letter. |
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
+| 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
 | 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
 | 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |
 | 3 | [pardon-cannot-be-replayed](pardon-cannot-be-replayed.md) | After `delete_pardons` was set as a dead letter advised, replaying that letter did not lift the ban. |
