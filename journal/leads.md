@@ -15,7 +15,8 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Shards | `RecordBuilder.awaitsFirstInput` looks only at the first input's group |
 | | A parent's copy is not held to the limit on an item's size |
 | | A small parent's token waits behind a large one's fan-out: 6.2 s once, just after a first load |
-| Cluster | With two copies, and old disks on both nodes 16 s apart, seed 1003 of `RandomFaultsTest` does not heal |
+| Cluster | `simulate --nodes 5 --seed 250` fails at `216a4b8`: after 90 s a node lacks the newest map. It was not looked into. Later code passes it, perhaps only because the seed now does something else |
+| | With two copies, and old disks on both nodes 16 s apart, seed 1003 of `RandomFaultsTest` does not heal |
 | | A cluster with one assembler node has no way round a cut link to it |
 | | An emptied sole seed that no member reaches in its first 10 s founds a second cluster |
 | Imports | PostgreSQL's array of one entry, such as `{taken_down}`, is stored as that keyword with exit 0, so `hide_when` misses it |

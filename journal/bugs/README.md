@@ -14,6 +14,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
 | 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
+| 2 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | If a bulk row overtakes its item's delete, the late delete drops the other groups' earlier values while the item stays served, which the simulator counts as a loss of acknowledged writes. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
 | 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
