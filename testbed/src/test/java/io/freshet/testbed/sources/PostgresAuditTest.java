@@ -176,6 +176,6 @@ class PostgresAuditTest extends PostgresFixture {
       expectWithdrawn("v" + n);
     }
     Rig.eventually(() -> assertThat(epochOf("v1")).isEqualTo(2));
-    assertThat(rig.applied).noneMatch(change -> change instanceof Change.Delete);
+    assertThat(List.copyOf(rig.applied)).noneMatch(change -> change instanceof Change.Delete);
   }
 }

@@ -96,19 +96,40 @@ abstract class PostgresFixture {
     rig.expect(id, "catalog", "{'title':'%s','body':'%s'}".formatted(title, LONG_TEXT));
   }
 
-  /** Returns once the stream has delivered everything committed so far. */
+  /**
+   * Returns once the stream has delivered everything committed so far. The marker shows that the
+   * connector runs, but may pass the batches of other items. The slot passes none.
+   */
   void catchUp() {
     String id = "marker" + System.nanoTime();
+    String before = logEnd();
     sql("insert into videos values ('" + id + "', 'marker')");
     expectTitle(id, "marker");
+    awaitSlot(before);
   }
 
   /** Returns once the slot has passed everything committed so far. */
-  void awaitSlot() throws SQLException {
+  void awaitSlot() {
+    awaitSlot(logEnd());
+  }
+
+  /** A temporary slot is the one that looks past a large transaction, and runs ahead. */
+  private void awaitSlot(String position) {
     String passed =
-        "select 1 from pg_replication_slots where database = current_database() and confirmed_flush_lsn >= '%s'"
-            .formatted(query("select pg_current_wal_insert_lsn()").getFirst());
+        """
+        select 1 from pg_replication_slots
+          where database = current_database() and not temporary and confirmed_flush_lsn >= '%s'
+        """
+            .formatted(position);
     Rig.eventually(() -> assertThat(query(passed)).isNotEmpty());
+  }
+
+  private String logEnd() {
+    try {
+      return query("select pg_current_wal_insert_lsn()").getFirst();
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
   }
 
   void sql(String statements) {
@@ -178,12 +199,13 @@ abstract class PostgresFixture {
   }
 
   /** With a standby that never answers, a commit is in the log but shows to no query. */
-  void withSilentStandby(Runnable meanwhile) throws SQLException, InterruptedException {
+  void withSilentStandby(Runnable meanwhile) throws SQLException {
     sql("alter system set synchronous_standby_names = 'missing'");
     try {
       query("select pg_reload_conf()");
       Rig.eventually(() -> assertThat(query("show synchronous_standby_names")).contains("missing"));
-      Thread.sleep(500);
+      // The checkpointer tells the other processes, once it has read the setting.
+      sql("checkpoint");
       meanwhile.run();
     } finally {
       sql("alter system reset synchronous_standby_names");

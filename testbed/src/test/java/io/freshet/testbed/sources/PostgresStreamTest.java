@@ -1,7 +1,9 @@
 package io.freshet.testbed.sources;
 
 import static io.freshet.sources.DeadLetter.Selection.ALL;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
 import io.freshet.model.Version;
@@ -10,6 +12,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,6 +196,28 @@ class PostgresStreamTest extends PostgresFixture {
     startStreaming();
     expectTitle("a", "unacknowledged");
     assertThat(rig.cell("a", "catalog").version().part(0)).as("the epoch").isEqualTo(1);
+  }
+
+  @Test
+  void batchThatALaterOnePassesHoldsTheSlotBack() throws Exception {
+    startWithoutAudit(yaml());
+    AtomicBoolean waits = new AtomicBoolean();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> {
+          boolean isSlow = change.id().toString().equals("slow");
+          waits.compareAndSet(false, isSlow);
+          return isSlow;
+        });
+    sql("insert into videos values ('slow', 'passed')");
+    Rig.eventually(() -> assertThat(waits).isTrue());
+    CompletableFuture<Void> caughtUp =
+        CompletableFuture.runAsync(this::catchUp, Thread::startVirtualThread);
+    Rig.eventually(() -> assertThat(List.copyOf(rig.applied)).as("the marker").hasSize(1));
+
+    assertThatThrownBy(() -> caughtUp.get(3, SECONDS)).isInstanceOf(TimeoutException.class);
+    gate.complete(null);
+    caughtUp.get();
+    assertThat(rig.shown("slow", "catalog")).isEqualTo("{'title':'passed'}");
   }
 
   @Test
