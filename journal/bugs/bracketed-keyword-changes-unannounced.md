@@ -15,12 +15,15 @@ An independent tester, a model that wrote none of the code, on real processes. `
 
 ## The fix
 
-With `--list-separator ''`, only what 0.3.0 took for a list is one. Without the flag, `[2024]` is still a list of one, as `[12, 40]` is one of two; that is an upgrade step.
+`WrittenLists` asks the column. Among bare keywords, `[2024]`, `[1.5]` and `['90s]` are stored as written, as in 0.3.0. Among lists of numbers, `[2024]` is a list. If the first rows settle neither, the import stops and names the flag.
+With `--list-separator ''`, only what 0.3.0 took for a list is one.
+
+The first fix had only that flag and an upgrade step, so the value still changed in silence by default.
 
 ## The test
 
-`TypedRowsTest.bracketsAreTextIfEachCellIsSaidToBeOneKeyword`
+`TypedRowsTest.bracketsAmongBareKeywordsAreText`, `listOfOneEntryIsNotGuessed` and `bracketsAreTextIfEachCellIsSaidToBeOneKeyword`
 
 ## The cost
 
-With that flag, `['a', 'b']` is one keyword.
+A column that has only cells such as `[2024]` needs a flag. With `--list-separator ''`, `['a', 'b']` is one keyword.

@@ -28,9 +28,5 @@ import and name a flag.
 
 ## Cost
 
-The keyword `[2024]` is now the list of `2024`.
-
-## What remains, and what was tried
-
-`[draft]` and `{draft}` stay one keyword. So a file in which no list has two entries, and none is JSON, is not
-recognised.
+`[12, 40]` is no longer one keyword. For cells with one entry, see [brackets](bracketed-keyword-changes-unannounced.md) and
+[arrays of one](csv-array-of-one-stored-literally.md).

@@ -27,4 +27,4 @@ Commons Compress reads the file, and refuses whatever follows a member and is no
 
 ## Cost
 
-One more library. Padding after the last member is refused too.
+One more library. It also [refused padding](gzip-padding-refused.md) at first.

@@ -4,15 +4,10 @@ import com.google.common.base.Splitter;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
-import io.freshet.model.json.Json;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
@@ -29,19 +24,8 @@ final class Cells {
   private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1");
   private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
 
-  /** Python writes a list with single quotes. */
-  private static final ObjectReader LISTS =
-      Json.MAPPER.reader().with(JsonReadFeature.ALLOW_SINGLE_QUOTES);
-
-  private static final Pattern LIST_OF_QUOTED = Pattern.compile("\\[\\s*+[\"']");
-
-  /** Such as PostgreSQL's {@code {a,b}} and Spark's {@code [a, b]}. */
-  private static final Pattern OTHER_LIST =
-      Pattern.compile("\\[[^\\[\\],]*+,[^\\[\\]]*+]|\\{(?:[^{},]*+,[^{}]*+)?}");
-
   private final boolean typed;
-  private final boolean commasAreText;
-  private final boolean bracketsAreText;
+  private final WrittenLists writtenLists;
   private final Numbers numbers;
   private final Times times;
   private final @Nullable Splitter lists;
@@ -51,8 +35,7 @@ final class Cells {
     numbers = new Numbers(options.decimal, table.impliesDecimalPoint());
     times = new Times(options);
     String separator = options.listSeparator;
-    commasAreText = separator != null && !separator.contains(",");
-    bracketsAreText = "".equals(separator);
+    writtenLists = new WrittenLists(separator);
     lists =
         separator == null || separator.isEmpty()
             ? null
@@ -65,13 +48,13 @@ final class Cells {
    */
   @Nullable JsonNode convert(JsonNode cell, @Nullable FieldType type, String column) {
     if (type == FieldType.TEXT || type == FieldType.KEYWORD) {
-      return type == FieldType.KEYWORD && cell.isString() ? keywords(cell) : asWords(cell);
+      return type == FieldType.KEYWORD && cell.isString() ? keywords(cell, column) : asWords(cell);
     }
     if (!cell.isString() || (typed && type == FieldType.JSON)) {
       return cell;
     }
     String text = cell.stringValue().strip();
-    if (text.length() <= 4 && NOTHING.contains(text.toLowerCase(Locale.ROOT))) {
+    if (meansNothing(text)) {
       return null;
     }
     return switch (type) {
@@ -86,10 +69,15 @@ final class Cells {
     };
   }
 
-  /** The cells so far were the sample, which shows how the file spells its numbers and dates. */
+  /** The cells so far were the sample, which shows how the file spells numbers, dates and lists. */
   void endSample() {
     numbers.endSample();
     times.endSample();
+    writtenLists.endSample();
+  }
+
+  private static boolean meansNothing(String text) {
+    return text.length() <= 4 && NOTHING.contains(text.toLowerCase(Locale.ROOT));
   }
 
   /** Ids and categories are often stored as integers, or as decimals without places. */
@@ -103,9 +91,9 @@ final class Cells {
     return cell.isIntegralNumber() || cell.isBoolean() ? NODES.stringNode(cell.asString()) : cell;
   }
 
-  private JsonNode keywords(JsonNode cell) {
+  private JsonNode keywords(JsonNode cell, String column) {
     String text = cell.stringValue();
-    JsonNode written = typed ? null : writtenList(text.strip());
+    JsonNode written = typed || meansNothing(text) ? null : writtenLists.read(text.strip(), column);
     if (written != null) {
       return asWords(written);
     }
@@ -115,28 +103,6 @@ final class Cells {
     ArrayNode list = NODES.arrayNode();
     lists.split(text).forEach(list::add);
     return list.size() == 1 ? list.get(0) : list;
-  }
-
-  /** The list that a cell's text spells out; null if it is plain text, such as {@code [draft]}. */
-  private @Nullable JsonNode writtenList(String text) {
-    if (bracketsAreText && !text.startsWith("[\"") && !text.equals("[]")) {
-      return null;
-    }
-    if (text.startsWith("[") && text.endsWith("]")) {
-      try {
-        return LISTS.readTree(text);
-      } catch (JacksonException e) {
-        if (LIST_OF_QUOTED.matcher(text).lookingAt()) {
-          throw Json.malformed(e);
-        }
-      }
-    }
-    if (!commasAreText && OTHER_LIST.matcher(text).matches()) {
-      throw new AmbiguityException(
-          Names.quote(text)
-              + " looks like a list, but is not JSON. Export lists as JSON, or say that it is one keyword with --list-separator ''");
-    }
-    return null;
   }
 
   private static boolean flag(String text) {

@@ -35,13 +35,9 @@ final class TextFile implements Closeable {
   TextFile(Path file, Charset unlessMarked) throws IOException {
     size = Files.size(file);
     bytes = new CountingInputStream(new FileInputStream(file.toFile()));
-    // The JDK's gzip reader would take a damaged member for the end of the file.
     InputStream plain =
         file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-            ? GzipCompressorInputStream.builder()
-                .setInputStream(new BufferedInputStream(bytes, BUFFER_BYTES))
-                .setDecompressConcatenated(true)
-                .get()
+            ? unpack(new BufferedInputStream(bytes, BUFFER_BYTES))
             : bytes;
     BOMInputStream unmarked =
         BOMInputStream.builder()
@@ -59,6 +55,31 @@ final class TextFile implements Closeable {
                     .onUnmappableCharacter(CodingErrorAction.REPLACE)
                     .replaceWith(String.valueOf(UNDECODABLE))),
             BUFFER_BYTES);
+  }
+
+  /** The JDK's gzip reader would take a damaged member for the end of the file. */
+  private static InputStream unpack(BufferedInputStream packed) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(packed)
+        .setDecompressConcatenated(true)
+        .setOnMemberEnd(_ -> skipPadding(packed))
+        .get();
+  }
+
+  /** Zeros may fill a file's last block. Before other bytes they stand where a member was lost. */
+  private static void skipPadding(BufferedInputStream packed) throws IOException {
+    packed.mark(1);
+    int next = packed.read();
+    if (next != 0) {
+      packed.reset();
+      return;
+    }
+    while (next == 0) {
+      next = packed.read();
+    }
+    if (next >= 0) {
+      throw new IOException("the gzip file is damaged: it has zeros where a member should begin");
+    }
   }
 
   /** The whole lines in the next million characters, which are left to be read again. */

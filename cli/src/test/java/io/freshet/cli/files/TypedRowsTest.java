@@ -367,7 +367,6 @@ class TypedRowsTest {
           [12, 40]     | ["12","40"]
           [ "a", "b" ] | ["a","b"]
           ['a', 'b']   | ["a","b"]
-          [draft]      | "[draft]"
           """)
   void keywordCellIsAListWhateverItsSpacing(String cell, String value) throws IOException {
     assertThat(read(write("a.csv", "id;k\na;" + cell), "k:keyword"))
@@ -381,6 +380,45 @@ class TypedRowsTest {
     assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("--list-separator");
     options.listSeparator = "";
     assertThat(read(file, "k:keyword")).containsExactly("[\"a\", \"" + cell + "\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{taken_down}", "\"{\"\"taken down\"\"}\"", "[taken_down]", "[2024]"})
+  void listOfOneEntryIsNotGuessed(String cell) throws IOException {
+    Path file = write("a.csv", "id,k\na,\\N\nb," + cell);
+    assertThatThrownBy(() -> read(file, "k:keyword"))
+        .hasMessageContainingAll("line 3", "--list-separator");
+    options.listSeparator = "|";
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("line 3");
+    options.listSeparator = "";
+    assertThat(read(file, "k:keyword")).hasSize(2).noneMatch(row -> row.startsWith("line"));
+  }
+
+  @Test
+  void bareCellsDoNotExcusePostgresArray() throws IOException {
+    Path file = write("a.csv", "id,k\n" + "a,ok\n".repeat(20) + "b,{taken_down}");
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("line 22");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[2024]", "[1.5]", "['90s]", "[draft]"})
+  void bracketsAmongBareKeywordsAreText(String cell) throws IOException {
+    Path file = write("a.csv", "id;k;other\na;" + cell + ";[1, 2]\nb;rock;[3]");
+    assertThat(read(file, "k:keyword", "other:keyword"))
+        .containsExactly("[\"a\", \"" + cell + "\", [\"1\",\"2\"]]", "[\"b\", \"rock\", [\"3\"]]");
+  }
+
+  @Test
+  void quotedListMayStandBesideKeywordsWithBrackets() throws IOException {
+    assertThat(read(write("a.csv", "id;k\na;[draft]\nb;rock\nc;['x']"), "k:keyword"))
+        .containsExactly("[\"a\", \"[draft]\"]", "[\"b\", \"rock\"]", "[\"c\", [\"x\"]]");
+  }
+
+  @Test
+  void numberInBracketsIsAListOnTheUsersWord() throws IOException {
+    options.listSeparator = ",";
+    assertThat(read(write("a.csv", "id,k\na,[12]"), "k:keyword"))
+        .containsExactly("[\"a\", [\"12\"]]");
   }
 
   @Test
@@ -451,6 +489,37 @@ class TypedRowsTest {
         .hasMessageContaining("line 3 is a header");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "v999, v1000",
+    "9, 10",
+    "3f9a1c07-d2e4-4b1a-9c55-0e7d1f2a6b38, b71e04aa-5c19-4f02-8d6e-c3a9f0417d25"
+  })
+  void rowWhoseIdIsLikeTheLastIsNoHeader(String last, String id) throws IOException {
+    Path file = write("a.csv", "id,country,genre\n%s,US,rock\n%s,ID,country".formatted(last, id));
+    assertThat(read(file, "country:keyword", "genre:keyword"))
+        .hasSize(2)
+        .endsWith("[\"" + id + "\", \"ID\", \"country\"]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          v1       | reason,ID,State
+          v1       | p95,ID,State
+          video123 | address1,ID,State
+          17       | ,ID,State
+          17       | 2024,id,state
+          17       | 2024,ID,State,more
+          """)
+  void headerThatMovesTheIdStillStopsTheFile(String last, String header) throws IOException {
+    Path file = write("a.csv", "id,state,note\n" + last + ",ok,x\n" + header + "\n");
+    assertThatThrownBy(() -> read(file, "state:keyword"))
+        .hasMessageContaining("line 3 is a header");
+  }
+
   @Test
   void columnThatOnlySomeFilesHaveIsKeptWhereItIs() throws IOException {
     Path older = write("a.csv", "id,n\na,1");
@@ -506,6 +575,21 @@ class TypedRowsTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
+    assertThatThrownBy(() -> read(file, "n:long")).isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void zerosMayPadAGzipFileButNotStandForAMember(int zeros) throws IOException {
+    Path file = folder.resolve("a.jsonl.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write("{\"id\":\"a\",\"n\":1}\n".getBytes(UTF_8));
+    }
+    byte[] member = Files.readAllBytes(file);
+    Files.write(file, member, StandardOpenOption.APPEND);
+    Files.write(file, new byte[zeros], StandardOpenOption.APPEND);
+    assertThat(read(file, "n:long")).hasSize(2);
+    Files.write(file, member, StandardOpenOption.APPEND);
     assertThatThrownBy(() -> read(file, "n:long")).isInstanceOf(IOException.class);
   }
 
