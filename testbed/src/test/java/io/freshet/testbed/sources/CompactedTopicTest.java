@@ -202,6 +202,12 @@ class CompactedTopicTest extends KafkaFixture {
               Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
           .all()
           .get();
+      // The controller answers before the broker has the setting.
+      ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      Rig.eventually(() ->
+          assertThat(admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name))
+              .extracting(ConfigEntry::value)
+              .isEqualTo(value));
     }
   }
 

@@ -136,6 +136,8 @@ class DeadLetterTest extends KafkaFixture {
   @Test
   void letterThatTheFirstReleaseStoredIsCountedListedAndReplayed() {
     start("group: catalog");
+    // A connector that is starting would move the letter while it is being counted.
+    awaitCaughtUp();
     String stored =
         """
         {"format":1,"value":{"position":"videos-0-000000000001","item":"a","group":0,"withheld":[2],
@@ -251,7 +253,7 @@ class DeadLetterTest extends KafkaFixture {
     CompletableFuture<Void> gate = rig.holdBack(change -> change instanceof Change.Withhold);
     send(0, "a", "{broken");
     Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
-    catchUp();
+    expectOtherItemsToPass("{'version':1,'fields':{}}");
     send(0, "a", "{'version':1,'fields':{'title':'after'}}");
     producer.flush();
     rig.stop();
@@ -266,9 +268,7 @@ class DeadLetterTest extends KafkaFixture {
     send(0, "a", "{'rev':2,'fields':{'state':'ok'}}");
     rig.expect("a", "verdict", "pending");
     awaitCommit(1);
-    rig.node.apply(yaml("group: verdict, paths: {version: rev}"));
-    send(0, "marker", "{'rev':1,'fields':{}}");
-    rig.expect("marker", "verdict", "{}");
+    restart(yaml("group: verdict, paths: {version: rev}"));
     return new DeadLetter.Selection(rig.letters("events").getFirst().position(), "", 1);
   }
 

@@ -193,7 +193,7 @@ class EventsTest extends KafkaFixture {
     put("by hand", Fields.EMPTY);
     send(0, null, "{'op':'t','source':{'lsn':1,'ts_ms':1}}");
     rig.expectState("events", "paused", "resume the source");
-    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+    awaitCaughtUp();
 
     CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
     change(0, "c", 2, "here", "'rev':5,'title':'old'");
@@ -201,7 +201,7 @@ class EventsTest extends KafkaFixture {
     Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
     assertThat(catchingUp()).containsKey("events");
     gate.complete(null);
-    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+    awaitCaughtUp();
   }
 
   @Test
@@ -211,19 +211,15 @@ class EventsTest extends KafkaFixture {
     send(0, null, "{'op':'t','source':{'lsn':1,'ts_ms':1}}");
     awaitCommit(1);
     rig.expectState("events", "paused", "resume the source");
-    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+    awaitCaughtUp();
     rig.stop();
     // A restore brings back the letter alone.
     rig.node.metadata().delete("sources/sweep/events").join();
     rig.start();
-    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+    awaitCaughtUp();
 
     rig.sources.resume("events").join();
     rig.expect("by hand", "catalog", "withdrawn");
-  }
-
-  private Map<String, String> catchingUp() {
-    return rig.sources.catchingUp(rig.node.map(), rig.node.configuration()).join();
   }
 
   @Test

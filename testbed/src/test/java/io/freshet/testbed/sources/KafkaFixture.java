@@ -60,11 +60,14 @@ abstract class KafkaFixture {
     }
   }
 
-  /** Returns once the events sent so far to partition 0 have had all their effects. */
-  void catchUp() {
-    for (String marker : List.of("marker", "marker in a later batch")) {
-      send(0, marker, "{'version':1,'fields':{}}");
-      rig.expect(marker, "catalog", "{}");
+  /**
+   * Shows that other items pass one that is held back. Items have no order among each other, so it
+   * says nothing of the events before: {@link #settle} does.
+   */
+  void expectOtherItemsToPass(String event) {
+    for (String id : List.of("other", "other in a later batch")) {
+      send(0, id, event.replace("ID", id));
+      rig.expect(id, "catalog", "{}");
     }
   }
 
@@ -110,6 +113,17 @@ abstract class KafkaFixture {
         }
       });
     }
+    // Truncations, nameless deletes and sweeps go on after their offsets are committed.
+    awaitCaughtUp();
+  }
+
+  /** Returns once the connector has no work left beside its stream, such as that of its start. */
+  void awaitCaughtUp() {
+    Rig.eventually(() -> assertThat(catchingUp()).isEmpty());
+  }
+
+  Map<String, String> catchingUp() {
+    return rig.sources.catchingUp(rig.node.map(), rig.node.configuration()).join();
   }
 
   /** Has a new consumer group read the topic from its start. */

@@ -172,6 +172,8 @@ class KafkaTest extends KafkaFixture {
                     .map(entry -> entry.value().toStringUtf8())
                     .orElse(""))
             .contains("\"next\":1"));
+    // The group exists only from its first commit.
+    awaitCommit(topic, 1);
     rig.stop();
     send(0, "lost", "{'version':1,'fields':{}}");
     send(0, "b", "{'version':1,'fields':{}}");

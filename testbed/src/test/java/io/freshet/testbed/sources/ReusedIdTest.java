@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Version;
-import io.freshet.testbed.load.Tasks;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,9 +39,9 @@ class ReusedIdTest extends KafkaFixture {
     }
     send(0, "stated", "{'version':5,'create':true,'fields':{'title':'new'}}");
     send(0, "plain", "{'version':5,'fields':{'title':'new'}}");
-    rig.expect("stated", "catalog", "{'title':'new'}");
-    Rig.eventually(() ->
-        assertThat(rig.letters("events")).singleElement().asString().contains("plain", "--as-new"));
+    settle();
+    assertThat(rig.shown("stated", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.letters("events")).singleElement().asString().contains("plain", "--as-new");
 
     assertThat(rig.sources.replay("events", ALL).join().remaining()).isEqualTo(1);
     assertThat(rig.shown("plain", "catalog")).isEqualTo("deleted");
@@ -89,19 +87,19 @@ class ReusedIdTest extends KafkaFixture {
   void laterChangesOfAnIdWaitForItsDeleteAndItsCreation() {
     start(DEBEZIUM);
     row("c", 1, "first");
-    rig.expect("a", "catalog", "{'title':'first'}");
+    settle();
     CompletableFuture<Void> gate = rig.holdBack(Change::deletes);
     row("d", 1, "first");
     Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
     row("c", 2, "second");
     row("u", 3, "second, edited");
-    producer.flush();
-    Tasks.sleep(Duration.ofMillis(300));
+    expectOtherItemsToPass("{'op':'r','after':{'id':'ID','rev':1,'title':null}}");
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'first'}");
 
     gate.complete(null);
 
-    rig.expect("a", "catalog", "{'title':'second, edited'}");
+    settle();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'second, edited'}");
     assertThat(rig.letters("events")).isEmpty();
   }
 
