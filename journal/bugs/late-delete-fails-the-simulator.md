@@ -1,9 +1,9 @@
 # late-delete-fails-the-simulator
 
-Status: open
-Rank: 2
+Status: fixed
+Rank: 3
 
-If a bulk row overtakes its item's delete, the late delete drops the other groups' earlier values while the item stays served, which the simulator counts as a loss of acknowledged writes.
+The simulator did not know that a delete which loses to a bulk row still ends the earlier item, and reported the ended values as lost.
 
 ## Who found it
 
@@ -11,20 +11,26 @@ The simulator, in seeds 16, 30, 42, 69, 91 and 299 of the first 400 on five node
 
 ## How it showed
 
-`acknowledged-writes-survive` or `served-exactly-at-the-cut` failed. In the four that were read, the item lacked an early write of another group than the owner.
+`acknowledged-writes-survive` or `served-exactly-at-the-cut` failed: the item lacked an early write of another group than the owner.
 
 ## The cause
 
-It came with [the fix of an import that overtakes a delete](import-overtakes-delete.md): the commit before it fails none of these ways in 400 seeds. That rule drops such values on purpose.
-Whether it drops only the deleted item's, so that the checker must learn the rule, or also a living item's, is not known.
+[The fix of an import that overtakes a delete](import-overtakes-delete.md) drops such values on purpose, and the checker was not taught that. The rule has the
+effect that the delete would have had just before the bulk row. So the fault was the checker's, and the product is unchanged.
 
-## The attempt
+## The fix
 
-None yet. The checker and the seeds are unchanged.
+`LateDeletes`, from what clients sent and were told. A value may be gone only if it may have come before a bulk row that may have overtaken a stated
+delete. In return it must be gone where only a bulk row can have beaten the delete. The workload and the seeds are unchanged.
 
 ## The test
 
-`testbed/open-bugs/late-delete-fails-the-simulator`
+`SimulationTest.aDeleteThatLosesToABulkRowEndsTheEarlierItemAndNoMore`. With the rule taken out of the product, seed 30 fails `deleted-stays-deleted`.
+
+## A wrong guess
+
+The first checker also demanded the end where the delete tied with the bulk row (seed 88). A row at the delete's own version is no later item.
+It still took a resend that is answered without a version for proof of a tombstone (seed 299), though an ended value has no version either.
 
 ## The cost
 

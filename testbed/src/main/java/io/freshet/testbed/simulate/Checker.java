@@ -87,11 +87,14 @@ final class Checker {
     }
     item.answers.add(answer);
     item.lives.answered(answer);
+    item.lateDeletes.answered(answer);
   }
 
   private void appliedAfter(ItemHistory item, Answer answer, Answer before) {
     referee.require(
-        !before.provesDeletion() || item.lives.isCreatedAfter(before.tombstone()),
+        !before.provesDeletion()
+            || item.lives.isCreatedAfter(before.tombstone())
+            || item.lateDeletes.mayExplain(before),
         Check.DELETED_STAYS_DELETED,
         "%s: %s came after %s",
         item.id,
@@ -271,7 +274,10 @@ final class Checker {
     }
     Cell[] cells = IntStream.rangeClosed(0, Schema.TOKENS).mapToObj(row::cell).toArray(Cell[]::new);
     for (Answer answer : answers) {
-      Check broken = brokenBy(item, row, cells[answer.change().group()], answer, served, check);
+      Check broken =
+          item.lateDeletes.outlives(answer, row, answers)
+              ? Check.DELETED_STAYS_DELETED
+              : brokenBy(item, row, cells[answer.change().group()], answer, served, check);
       if (broken != null) {
         referee.fail(
             broken,
@@ -288,7 +294,8 @@ final class Checker {
     Lives lives = item.lives;
     boolean binds = cell.group() == Schema.MODERATION;
     if (answer.provesDeletion()) {
-      if (!lives.isCreatedAfter(answer.tombstone(), row)) {
+      if (!lives.isCreatedAfter(answer.tombstone(), row)
+          && !(item.lateDeletes.mayExplain(answer) && item.lateDeletes.mayHaveEndedAny(row))) {
         return Check.DELETED_STAYS_DELETED;
       }
       return binds
@@ -303,7 +310,7 @@ final class Checker {
     if (!answer.took() || answer.change() instanceof Change.Withdraw) {
       return null;
     }
-    if (!lives.mayBeOfAnEarlierItem(answer, row)) {
+    if (!lives.mayBeOfAnEarlierItem(answer, row) && !item.lateDeletes.mayHaveEnded(answer, row)) {
       return brokenBy(cell, item.id, answer, served, check);
     }
     if (binds) {
@@ -370,7 +377,10 @@ final class Checker {
     for (Cell was : row.isDeleted() ? List.<Cell>of() : floor.cells()) {
       Cell is = row.cell(was.group());
       // A new item lacks the values of the last, but keeps their versions as floors.
-      Version reached = item.lives.isCreatedAfter(null, row) ? is.highestShown() : latest(is);
+      boolean mayHaveEnded =
+          item.lives.isCreatedAfter(null, row)
+              || (Schema.endsWithItsItem(is.group()) && item.lateDeletes.mayHaveEndedAny(row));
+      Version reached = mayHaveEnded ? is.highestShown() : latest(is);
       Version shown = latest(was);
       holds &= shown == null || !shown.isAfter(reached);
     }
@@ -418,7 +428,7 @@ final class Checker {
         && switch (group) {
           case Schema.ENGAGEMENT, Schema.STOCK ->
               // A new item counts from nothing, at versions that go on.
-              item.lives.isCreatedAfter(null, row)
+              (item.lives.isCreatedAfter(null, row) || item.lateDeletes.mayHaveEndedAny(row))
                   ? Schema.number(cell.fields()) <= version.part(0)
                   : Schema.number(cell.fields()) == version.part(0);
           case Schema.LABELS -> Schema.number(cell.fields()) > 0;

@@ -101,6 +101,7 @@ final class Clients {
     for (Change change : changes) {
       ItemHistory item = checker.track(change.id());
       item.lives.sent(change, world.now());
+      item.lateDeletes.sent(change, origin.bulk(), world.now());
       batch.add(new Pending(item, change, item.answersSoFar(), world.now(), healthy));
     }
     send(origin, batch, listener);

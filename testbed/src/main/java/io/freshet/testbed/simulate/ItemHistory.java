@@ -73,6 +73,7 @@ final class ItemHistory {
 
   Row staged = Row.EMPTY;
   final Lives lives = new Lives();
+  final LateDeletes lateDeletes = new LateDeletes();
 
   ItemHistory(ItemId id) {
     this.id = id;

@@ -67,6 +67,11 @@ final class Schema {
     return group <= QUALITY;
   }
 
+  /** Not the owner, the group that binds the next item, or what is derived from the owner. */
+  static boolean endsWithItsItem(int group) {
+    return group != CATALOG && group != MODERATION && group != TOKENS;
+  }
+
   static boolean isCounter(int group) {
     return group == ENGAGEMENT || group == STOCK;
   }

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @ParameterizedTest(name = "{0} on {1} nodes")
@@ -60,6 +61,12 @@ class SimulationTest {
   @Test
   void theSeedThatOnceNeverConvergedDoes() {
     assertThat(new Trial(Scenario.RANDOM, 5, 801309).run().violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {16, 30, 42, 69, 88, 91, 299})
+  void aDeleteThatLosesToABulkRowEndsTheEarlierItemAndNoMore(long seed) {
+    assertThat(new Trial(Scenario.RANDOM, 5, seed).run().violation()).isNull();
   }
 
   @Test

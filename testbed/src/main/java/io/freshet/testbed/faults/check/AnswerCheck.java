@@ -73,6 +73,9 @@ final class AnswerCheck {
     if (group == Group.REGISTER) {
       return true;
     }
+    if (ledger.lacksTie(shown, group, read.end())) {
+      return false;
+    }
     if (group.isDerived() && Lane.version(shown.position(group)) != shown.version(Group.STORY)) {
       return false;
     }

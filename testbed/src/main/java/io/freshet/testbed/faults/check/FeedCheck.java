@@ -32,7 +32,7 @@ final class FeedCheck {
     switch (fed.part()) {
       case PAGE -> fed.entries().forEach(entry -> checkRecord(fed, Shown.of(entry)));
       case LAST_RECORDS -> checkLastRecords(fed.entries());
-      case LAST_NOTICES -> checkLastNotices(fed.entries());
+      case LAST_NOTICES -> checkLastNotices(fed.entries(), fed.end());
     }
   }
 
@@ -43,7 +43,9 @@ final class FeedCheck {
       long position = record.position(group);
       long floor = staged.get(lane).position();
       if (!record.hidesPosition(group)
-          && (position < floor || position > ledger.ceiling(lane, page.end()))) {
+          && (position < floor
+              || position > ledger.ceiling(lane, page.end())
+              || ledger.lacksTie(record, group, page.end()))) {
         findings.add(
             Promise.FEED,
             "%s had reached %s at %s, and the feed then gave %s"
@@ -71,11 +73,14 @@ final class FeedCheck {
   }
 
   /** Only the groups whose versions the clients know. A delete has a version of its own. */
-  private void checkLastNotices(List<JsonNode> entries) {
+  private void checkLastNotices(List<JsonNode> entries, long end) {
     Map<Lane, Long> noticed = new HashMap<>();
     for (JsonNode notice : entries) {
       Lane lane = new Lane(Shown.of(notice).item(), Group.named(notice.path("group").asString()));
-      noticed.put(lane, ServedVersion.number(notice.path("version")));
+      JsonNode version = notice.path("version");
+      long number = ServedVersion.number(version);
+      boolean isTrue = !ServedVersion.followsATie(version) || ledger.hasTie(lane, number, end);
+      noticed.put(lane, isTrue ? number : 0);
     }
     for (Lane lane : ledger.lanes()) {
       long position = ledger.acknowledged(lane);

@@ -5,6 +5,7 @@ import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.history.Item;
 import io.freshet.testbed.faults.history.Lane;
+import io.freshet.testbed.faults.history.Shown;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,10 @@ public final class Ledger {
   private final Map<Lane, NavigableMap<Long, Long>> sent = new HashMap<>();
   private final Map<Lane, Long> acknowledged = new LinkedHashMap<>();
 
+  private record Rival(Change.Kind kind, Lane lane, long version) {}
+
+  private final Map<Rival, Long> firstSent = new HashMap<>();
+
   /**
    * @param writes in the order of their starts
    */
@@ -30,6 +35,9 @@ public final class Ledger {
     for (Event.Write write : writes) {
       write.forEach((change, answer) -> {
         Lane lane = change.lane();
+        if (change.kind() == Change.Kind.PUT || change.kind() == Change.Kind.BULK) {
+          firstSent.putIfAbsent(new Rival(change.kind(), lane, change.version()), write.start());
+        }
         long before = ceiling(lane, write.start());
         long goal = change.hasVersion() ? change.goal() : before;
         if (change.kind() == Change.Kind.ADD && addsSent.add(change.serial())) {
@@ -59,6 +67,19 @@ public final class Ledger {
     Map.Entry<Long, Long> latest =
         sent.getOrDefault(lane.source(), Collections.emptyNavigableMap()).floorEntry(time);
     return latest == null ? 0 : latest.getValue();
+  }
+
+  /** Whether both a stream and a bulk job had sent this version by then. */
+  boolean hasTie(Lane lane, long version, long time) {
+    return Stream.of(Change.Kind.PUT, Change.Kind.BULK)
+        .map(kind -> firstSent.getOrDefault(new Rival(kind, lane, version), Long.MAX_VALUE))
+        .allMatch(sentAt -> sentAt <= time);
+  }
+
+  /** Whether a group is shown as after a tie that there cannot have been. */
+  boolean lacksTie(Shown shown, Group group, long time) {
+    long tied = shown.cell(group).path("version").path(0).asLong(0);
+    return shown.followsATie(group) && !hasTie(shown.lane(Group.CATALOG), tied, time);
   }
 
   public long acknowledged(Lane lane) {

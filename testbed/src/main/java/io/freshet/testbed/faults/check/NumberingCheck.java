@@ -7,12 +7,14 @@ import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.history.Lane;
 import io.freshet.testbed.faults.history.Shown;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Judges the groups that staging numbers. Versions give their writes one order, so no search for a
@@ -59,20 +61,35 @@ final class NumberingCheck {
       if (answer.version() == change.version()) {
         findings.add(Promise.LINEARIZABLE, change + " conflicts with the version that it expected");
       }
-      if (change.kind() == Change.Kind.AS_OF && !mayShareFence(change, answer.value())) {
+      if (change.kind() == Change.Kind.AS_OF && !sharesFence(change, answer)) {
         findings.add(Promise.TRUE_ANSWERS, change + " conflicts, but with no row of its own fence");
       }
       made(change.lane(), answer.version(), answer.value(), end);
     }
   }
 
-  /** A fence that was asked for after a row had been answered is a later one than that row's. */
-  private boolean mayShareFence(Change row, long rivalSerial) {
+  /**
+   * Whether the stored row has the same fence on the shard that answered. A fence that was asked
+   * for after that row had been answered is a later one, also across a split.
+   */
+  private boolean sharesFence(Change row, Event.Answer conflict) {
+    long rivalSerial = conflict.value();
     Sent rival = sent.get(rivalSerial);
     return rival != null
         && rival.change().kind() == Change.Kind.AS_OF
         && rivalSerial != row.serial()
-        && answeredAt.getOrDefault(rivalSerial, Long.MAX_VALUE) >= row.fenceAskedAt();
+        && answeredAt.getOrDefault(rivalSerial, Long.MAX_VALUE) >= row.fenceAskedAt()
+        && agreeOn(conflict.shard(), row.fence(), rival.change().fence());
+  }
+
+  /** A fence from before a split does not name the new shard, and so says nothing. */
+  private static boolean agreeOn(String shard, String fence, String other) {
+    return Stream.of(fence, other)
+            .flatMap(pairs -> Arrays.stream(pairs.split("_")))
+            .filter(pair -> pair.startsWith(shard + "."))
+            .distinct()
+            .count()
+        <= 1;
   }
 
   void check(Event.Read read, Shown shown) {

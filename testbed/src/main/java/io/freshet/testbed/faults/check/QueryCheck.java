@@ -7,7 +7,6 @@ import io.freshet.testbed.faults.history.Item;
 import io.freshet.testbed.faults.history.Lane;
 import io.freshet.testbed.faults.history.Question;
 import io.freshet.testbed.faults.history.Shown;
-import io.freshet.testbed.load.ServedVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -76,7 +75,7 @@ final class QueryCheck {
   private void checkWholeVersions(Event.Read read, Shown hit) {
     long link = hit.cell(Group.CREATOR).path("version").path(0).asLong(0);
     checkRises(read, hit, Group.CREATOR, (link << Integer.SIZE) + hit.version(Group.CREATOR));
-    boolean tied = ServedVersion.followsATie(hit.cell(Group.CATALOG).path("version"));
+    boolean tied = hit.followsATie(Group.CATALOG);
     checkRises(read, hit, Group.CATALOG, 2 * hit.version(Group.CATALOG) + (tied ? 1 : 0));
   }
 

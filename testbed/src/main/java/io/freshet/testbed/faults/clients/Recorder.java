@@ -135,7 +135,8 @@ public final class Recorder {
     return new Event.Answer(
         line.path("outcome").asString().intern(),
         ServedVersion.number(line.path("version")),
-        line.path("fields").path("value").asLong(0));
+        line.path("fields").path("value").asLong(0),
+        line.path("token").asString("").replaceFirst("\\..*", "").intern());
   }
 
   Event.Read ask(int node, Question question) {

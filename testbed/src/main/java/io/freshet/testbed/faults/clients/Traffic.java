@@ -233,11 +233,13 @@ public final class Traffic implements Client {
     return () -> {
       long askedAt = recorder.now();
       Http.Reply fence = http.get(recorder.nextNode(), "/v1/fence");
-      Change row = Change.asOf(item, serials.incrementAndGet(), askedAt, recorder.now());
+      long answeredAt = recorder.now();
+      long serial = serials.incrementAndGet();
       if (fence.isOk()) {
+        String asOf = fence.json().path("fence").asString();
+        Change row = Change.asOf(item, serial, asOf, askedAt, answeredAt);
         Tasks.sleep(export);
-        String query = "?bulk=export&as_of=" + fence.json().path("fence").asString();
-        recorder.deliver(query, List.of(row)).forEach(this::learnRegister);
+        recorder.deliver("?bulk=export&as_of=" + asOf, List.of(row)).forEach(this::learnRegister);
       }
     };
   }

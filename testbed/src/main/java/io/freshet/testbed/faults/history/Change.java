@@ -8,11 +8,19 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param version the source's; for {@code EXPECT} the expected one, or 0 for none
  * @param serial for the kinds that staging numbers: unique, and both the seq and the value
+ * @param fence for {@code AS_OF}, as the cluster gave it
  * @param fenceAskedAt for {@code AS_OF}, when its fence was asked for
  * @param fenceAt for {@code AS_OF}, when the answer with its fence arrived
  */
 public record Change(
-    Kind kind, Item item, Group group, long version, long serial, long fenceAskedAt, long fenceAt) {
+    Kind kind,
+    Item item,
+    Group group,
+    long version,
+    long serial,
+    String fence,
+    long fenceAskedAt,
+    long fenceAt) {
   public enum Kind {
     PUT,
     BULK,
@@ -26,7 +34,7 @@ public record Change(
   public static final long DELETE_VERSION = 1_000_000;
 
   public static Change versioned(Kind kind, Item item, Group group, long version) {
-    return new Change(kind, item, group, version, 0, 0, 0);
+    return new Change(kind, item, group, version, 0, "", 0, 0);
   }
 
   public static Change put(Item item, long version) {
@@ -35,15 +43,15 @@ public record Change(
   }
 
   public static Change add(Item item, long serial) {
-    return new Change(Kind.ADD, item, Group.COUNTER, 0, serial, 0, 0);
+    return new Change(Kind.ADD, item, Group.COUNTER, 0, serial, "", 0, 0);
   }
 
   public static Change expect(Item item, long expected, long serial) {
-    return new Change(Kind.EXPECT, item, Group.REGISTER, expected, serial, 0, 0);
+    return new Change(Kind.EXPECT, item, Group.REGISTER, expected, serial, "", 0, 0);
   }
 
-  public static Change asOf(Item item, long serial, long fenceAskedAt, long fenceAt) {
-    return new Change(Kind.AS_OF, item, Group.REGISTER, 0, serial, fenceAskedAt, fenceAt);
+  public static Change asOf(Item item, long serial, String fence, long fenceAskedAt, long fenceAt) {
+    return new Change(Kind.AS_OF, item, Group.REGISTER, 0, serial, fence, fenceAskedAt, fenceAt);
   }
 
   public Lane lane() {

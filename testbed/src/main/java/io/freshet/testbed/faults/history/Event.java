@@ -19,8 +19,9 @@ public sealed interface Event {
   /**
    * @param version 0 if it names none
    * @param value on a conflict, the register's
+   * @param shard the one that its token names; empty if it has none
    */
-  record Answer(String outcome, long version, long value) {
+  record Answer(String outcome, long version, long value, String shard) {
     /** The request failed as a whole, and may have landed. */
     public static final Answer NONE = new Answer("none", 0, 0);
 
@@ -29,6 +30,10 @@ public sealed interface Event {
 
     /** An import has ended well. It does not tell each row's outcome. */
     public static final Answer IMPORTED = new Answer("imported", 0, 0);
+
+    public Answer(String outcome, long version, long value) {
+      this(outcome, version, value, "");
+    }
 
     public boolean isApplied() {
       return outcome.equals("applied");

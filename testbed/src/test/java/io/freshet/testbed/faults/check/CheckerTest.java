@@ -54,10 +54,27 @@ class CheckerTest {
   @Test
   void findsAnAsOfRowOverALiveWriteAfterItsFence() {
     history.answered(Change.expect(A, 0, 1), "applied", 1);
-    history.answered(Change.asOf(A, 2, history.now(), history.now()), "applied", 2);
-    Change late = Change.asOf(A, 3, history.now() - 1, history.now() - 1);
+    history.answered(Change.asOf(A, 2, "0.1", history.now(), history.now()), "applied", 2);
+    Change late = Change.asOf(A, 3, "0.2", history.now() - 1, history.now() - 1);
     history.answered(Change.expect(A, 2, 4), "applied", 3);
     history.breaks(Promise.BULK_LOSES, () -> history.answered(late, "applied", 4));
+  }
+
+  @Test
+  void findsAConflictOfAsOfRowsWhoseFencesDifferOnTheirShard() {
+    long start = history.now();
+    Event.Answer conflict = new Event.Answer("conflict", 1, 1, "1");
+    history.answered(Change.asOf(A, 1, "0.4_1.7", start, start), "applied", 1);
+    history.answered(Change.asOf(A, 2, "0.5_1.7", start, start), conflict);
+    Change later = Change.asOf(A, 3, "0.4_1.8", start, start);
+    history.breaks(Promise.TRUE_ANSWERS, () -> history.answered(later, conflict));
+  }
+
+  @Test
+  void findsTheVersionOfATieThatThereWasNot() {
+    history.applied(Change.versioned(Change.Kind.BULK, A, Group.CATALOG, 1));
+    history.applied(Change.put(A, 1)).shows(get(A), afterTie(1)).applied(Change.put(A, 2));
+    history.breaks(Promise.TRUE_ANSWERS, () -> history.shows(get(A), afterTie(2)));
   }
 
   @Test
@@ -238,6 +255,14 @@ class CheckerTest {
   private static ObjectNode follower(long creatorVersion) {
     JsonNode fields = Group.CREATOR.fields(CREATOR, creatorVersion, false);
     return with(record(FOLLOWER, 1), Group.CREATOR, List.of(1, creatorVersion), fields);
+  }
+
+  private static ObjectNode afterTie(long version) {
+    return with(
+        record(A, version),
+        Group.CATALOG,
+        List.of(version, 1),
+        Group.CATALOG.fields(A, version, false));
   }
 
   private static Question get(Item item) {

@@ -1,0 +1,126 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.testbed.simulate.ItemHistory.Answer;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deletes of one id that lose to a bulk row of the owner. Such a delete acts as if it had come
+ * just before that row: it ends what the other groups held then, and nothing later.
+ */
+final class LateDeletes {
+  private static final Duration NEVER = Duration.ofSeconds(Long.MAX_VALUE);
+
+  private static final class Sent {
+    final Change.Versioned change;
+    final boolean bulk;
+    final Duration sentAt;
+    @Nullable Answer answer;
+
+    Sent(Change.Versioned change, boolean bulk, Duration sentAt) {
+      this.change = change;
+      this.bulk = bulk;
+      this.sentAt = sentAt;
+    }
+
+    boolean wasAnsweredBefore(Duration time) {
+      return (answer == null ? NEVER : answer.answeredAt()).compareTo(time) < 0;
+    }
+  }
+
+  /** Only ever searched for any match, so its order does not show. */
+  private final IdentityHashMap<Change, Sent> ownersChanges = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Change, Sent> deletes = new IdentityHashMap<>();
+
+  void sent(Change change, boolean bulk, Duration now) {
+    if (change.group() == Schema.CATALOG && change instanceof Change.Versioned versioned) {
+      (change instanceof Change.Delete ? deletes : ownersChanges)
+          .putIfAbsent(change, new Sent(versioned, bulk, now));
+    }
+  }
+
+  void answered(Answer answer) {
+    Sent sent = ownersChanges.getOrDefault(answer.change(), deletes.get(answer.change()));
+    if (sent != null && sent.answer == null) {
+      sent.answer = answer;
+    }
+  }
+
+  /** Whether the row's other groups may have started again, with no creation. */
+  boolean mayHaveEndedAny(Row row) {
+    return overtakers(row).findAny().isPresent();
+  }
+
+  /** Whether the change may have come before a bulk row that overtook a delete. */
+  boolean mayHaveEnded(Answer answer, Row row) {
+    return mayPrecede(answer, overtakers(row));
+  }
+
+  /** Whether a resend may lack a version because its first copy's value has been ended. */
+  boolean mayExplain(Answer resend) {
+    return resend.result().outcome() == Outcome.DUPLICATE
+        && resend.result().version() == null
+        && mayPrecede(
+            resend, overtakers().filter(row -> row.sentAt.compareTo(resend.answeredAt()) <= 0));
+  }
+
+  private static boolean mayPrecede(Answer answer, Stream<Sent> bulkRows) {
+    return Schema.endsWithItsItem(answer.change().group())
+        && bulkRows.anyMatch(bulkRow -> !bulkRow.wasAnsweredBefore(answer.sentAt()));
+  }
+
+  /**
+   * Whether the cell holds a value that this answer has ended: it is of a delete that lost to a
+   * higher version, which only a bulk row can have brought, and the value and its item were there
+   * before it was sent.
+   */
+  boolean outlives(Answer delete, Row row, List<Answer> answers) {
+    if (!(delete.change() instanceof Change.Delete lost)
+        || delete.result().outcome() != Outcome.SUPERSEDED
+        || lost.version().equals(delete.result().version())
+        || Stream.concat(ownersChanges.values().stream(), deletes.values().stream())
+            .filter(other -> !other.change.equals(lost) && !other.bulk)
+            .filter(other -> !lost.version().isAfter(other.change.version()))
+            .anyMatch(other -> other.sentAt.compareTo(delete.answeredAt()) <= 0)) {
+      return false;
+    }
+    List<Answer> before =
+        answers.stream()
+            .filter(answer -> answer.result().outcome() == Outcome.APPLIED)
+            .filter(answer -> answer.answeredAt().compareTo(delete.sentAt()) < 0)
+            .toList();
+    return before.stream().anyMatch(answer -> answer.change().group() == Schema.CATALOG)
+        && before.stream().anyMatch(answer -> stands(answer, row.cell(answer.change().group())));
+  }
+
+  private static boolean stands(Answer answer, Cell cell) {
+    return Schema.endsWithItsItem(cell.group())
+        && !(cell.bulk() && Schema.isNumberedBySource(cell.group()))
+        && cell.version() != null
+        && cell.version().equals(answer.result().version());
+  }
+
+  private Stream<Sent> overtakers(Row row) {
+    Version reached = row.cell(Schema.CATALOG).version();
+    return overtakers().filter(bulkRow -> !bulkRow.change.version().isAfter(reached));
+  }
+
+  /** The bulk rows that may have beaten a delete. */
+  private Stream<Sent> overtakers() {
+    return deletes.values().stream()
+        .filter(delete -> delete.answer == null || !delete.answer.provesDeletion())
+        .flatMap(delete ->
+            ownersChanges.values().stream()
+                .filter(other -> other.bulk && !delete.wasAnsweredBefore(other.sentAt))
+                .filter(bulkRow -> bulkRow.change.version().isAfter(delete.change.version())));
+  }
+}
