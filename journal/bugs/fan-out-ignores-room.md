@@ -31,7 +31,7 @@ A split kept its moved items until the earlier fan-outs had ended, which could n
 ## What it cost
 
 While a node is short, an acknowledged parent may have reached only some items. `status` then names the shortage and calls the group behind, and the tokens of
-later parents in that shard wait. Once the reserve is spent, a ban that adds values waits too, and an item whose link changes stays pending.
+later parents in that shard wait. Once the reserve is spent, a ban [only hides its items](wide-bans-spend-takedown-reserve.md), and an item whose link changes stays pending.
 
 ## What remains
 

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The copies of a parent take room in the shards of its items. */
 class CopyRoomTest {
@@ -57,6 +59,7 @@ class CopyRoomTest {
         Allowance.newBuilder()
             .setGrowthBytes(copiesAShard * BYTES_A_COPY * SHARDS)
             .setItemBytes(1 << 20)
+            .setCopyBytes(reserveIsSpent ? 0 : SHARDS << 20)
             .setReserveIsSpent(reserveIsSpent)
             .build();
     cluster.service(1).room().grant(allowance);
@@ -136,9 +139,7 @@ class CopyRoomTest {
 
     grant(WAITING, false);
     cluster.settle(written);
-    cluster.eventually(() ->
-        IntStream.range(0, SHARDS)
-            .allMatch(shard -> cluster.machine(shard).links().unspread(0, 1).isEmpty()));
+    cluster.eventually(this::hasSpread);
     assertThat(copiesOf(OK)).isEqualTo(WAITING);
   }
 
@@ -151,6 +152,62 @@ class CopyRoomTest {
             .write(cluster.configuration(), Origin.bulk("job"), List.of(parent("ada", 2, BANNED)));
     assertThat(copiesOf(BANNED)).isEqualTo(ITEMS);
     assertThat(copiesOf(OK)).isZero();
+  }
+
+  /** Those whose group is owed and has no value, so that they are hidden. */
+  private long waitingOutOfSight() {
+    cluster.world.runFor(Duration.ofSeconds(2));
+    return cluster.items().stream()
+        .map(item -> item.row().cell(CREATOR))
+        .filter(cell -> cell.owed() != null && cell.version() == null)
+        .count();
+  }
+
+  private boolean hasSpread() {
+    return IntStream.range(0, SHARDS)
+        .allMatch(shard -> cluster.machine(shard).links().unspread(0, 1).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void banWithNoRoomHidesItsItemsUntilTheirCopiesFit(boolean isLifted) {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    grant(100, true);
+    cluster.write(List.of(parent("ada", 1, BANNED)));
+    assertThat(waitingOutOfSight()).isBetween(ITEMS - 300L, ITEMS - 290L);
+    grant(0, true);
+    assertThat(copiesOf(BANNED) + waitingOutOfSight()).isEqualTo(ITEMS);
+    assertThat(hasSpread()).isFalse();
+
+    // Their copies are still charged.
+    grant(50, true);
+    assertThat(copiesOf(BANNED)).isBetween(435L, 450L);
+
+    if (isLifted) {
+      cluster.write(List.of(parent("ada", 2, OK)));
+    }
+    grant(ITEMS, true);
+    assertThat(copiesOf(isLifted ? OK : BANNED)).isEqualTo(ITEMS);
+    assertThat(cluster.items())
+        .extracting(item -> item.row().cell(CREATOR).latest())
+        .containsOnly(Version.of(1).append(Version.of(isLifted ? 2 : 1)));
+    assertThat(hasSpread()).isTrue();
+  }
+
+  @Test
+  void anyNumberOfBansWithNoRoomHideTheirItems() {
+    letManyFanOutsWait();
+    grant(0, true);
+    cluster.write(
+        IntStream.range(ITEMS, ITEMS + WAITING).mapToObj(n -> parent("c" + n, 3, BANNED)).toList());
+    cluster.eventually(() -> {
+      grant(0, true);
+      return waitingOutOfSight() == WAITING;
+    });
+
+    grant(WAITING, false);
+    cluster.eventually(this::hasSpread);
+    assertThat(copiesOf(BANNED)).isEqualTo(WAITING);
   }
 
   @Test

@@ -72,11 +72,15 @@ class OverloadTest {
     List<Change> lines =
         List.of(
             title(neighbourOfA(cluster), 1, "not urgent"),
+            patch(NOTES, "not urgent", 20_000),
             new Change.Create(A, CATALOG, Version.of(3), Fields.of("brief")),
+            patch(NOTES, "nor this", 20_001),
             new Change.DeleteLatest(A, CATALOG, new Change.Place(0, 1)));
 
     List<Outcome> outcomes = send(cluster, lines);
-    assertThat(outcomes).startsWith(THROTTLED);
+    // The delete takes the creation along, and that the line before it. Or all three wait.
+    Outcome together = lacksRoom ? THROTTLED : APPLIED;
+    assertThat(outcomes).containsExactly(THROTTLED, together, together, THROTTLED, together);
     cluster.releases = true;
     cluster.world.runFor(Duration.ofSeconds(6));
     resend(cluster, lines, outcomes);

@@ -76,11 +76,18 @@ class RoomTest {
                 put("new", "catalog", 1),
                 put("old", "catalog", 2),
                 takedown("new"),
+                put("unknown", "moderation", 1),
                 put("old", "quality", 1),
                 put("other", "quality", 1),
                 new Change.Delete(
                     ItemId.of("doomed"), cluster.configuration().owner(), Version.of(2))))
-        .containsExactly(THROTTLED, APPLIED, APPLIED, APPLIED, THROTTLED, APPLIED);
+        .containsExactly(THROTTLED, APPLIED, APPLIED, APPLIED, APPLIED, THROTTLED, APPLIED);
+
+    // A line that hides nothing needs no room there either. It only keeps its place in its item.
+    Change approval = put("next", "moderation", 1);
+    assertThat(write(LIVE, put("next", "catalog", 1), approval)).containsOnly(THROTTLED);
+    assertThat(write(LIVE, approval, put("next", "catalog", 1)))
+        .containsExactly(APPLIED, THROTTLED);
     assertThat(write(LIVE, put("new", "catalog", 1))).containsExactly(THROTTLED);
 
     cluster.world.runFor(Duration.ofSeconds(6));

@@ -40,7 +40,14 @@ record HeapRoom(long heapBytes, long liveBytes, long itemBytes) {
         .setItemBytes(
             Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
         .setReserveIsSpent(itemBytes > HeapShare.INDEXED_ITEMS_AND_RESERVE.of(heapBytes))
+        .setCopyBytes(reserveForCopies() / SECONDS_OF_BACKLOG)
         .build();
+  }
+
+  /** One line makes any number of copies, so they must leave half of the reserve to takedowns. */
+  private long reserveForCopies() {
+    long half = (HeapShare.INDEXED_ITEMS_AND_RESERVE.of(heapBytes) - itemShare()) / 2;
+    return Math.clamp(itemShare() + half - itemBytes, 0, half);
   }
 
   /** What the indexes may hold for their items before the node is short of heap. */

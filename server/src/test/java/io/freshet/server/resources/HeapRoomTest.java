@@ -20,6 +20,16 @@ class HeapRoomTest {
   }
 
   @Test
+  void copiesOfParentsLeaveHalfOfTheReserve() {
+    long items = HEAP * 40 / 100;
+    for (int second = 0; second < 100; second++) {
+      items += new HeapRoom(HEAP, 0, items).allowance(true).getCopyBytes();
+    }
+    assertThat(items).isBetween(HEAP * 43 / 100, HEAP * 44 / 100);
+    assertThat(new HeapRoom(HEAP, 0, items).allowance(true).getReserveIsSpent()).isFalse();
+  }
+
+  @Test
   void aHeapThatOtherThingsFillGrantsLittle() {
     assertThat(new HeapRoom(HEAP, HEAP * 82 / 100, 0).allowance(false).getGrowthBytes())
         .isBetween(1L, HEAP / 90);

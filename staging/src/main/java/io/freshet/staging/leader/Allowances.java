@@ -65,8 +65,12 @@ final class Allowances {
   void grant(Allowance whole) {
     ClusterMap map = cluster.map();
     List<Placement> held = map == null ? List.of() : searchedOn(env.self(), map);
+    int shards = Math.max(1, held.size());
     Allowance each =
-        whole.toBuilder().setGrowthBytes(whole.getGrowthBytes() / Math.max(1, held.size())).build();
+        whole.toBuilder()
+            .setGrowthBytes(whole.getGrowthBytes() / shards)
+            .setCopyBytes(whole.getCopyBytes() / shards)
+            .build();
     stagingNodesOf(held).forEach(node -> env.rpc().send(node, StagingMethods.ALLOWANCE, each));
   }
 
@@ -165,19 +169,24 @@ final class Allowances {
       return null;
     }
 
-    /**
-     * Pays for a copy of a parent, if it fits. No sender can cut an urgent one down to a takedown's
-     * size, so a wide one draws on the reserve too, but slowly enough for its node to notice.
-     */
+    /** Pays for a copy of a parent, if it fits. An urgent one draws on a part of the reserve. */
     boolean paysForCopy(long growth, boolean isUrgent) {
-      long left = poorest.left(shard);
-      boolean fromReserve =
-          isUrgent
-              && (growth <= TAKEDOWN_BYTES || growth <= left + smallest.given().getItemBytes())
-              && hasReserve();
-      boolean fits = growth == 0 || growth <= left || fromReserve;
+      boolean fits =
+          growth == 0
+              || payers.stream()
+                  .allMatch(
+                      g -> growth <= g.left(shard) + (isUrgent ? g.given().getCopyBytes() : 0));
       pay(fits ? growth : 0);
       return fits;
+    }
+
+    /** The same for an item whose link was set. That took a write, as a takedown does. */
+    boolean paysForAnswer(long growth) {
+      if (growth > TAKEDOWN_BYTES || !hasReserve()) {
+        return paysForCopy(growth, true);
+      }
+      pay(growth);
+      return true;
     }
 
     private boolean hasReserve() {

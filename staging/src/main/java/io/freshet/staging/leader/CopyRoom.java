@@ -38,6 +38,8 @@ record CopyRoom(
   /** A copy that is longer by this much grows its shard, though it may have no more values. */
   private static final int MUCH_LONGER_BYTES = 4 << 10;
 
+  private static final long NO_COPY = -1;
+
   private record Cost(long heapBytes, boolean grows) {}
 
   CompletableFuture<WriteReply> write(WriteRequest request) {
@@ -49,7 +51,7 @@ record CopyRoom(
           growths.computeIfAbsent(
               answer.getValue().getRow(),
               _ -> Growth.between(Fields.EMPTY, valueIn(answer.getValue())));
-      if (pays(growth, true)) {
+      if (spending == null || spending.paysForAnswer(growth)) {
         kept.addInheritances(answer);
       }
     }
@@ -80,7 +82,7 @@ record CopyRoom(
   private int itemsWithRoom(Spread spread) {
     Shard shard = leader.shard();
     GroupSpec group = shard.linkedGroup(spread.getValue().getGroup());
-    if (group == null) {
+    if (group == null || spread.getOnlyHides()) {
       return spread.getLimit();
     }
     Row parent = Row.wrap(spread.getValue().getRow().toByteArray());
@@ -101,11 +103,12 @@ record CopyRoom(
     for (int at = 0; at < items.size(); at++) {
       Rows.Held item = shard.rows().get(items.get(at));
       Cell cell = item.row.cell(group.id());
-      if (cell.version() != null
+      if (cell.latest() != null
+          && !LinkRules.isUnread(cell)
           && cell.precedence() < parent.sequence()
           && shard.splits().owns(items.get(at))) {
-        Cost cost =
-            costs.computeIfAbsent(cell.precedence(), _ -> cost(cell.valueOrEmpty(item), value));
+        long copy = cell.version() == null ? NO_COPY : cell.precedence();
+        Cost cost = costs.computeIfAbsent(copy, _ -> cost(cell.valueOrEmpty(item), value));
         if ((cost.grows() && !mayGrow) || !pays(cost.heapBytes(), hides)) {
           return at;
         }

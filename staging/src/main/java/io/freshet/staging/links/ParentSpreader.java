@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A parent that only waits for room gives up its place once places are scarce. Its changes stay
  * in the durable list, which is walked again for them, in half of the places at most.
+ *
+ * <p>A ban never just waits. Where it finds no room, a walk that adds no value hides all its items
+ * first. The lap then goes on from where it stopped.
  */
 public final class ParentSpreader {
   public static final int MAX_OPEN = 256;
@@ -119,11 +122,18 @@ public final class ParentSpreader {
     /** The parent's sequence in its last round. */
     long carried;
 
+    boolean carriesBan;
     long lastRound;
     boolean sending;
 
     /** If its last round found no room, when the next may go. */
     @Nullable Long heldUntilNanos;
+
+    /** The place of the walk that only hides, while there is one. */
+    @Nullable ByteString hiding;
+
+    /** The bans up to this sequence need no further such walk. */
+    long hiddenThrough;
 
     Lap(Open of) {
       this.of = of;
@@ -139,11 +149,32 @@ public final class ParentSpreader {
       return !sending && heldUntilNanos != null && carried >= of.wanted;
     }
 
+    ByteString next() {
+      return hiding != null ? hiding : place;
+    }
+
+    void carry(Row parent, boolean isBan) {
+      carried = parent.sequence();
+      carriesBan = isBan;
+      if (!isBan && hiding != null) {
+        hiding = null;
+        hiddenThrough = 0;
+      }
+      beganAt = place.isEmpty() ? carried : beganAt;
+    }
+
     void reach(ByteString item, long nowNanos) {
-      heldUntilNanos = item.equals(NO_ROOM) ? nowNanos + WAIT_FOR_ROOM.toNanos() : null;
-      if (heldUntilNanos == null) {
+      heldUntilNanos = null;
+      if (hiding != null) {
+        hiding = item.isEmpty() ? null : item;
+      } else if (!item.equals(NO_ROOM)) {
         place = item;
         covered = place.isEmpty() ? beganAt : covered;
+      } else if (carriesBan && hiddenThrough < carried) {
+        hiding = ByteString.EMPTY;
+        hiddenThrough = carried;
+      } else {
+        heldUntilNanos = nowNanos + WAIT_FOR_ROOM.toNanos();
       }
     }
   }
@@ -279,7 +310,11 @@ public final class ParentSpreader {
         if (places-- <= 0 || !take(change)) {
           return;
         }
-        want(change).isRetried = true;
+        Open retried = want(change);
+        retried.isRetried = true;
+        // A ban is set aside only once its items are hidden.
+        retried.laps.forEach(
+            lap -> lap.hiddenThrough = Math.max(lap.hiddenThrough, change.sequence()));
       }
       retriedThrough = change.sequence();
     }
@@ -301,7 +336,7 @@ public final class ParentSpreader {
         hasSetAside()
             || open.values().stream()
                 .flatMap(spreading -> spreading.laps.stream())
-                .anyMatch(lap -> lap.heldUntilNanos != null);
+                .anyMatch(lap -> lap.heldUntilNanos != null || lap.hiding != null);
     seenThrough = lacksRoom && !lackedRoom ? takenThrough : Math.max(seenThrough, takenThrough);
     for (LinkIndex.Unspread change : shard.links().unspread(seenThrough, MOST_CHANGES_A_STEP)) {
       ItemId parent = change.parent();
@@ -323,6 +358,11 @@ public final class ParentSpreader {
     return group != null
         && (group.canHide() || group.required())
         && LinkRules.mayBan(group, shard.wholeRow(parent).cell(group.id()));
+  }
+
+  private boolean bans(ItemId parent, Row row) {
+    GroupSpec group = shard.linkedGroup(Parents.groupOf(parent));
+    return group != null && LinkRules.bans(group, row.cell(group.id()));
   }
 
   private Open want(LinkIndex.Unspread change) {
@@ -380,7 +420,7 @@ public final class ParentSpreader {
         .filter(lap -> lap.isDue(loop.nanoTime()))
         .sorted(Comparator.comparingLong(lap -> lap.lastRound))
         .forEach(lap ->
-            (lap.place.isEmpty() && first.size() < PARENTS_PER_FIRST_ROUND ? first : paced)
+            (lap.next().isEmpty() && first.size() < PARENTS_PER_FIRST_ROUND ? first : paced)
                 .add(lap));
     return lane.paced() ? paced : first;
   }
@@ -413,8 +453,7 @@ public final class ParentSpreader {
     round.forEach((lap, parent) -> {
       lap.sending = true;
       lap.lastRound = rounds;
-      lap.carried = parent.sequence();
-      lap.beganAt = lap.place.isEmpty() ? parent.sequence() : lap.beganAt;
+      lap.carry(parent, bans(lap.of.parent, parent));
       int copies = COPIED_BYTES_PER_ROUND / round.size() / parent.bytes().length;
       batch.addSpreads(
           Spread.newBuilder()
@@ -423,8 +462,9 @@ public final class ParentSpreader {
                   ParentValue.newBuilder()
                       .setGroup(Parents.groupOf(lap.of.parent))
                       .setRow(ByteString.copyFrom(parent.bytes())))
-              .setAfter(lap.place)
-              .setLimit(Math.clamp(copies, 1, items)));
+              .setAfter(lap.next())
+              .setOnlyHides(lap.hiding != null)
+              .setLimit(lap.hiding != null ? items : Math.clamp(copies, 1, items)));
     });
 
     List<Lap> laps = List.copyOf(round.keySet());

@@ -32,7 +32,7 @@ public record LinkRules(Edition edition) {
     return cell.owed() != null && cell.marks().streamed() == null;
   }
 
-  /** Whether a linked cell is owed because its parent is. Only the parent's change ends that. */
+  /** Whether a linked cell is owed until a spread comes: its parent is owed, or found no room. */
   public static boolean waitsWithParent(Cell cell) {
     return cell.owed() != null && cell.marks().streamed() != null;
   }
@@ -41,6 +41,11 @@ public record LinkRules(Edition edition) {
   public static boolean mayBan(GroupSpec linked, Cell parents) {
     return (linked.canHide() && (parents.owed() != null || linked.hides(fieldsOf(parents))))
         || (linked.required() && !parents.hasRow());
+  }
+
+  /** Whether it does hide them. With {@code serve_stale}, an owed one goes by its stored value. */
+  public static boolean bans(GroupSpec linked, Cell parents) {
+    return mayBan(linked, linked.serveStale() ? parents.withOwed(null) : parents);
   }
 
   /** Whether an item's cell says what its parent says. Both rows must carry their values. */
@@ -122,6 +127,31 @@ public record LinkRules(Edition edition) {
     return isUnread(cell)
         ? cell.at(sequence).withPrecedence(parent.sequence())
         : mirrored(row, largeValues, linked, parent, sequence);
+  }
+
+  /**
+   * The cell after it has heard of a ban for whose copy there is no room; null if it has already.
+   * It is owed and has no value, which hides the item. That ban's copy or a later one ends this.
+   */
+  public @Nullable Cell hidden(Row row, GroupSpec linked, Row parent, long sequence) {
+    Cell cell = row.cell(linked.id());
+    long precedence = parent.sequence() - 1;
+    if (row.isDeleted()
+        || precedence < cell.precedence()
+        || (precedence == cell.precedence() && cell.version() == null)) {
+      return null;
+    }
+    if (isUnread(cell)) {
+      return cell.at(sequence).withPrecedence(precedence);
+    }
+
+    Version awaited = versionOf(parent.cell(linked.id()));
+    JoinedVersions versions = new JoinedVersions(linkVersion(row, linked), awaited);
+    Version owed =
+        requireNonNull(
+            Version.max(versions.atLeast(cell.highestShown()), versions.above(cell.version())));
+    Marks marks = Marks.NONE.withStreamed(awaited, false);
+    return new Cell(cell.group(), sequence, null, owed, false, precedence, null, marks);
   }
 
   private static Cell mirrored(

@@ -95,7 +95,12 @@ final class LinkApplier {
       Rows.Held held = shard.rows.get(item);
       // While a group is removed its links are not kept, so after a rollback some are stale.
       if (id(spread.getParent()).equals(Parents.of(held.row, group, held))) {
-        commit(held, rules.spread(held.row, held, group, parent, shard.sequence() + 1));
+        long sequence = shard.sequence() + 1;
+        commit(
+            held,
+            spread.getOnlyHides()
+                ? rules.hidden(held.row, group, parent, sequence)
+                : rules.spread(held.row, held, group, parent, sequence));
       }
     }
     return items.size() < spread.getLimit() ? new byte[0] : items.getLast().utf8();
