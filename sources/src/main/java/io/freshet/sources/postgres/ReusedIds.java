@@ -13,6 +13,7 @@ import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -102,6 +103,9 @@ record ReusedIds(
       WriteResult answer = answers.get(i);
       if (creates(all.get(i))) {
         results.add(answer);
+        if (answer.outcome() == Outcome.APPLIED) {
+          wakeForKeptDebts(requireNonNull(rows.get(Target.of(all.get(i)))), answer);
+        }
       } else if (all.get(i) instanceof Change.Put put && isUnfit(answer)) {
         // The next try announces the group, and its reading says what is wrong with the row.
         refused.forget(put);
@@ -113,6 +117,15 @@ record ReusedIds(
       }
     }
     return results;
+  }
+
+  /** A tombstone's debts fall due with the creation, and no announcement tells their resolver. */
+  private void wakeForKeptDebts(Row before, WriteResult created) {
+    for (int group : groups) {
+      if (before.isDeleted() && before.cell(group).owed() != null) {
+        context.wakeUps().ring(group, Staging.shardOf(created));
+      }
+    }
   }
 
   private static boolean isUnfit(WriteResult answer) {

@@ -64,7 +64,9 @@ final class Sweep {
       boolean leftBehind = isLeftBehind(cell, floor, table);
       boolean wasKept =
           !owns && cell.isWithdrawn() && cell.owed() == null && !Fields.EMPTY.equals(cell.fields());
-      boolean mayBeOwedATakedown = !owns && cell.owed() != null && table.group().canHide();
+      // A debt that only asks for a new item's row stands for none. In a tombstone nothing pays it.
+      boolean mayBeOwedATakedown =
+          !owns && cell.owed() != null && !ReusedIds.asked(cell.owed()) && table.group().canHide();
       boolean hides =
           mayBeOwedATakedown || (!owns && table.keepsHidden(context.configuration(), item.row()));
       if ((leftBehind || wasKept) && hides) {

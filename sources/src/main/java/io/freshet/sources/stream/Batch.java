@@ -14,13 +14,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Events on their way to staging, arranged in waves. Each wave is durable before the next is sent,
- * and within one the order does not matter.
+ * and within one only the order among an id's groups matters, which staging keeps. No change passes
+ * one of its id's other groups, since either may be what hides the item.
  *
  * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
  * place among all the changes of its id. An amendment, and an event that names no version, keep
@@ -79,6 +81,7 @@ final class Batch {
   private final Set<ItemId> ordered = new HashSet<>();
   private final Map<Statement, Change> statements = new HashMap<>();
   private final Map<ItemId, Integer> firstGroup = new HashMap<>();
+  private final Map<ItemId, Integer> lastGroup = new HashMap<>();
 
   /** The ids whose events here are all amendments that leave the same fields unchanged. */
   private final Map<ItemId, Unchanged> onlyAmended = new HashMap<>();
@@ -90,7 +93,7 @@ final class Batch {
   void add(Change change, Event event) {
     events++;
     eventBytes += event.bytes();
-    bytes += change instanceof Change.Valued value ? value.fields().bytes().length : 0;
+    bytes += bytesOf(change);
     if (change instanceof Change.Versioned named) {
       Change first = statements.putIfAbsent(Statement.of(named), change);
       if (first != null && !first.equals(change)) {
@@ -208,12 +211,26 @@ final class Batch {
       return false;
     }
     Change.Versioned folded = fold(earlier, change);
-    if (folded != null) {
-      entries.set(slot.index(), new Entry(folded, event));
-      newest.put(
-          Target.of(change), new Slot(slot.wave(), slot.index(), slot.ordered(), folded.version()));
+    if (folded == null) {
+      return false;
     }
-    return folded != null;
+    int wave = slot.wave();
+    int index = slot.index();
+    if (Objects.equals(lastGroup.get(change.id()), change.group())) {
+      entries.set(index, new Entry(folded, event));
+    } else {
+      // Both keep their places. The later has the effect of both, so it needs no wave of its own.
+      wave = requireNonNull(lastWave.get(change.id()));
+      index = wave(wave).entries().size();
+      wave(wave).entries().add(new Entry(folded, event));
+      bytes += Math.max(0, bytesOf(folded) - bytesOf(change));
+    }
+    note(Target.of(change), new Slot(wave, index, slot.ordered(), folded.version()));
+    return true;
+  }
+
+  private static int bytesOf(Change change) {
+    return change instanceof Change.Valued value ? value.fields().bytes().length : 0;
   }
 
   /** Gives the change's wave. */
@@ -221,7 +238,8 @@ final class Batch {
     ItemId id = change.id();
     Target target = Target.of(change);
     boolean commutes = commutes(change, event);
-    int wave = lastDeleteOrCreation.getOrDefault(id, -1) + 1;
+    int wave =
+        Math.max(lastDeleteOrCreation.getOrDefault(id, -1) + 1, lastWave.getOrDefault(id, 0));
     Slot slot = newest.get(target);
     if (slot != null) {
       wave = Math.max(wave, slot.wave() + (commutes && !slot.ordered() ? 0 : 1));
@@ -246,6 +264,7 @@ final class Batch {
     newest.put(target, slot);
     lastWave.merge(target.id(), slot.wave(), Math::max);
     firstGroup.putIfAbsent(target.id(), target.group());
+    lastGroup.put(target.id(), target.group());
     if (slot.ordered() || hasOtherGroupOf(target)) {
       ordered.add(target.id());
     }

@@ -14,9 +14,10 @@ import tools.jackson.databind.JsonNode;
 class BatchTest {
   private static final ItemId A = ItemId.of("a");
   private static final ItemId B = ItemId.of("b");
-  private static final Event EVENT = new AnyEvent("", Json.MAPPER.nullNode(), false);
+  private static final Event EVENT = new AnyEvent("", Json.MAPPER.nullNode(), false, false);
 
-  private record AnyEvent(String position, JsonNode content, boolean canBeReadAgain)
+  private record AnyEvent(
+      String position, JsonNode content, boolean canBeReadAgain, boolean comesInOrder)
       implements Event {}
 
   @Test
@@ -31,6 +32,35 @@ class BatchTest {
             List.of(delete),
             List.of(create(3)),
             List.of(put(A, 1, 4), put(A, 0, 5)));
+  }
+
+  @Test
+  void changeDoesNotPassOneOfItsItemsOtherGroups() {
+    Change remove = new Change.Remove(A, 1, Version.of(2));
+
+    assertThat(waves(of(put(A, 1, 1), remove, put(A, 2, 3), put(B, 2, 3))))
+        .containsExactly(List.of(put(A, 1, 1), put(B, 2, 3)), List.of(remove, put(A, 2, 3)));
+    assertThat(waves(of(remove, put(A, 1, 3), put(A, 2, 4))))
+        .containsExactly(List.of(remove), List.of(put(A, 1, 3), put(A, 2, 4)));
+  }
+
+  @Test
+  void changeIsNotFoldedPastOneOfItsItemsOtherGroups() {
+    assertThat(waves(of(put(A, 1, 1), put(A, 2, 2), put(A, 1, 3), put(A, 1, 4))))
+        .containsExactly(List.of(put(A, 1, 1), put(A, 2, 2), put(A, 1, 4)));
+  }
+
+  @Test
+  void amendmentsThatAlternateWithAnotherGroupShareAWave() {
+    Change first = amend(1, 1, Fields.of("x", Fields.Marker.KEEP));
+    Change second = amend(1, 3, Fields.of(Fields.Marker.KEEP, "y"));
+    Event inOrder = new AnyEvent("", Json.MAPPER.nullNode(), true, true);
+    Batch batch = new Batch();
+    List.of(first, put(A, 2, 2), second, put(A, 2, 4)).forEach(each -> batch.add(each, inOrder));
+
+    assertThat(waves(batch))
+        .containsExactly(
+            List.of(first, put(A, 2, 2), amend(1, 3, Fields.of("x", "y")), put(A, 2, 4)));
   }
 
   @Test

@@ -75,7 +75,7 @@ public class MemoryStaging implements Staging {
         ring.add(
             new Notice(sequence, change.id(), cell.group(), requireNonNull(decision.version())));
       }
-      if (row.owedCells().isEmpty()) {
+      if (row.isDeleted() || row.owedCells().isEmpty()) {
         owing.remove(change.id());
       } else {
         owing.add(change.id());

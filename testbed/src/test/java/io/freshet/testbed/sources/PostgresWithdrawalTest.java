@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,32 @@ class PostgresWithdrawalTest extends PostgresFixture {
     rig.expect("b", "verdict", "{}");
     rig.expectState("db", "running", "");
     rig.expect("a", "verdict", "{'state':'banned'}");
+  }
+
+  @Test
+  void itemThatIsDeletedBeforeItsVerdictIsReadHasLostNoTakedown() throws SQLException {
+    String yaml = yamlWithVerdicts();
+    sql(ROWS + "; insert into verdicts values ('b', 'banned')");
+    startWithoutAudit(yaml);
+    try (Connection _ = begin("lock table verdicts")) {
+      sql("delete from videos where id < 'c'");
+      sql("insert into videos values ('a', 'new'), ('b', 'new')");
+      sql("delete from videos where id < 'c'");
+      catchUp();
+      rig.stop();
+    }
+    startStreaming();
+    assertThat(rig.cell("a", "verdict").owed()).isNotNull();
+
+    sql("truncate verdicts");
+    rig.expectState("db", "paused", "takedowns");
+    assertThat(rig.status("db").detail()).startsWith("1 takedowns, such as that of 'b'");
+    sql("insert into verdicts values ('b', 'banned')");
+    rig.expectState("db", "running", "");
+    sql("insert into videos values ('a', 'last'), ('b', 'last')");
+    expectTitle("a", "last");
+    rig.expect("a", "verdict", "{}");
+    rig.expect("b", "verdict", "{'state':'banned'}");
   }
 
   @Test
