@@ -201,15 +201,17 @@ public final class Rows {
   }
 
   /**
-   * The other groups whose values a change brings into force or ends: a creation those that the
-   * tombstone kept, and a late delete those of the old item.
+   * The other groups whose cells a change dates. A scan leaves out what was dated after it began,
+   * so each needs a notice. Only a new debt of a living item gets its own, when it is paid.
    */
   private static List<Cell> alsoNoticed(Row before, List<Cell> touched, int group) {
     List<Cell> cells = new ArrayList<>();
     for (Cell cell : touched) {
-      boolean begins = before.isDeleted() && cell.latest() != null;
-      boolean ends = cell.latest() == null && before.cell(cell.group()).latest() != null;
-      if (cell.group() != group && (begins || ends) && cell.noticed() != null) {
+      boolean isNewDebt =
+          !before.isDeleted()
+              && cell.owed() != null
+              && !cell.owed().equals(before.cell(cell.group()).owed());
+      if (cell.group() != group && !isNewDebt && cell.noticed() != null) {
         cells.add(cell);
       }
     }

@@ -29,8 +29,11 @@ class NoticesTest {
             catalog: {fields: {title: text}}
             moderation: {fields: {state: keyword}, hide_when: {state: [down]}}
             counts: {fields: {views: long}}
+            credits: {fields: {creator_id: keyword}}
+            creator: {link: credits.creator_id, fields: {name: text}}
           """);
   private static final int COUNTS = 2;
+  private static final int CREDITS = 3;
 
   private final LoneShard lone = new LoneShard(1 << 20);
 
@@ -41,13 +44,13 @@ class NoticesTest {
   }
 
   @Test
-  void aCreationNamesTheTakedownThatItInherits() {
+  void aCreationNamesTheTakedownThatItInheritsAndTheValuesThatEnded() {
     apply(new Change.Delete(A, CATALOG, Version.of(3)), put(MODERATION, 4, "down"));
     long before = lone.shard.sequence();
     Fields title = Fields.of("new ".repeat(1000));
     apply(new Change.Create(A, CATALOG, Version.of(5), title));
 
-    assertThat(noticesAfter(before, 1)).containsExactly("moderation 4", "catalog 5");
+    assertThat(noticesAfter(before, 1)).containsExactly("moderation 4", "counts 7", "catalog 5");
     assertThat(noticesAfter(before - 1, 2)).containsExactly("catalog 3");
     assertThat(lone.shard.wholeRow(A).cell(CATALOG).fields()).isEqualTo(title);
   }
@@ -63,6 +66,19 @@ class NoticesTest {
 
     assertThat(lone.shard.wholeRow(A).cell(COUNTS).version()).isNull();
     assertThat(noticesAfter(before, 10)).containsExactly("counts 7", "catalog 5");
+  }
+
+  @Test
+  void aChangeNamesTheLinkedGroupThatItDatesUnlessItsAnswerIsToFollow() {
+    long before = lone.shard.sequence();
+    apply(put(CREDITS, 1, "ada"));
+    assertThat(noticesAfter(before, 10)).containsExactly("credits 1");
+
+    apply(new Change.Put(A, CREDITS, Version.of(2), Fields.EMPTY));
+    assertThat(noticesAfter(before + 1, 10)).containsExactly("creator 2", "credits 2");
+
+    apply(new Change.Announce(A, CREDITS, Version.of(3)));
+    assertThat(noticesAfter(before + 2, 10)).containsExactly("creator 2", "credits 3");
   }
 
   private void apply(Change... changes) {
