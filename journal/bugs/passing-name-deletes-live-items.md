@@ -31,5 +31,4 @@ One query for each such name.
 
 ## What remains
 
-The log cannot tell the two apart. If a twin was swapped in and out and then dropped, all while Freshet was stopped, the idle table's deletes count, as in
-0.3.0.
+The log cannot tell the two apart. See [rotated-table-deletes-live-items](rotated-table-deletes-live-items.md).

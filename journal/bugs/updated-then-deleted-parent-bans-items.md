@@ -31,5 +31,5 @@ Up to 20,000 such verdicts in the connector.
 
 ## What remains
 
-If the connector restarts between the two changes, or has forgotten the first, or the `hide_when` field is itself generated, the items stay hidden and the
-source says why. Inserting the row again mends it.
+A restart between the two changes, and more parents than it remembers, are [mass-update-then-delete-bans-items](mass-update-then-delete-bans-items.md).
+If the `hide_when` field is itself generated, the items stay hidden and the source says why. Inserting the row again mends it.

@@ -150,6 +150,16 @@ final class Catalog {
         .isEmpty();
   }
 
+  /** The transaction that last wrote a table's row in the catalog; -1 if the table is gone. */
+  static long lastAlteredBy(Connection connection, long oid) throws SQLException {
+    return Database.column(
+            connection, "select xmin::text from pg_class where oid = ?::oid", Long.toString(oid))
+        .stream()
+        .mapToLong(Long::parseLong)
+        .findAny()
+        .orElse(-1);
+  }
+
   /** A problem if the server could not give the source another slot. */
   static Optional<Source.Problem> checkRoomForSlot(Connection connection) throws SQLException {
     String sql =

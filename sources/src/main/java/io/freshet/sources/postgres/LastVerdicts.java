@@ -7,9 +7,9 @@ import io.freshet.sources.stream.Target;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the log last said of whether a parent is banned, where it gave only part of the row. Such a
- * parent may be owed when its delete comes. Its row can then never be read, and the debt would
- * stand as a ban.
+ * The bans that the log last stated of parents whose rows it gave only in part. Such a parent may
+ * be owed when its delete comes, and its row can then never be read. If its ban is forgotten here,
+ * the debt stands in its place, and hides the same items.
  */
 final class LastVerdicts {
   private final Cache<Target, LoggedRow> rows =
@@ -28,15 +28,9 @@ final class LastVerdicts {
     }
     Target parent = new Target(row.id(), group.id());
     LoggedRow last = rows.asMap().remove(parent);
-    if (row.isPartial()) {
-      @Nullable Object[] values = row.values().clone();
-      for (int i = 1; i < values.length; i++) {
-        values[i] = group.hideWhen().containsKey(group.fields().get(i - 1).id()) ? values[i] : null;
-      }
-      Table.Tuple verdict = new Table.Tuple(row.table(), row.place(), values, false);
-      if (!verdict.isPartial() && verdict.isUsable()) {
-        rows.put(parent, change.completedBy(verdict));
-      }
+    Table.Tuple verdict = change.verdict();
+    if (verdict != null && ItemOrder.hides(verdict)) {
+      rows.put(parent, change.completedBy(verdict));
     }
     return change.removal() == null ? null : last;
   }

@@ -11,7 +11,6 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,7 +58,7 @@ final class LogReader implements AutoCloseable {
   private final HeldChanges parents;
   private final Relations relations;
   private final LastVerdicts verdicts = new LastVerdicts();
-  private final Map<Table.Name, Boolean> takenNames = new HashMap<>();
+  private final TableNames names;
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
 
   private PgOutput.Begin transaction = new PgOutput.Begin(0, 0, 0);
@@ -78,11 +77,12 @@ final class LogReader implements AutoCloseable {
     epoch = session.epoch;
     Context context =
         ReusedIds.watch(
-            session.rivals.before(session.context),
+            HarmlessDebts.watch(session.rivals.before(session.context), session.tables),
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);
     sink = new Sink(context, Origin.live(session.activity.name()), session.activity);
     relations = new Relations(session.tables);
+    names = new TableNames(session);
     hot = new HotItems(sink);
     rows = new Lookahead(session, hot);
     HeldChanges.Rules rules =
@@ -200,30 +200,12 @@ final class LogReader implements AutoCloseable {
       if (!inherited) {
         requireAsMapped(layout);
       }
-      if (layout.names(change) && (!inherited || wasMapped(layout))) {
-        apply(layout, change, version, inherited);
+      TableNames.Standing standing =
+          inherited ? names.standingOf(layout, transaction) : TableNames.Standing.LIVE;
+      if (layout.names(change) && standing != TableNames.Standing.IDLE) {
+        apply(layout, change, version, standing);
       }
     }
-  }
-
-  /**
-   * A table that was renamed and renamed back counts under its passing name, unless another has
-   * that name now: then the two take turns, and it was the idle one.
-   */
-  private boolean wasMapped(Layout layout) throws SQLException {
-    Epoch.Span span = epoch.spanOf(transaction.commit());
-    if (layout.wasMappedIn(span) || !layout.isTheTableOf(span)) {
-      return layout.wasMappedIn(span);
-    }
-    Table.Name name = layout.relation().name();
-    Boolean isTaken = takenNames.get(name);
-    if (isTaken == null) {
-      try (Connection connection = session.connect()) {
-        isTaken = Catalog.hasRelation(connection, name);
-      }
-      takenNames.put(name, isTaken);
-    }
-    return !isTaken;
   }
 
   /** Gives the epoch up over a change that it would misread. The next one inherits the change. */
@@ -243,8 +225,10 @@ final class LogReader implements AutoCloseable {
     }
   }
 
-  private void apply(Layout layout, PgOutput.RowChange change, Version version, boolean inherited)
+  private void apply(
+      Layout layout, PgOutput.RowChange change, Version version, TableNames.Standing standing)
       throws IOException, InterruptedException {
+    boolean inherited = epoch.inherits(transaction.commit());
     int group = layout.table().group().id();
     HeldChanges held = layout.table().group().link() == null ? items : parents;
     if (layout.table().group().link() == null
@@ -256,7 +240,7 @@ final class LogReader implements AutoCloseable {
     boolean moved =
         before != null && (after == null || !Objects.equals(before.idText(), after.idText()));
     ItemId gone = before != null && moved ? idOf(before) : null;
-    if (gone != null) {
+    if (gone != null && standing == TableNames.Standing.LIVE) {
       held.add(HeldChange.deletion(gone, group, ordinal));
     }
     ItemId id = after == null ? null : idOf(after);

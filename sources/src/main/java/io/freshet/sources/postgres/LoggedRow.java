@@ -2,6 +2,7 @@ package io.freshet.sources.postgres;
 
 import io.freshet.model.Change;
 import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Sink;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,30 @@ record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change
   }
 
   /**
-   * Its version with the transaction, by which {@link RowFetcher} knows when the table shows it.
+   * Its version with the transaction, by which {@link RowFetcher} knows when the table shows it,
+   * and with what {@link HarmlessDebts} must know.
    */
   Version versionToRead() {
-    return row.place().withPart(RowFetcher.XID_PART, xid);
+    Table.Tuple verdict = verdict();
+    boolean isHarmless = verdict != null && !ItemOrder.hides(verdict);
+    return row.place().withPart(RowFetcher.XID_PART, isHarmless ? xid | HarmlessDebts.MARK : xid);
+  }
+
+  /**
+   * The {@code hide_when} fields of a parent whose ban would outlast it, and whose row the log
+   * gives in part. Null for any other row, and if the log lacks one of them.
+   */
+  Table.@Nullable Tuple verdict() {
+    GroupSpec group = row.table().group();
+    if (!group.keepsBans() || !row.isPartial()) {
+      return null;
+    }
+    @Nullable Object[] values = row.values().clone();
+    for (int i = 1; i < values.length; i++) {
+      values[i] = group.hideWhen().containsKey(group.fields().get(i - 1).id()) ? values[i] : null;
+    }
+    Table.Tuple verdict = new Table.Tuple(row.table(), row.place(), values, false);
+    return !verdict.isPartial() && verdict.isUsable() ? verdict : null;
   }
 
   /** The position of its transaction's commit. */

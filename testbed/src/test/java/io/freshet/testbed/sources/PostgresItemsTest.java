@@ -430,8 +430,7 @@ class PostgresItemsTest extends PostgresFixture {
     assertThat(rig.appliedTo("a")).isEmpty();
   }
 
-  @Test
-  void parentThatIsDeletedBeforeItsRowIsReadIsBannedOnlyIfTheLogSaysSo() {
+  private void startWithCreatorsThatMustBeRead() {
     sql(
         "create table creators (id text primary key, state text, slug text generated always as (upper(id)) stored)");
     sql("insert into creators values ('good', 'fine'), ('bad', 'fine')");
@@ -445,6 +444,31 @@ class PostgresItemsTest extends PostgresFixture {
     rig.close();
     rig = new Rig(yaml, folder);
     startWithoutAudit(yaml);
+  }
+
+  @Test
+  void parentThatTheLogShowedUnbannedStaysSoIfItsDeleteComesAfterARestart() throws SQLException {
+    startWithCreatorsThatMustBeRead();
+    rig.stop();
+    sql("update creators set state = case id when 'bad' then 'banned' else 'closed' end");
+    try (Connection removal = begin("lock table creators; delete from creators")) {
+      rig.start();
+      catchUp();
+      rig.stop();
+      removal.commit();
+    }
+    assertThat(rig.shown("good", "creator")).isEqualTo("pending");
+    rig.start();
+    catchUp();
+
+    assertThat(rig.shown("good", "creator")).isEqualTo("{}");
+    assertThat(rig.shown("bad", "creator")).isEqualTo("pending");
+    assertThat(rig.letters("db")).singleElement().asString().contains("'bad' was deleted");
+  }
+
+  @Test
+  void parentThatIsDeletedBeforeItsRowIsReadIsBannedOnlyIfTheLogSaysSo() {
+    startWithCreatorsThatMustBeRead();
     rig.stop();
     sql("update creators set state = case id when 'bad' then 'banned' else 'closed' end");
     sql("delete from creators");

@@ -315,6 +315,24 @@ class PostgresUpkeepTest extends PostgresFixture {
   }
 
   @Test
+  void idleTableMayBeReloadedUnderANameThatNoTableHasAnyMore() {
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    sql("create table next (like videos including all)");
+    startWithoutAudit(yaml());
+    rig.stop();
+    for (String title : List.of("second", "last")) {
+      sql("alter table if exists old rename to next");
+      sql("delete from next");
+      sql("insert into next values ('a', '" + title + "')");
+      sql("alter table videos rename to old; alter table next rename to videos");
+    }
+    startStreaming();
+    expectTitle("a", "last");
+    assertThat(rig.appliedTo("a")).noneMatch(Change::deletes);
+    expectWithdrawn("b");
+  }
+
+  @Test
   void statementsOnARenamedTableCountUnderBothNames() {
     sql("insert into videos values ('a', 'old'), ('b', 'old')");
     startWithoutAudit(yaml());

@@ -1,0 +1,62 @@
+package io.freshet.sources.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Judges by its table's name whether an inherited change was one of the mapped table. The log
+ * cannot tell a table that was renamed and renamed back from one that took turns with a twin.
+ */
+final class TableNames {
+  enum Standing {
+    LIVE,
+
+    /** Its rows count. Its deletes do not, so the sweep withdraws what is really gone. */
+    PERHAPS_IDLE,
+
+    IDLE
+  }
+
+  private final Session session;
+  private final Map<Table.Name, Boolean> takenNames = new HashMap<>();
+
+  /** By oid, the transaction that last altered a table. */
+  private final Map<Long, Long> lastAltered = new HashMap<>();
+
+  /** By oid, the last commit that changed a table under its mapped name. */
+  private final Map<Long, Long> lastLive = new HashMap<>();
+
+  TableNames(Session session) {
+    this.session = session;
+  }
+
+  /** Takes each inherited change in order. */
+  Standing standingOf(Layout layout, PgOutput.Begin transaction) throws SQLException {
+    Epoch.Span span = session.epoch.spanOf(transaction.commit());
+    long oid = layout.relation().oid();
+    if (layout.wasMappedIn(span)) {
+      lastLive.put(oid, transaction.commit());
+      return Standing.LIVE;
+    }
+    if (!layout.isTheTableOf(span)) {
+      return Standing.IDLE;
+    }
+    Table.Name name = layout.relation().name();
+    if (!takenNames.containsKey(name) || !lastAltered.containsKey(oid)) {
+      try (Connection connection = session.connect()) {
+        takenNames.put(name, Catalog.hasRelation(connection, name));
+        lastAltered.put(oid, Catalog.lastAlteredBy(connection, oid));
+      }
+    }
+    if (takenNames.getOrDefault(name, false)) {
+      return Standing.IDLE;
+    }
+    // One transaction had the table under its mapped name before, and gave it that name back.
+    return lastLive.getOrDefault(oid, -1L) == transaction.commit()
+            && lastAltered.getOrDefault(oid, -1L) == transaction.xid()
+        ? Standing.LIVE
+        : Standing.PERHAPS_IDLE;
+  }
+}
