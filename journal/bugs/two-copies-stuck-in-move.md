@@ -42,8 +42,8 @@ New fields in the log's state and in two messages.
 
 ## What remains
 
-Of the last 600 seeds one (1003) did not heal: both replicas had been given up, after old disks on both nodes 16 s apart. It seems that a late verdict
-on the first condemned a replica that had joined since; that was not proved. A survivor also waits while a third node that it must
+Of the last 600 seeds one (1003) did not heal, which was [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md).
+A survivor waits while a third node that it must
 ask is away or wiped, or is a learner with a longer log.
 
 ## What did not work

@@ -174,6 +174,11 @@ public final class Consensus {
             && log.groups().stream()
                 .filter(group -> group.name().equals(inquiry.getGroup()))
                 .allMatch(group -> hasLost(group, inquiry));
+    if (lost) {
+      // The asker is about to forget this disk. If it is an old copy, that must come out before a
+      // new replica joins on it, which a later verdict could not tell from the old ones.
+      services.links().showStampTo(asker);
+    }
     return log.sync().thenApply(_ -> BoolValue.of(lost));
   }
 

@@ -167,7 +167,8 @@ final class Links {
     if (!check.wantsVerdicts()) {
       callers.clear();
     }
-    for (NodeId peer : Sets.union(peers, callers)) {
+    // A member that only a witness knows of may have no copy yet, and then never calls.
+    for (NodeId peer : Sets.union(Sets.union(peers, callers), new TreeSet<>(awaited))) {
       if (!check.wantsVerdicts()
           && awaited.isEmpty()
           && check.mayShowStamp()
@@ -181,6 +182,11 @@ final class Links {
           .addAllAwaited(awaited.stream().map(NodeId::address).toList());
     }
     List.copyOf(outgoing.keySet()).forEach(this::due);
+  }
+
+  /** Lets a node judge this disk, though they may share no group. */
+  void showStampTo(NodeId node) {
+    due(node);
   }
 
   private Outgoing due(NodeId to) {

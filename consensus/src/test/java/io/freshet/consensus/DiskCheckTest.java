@@ -349,4 +349,24 @@ class DiskCheckTest {
     cluster.node(c).disk().restore(cluster.node(a).disk().copy());
     assertThatThrownBy(() -> cluster.start(c)).hasMessageContaining("belongs to node n0");
   }
+
+  @Test
+  void rebootedNodeAsksALearnerThatOnlyAWitnessKnowsOf() {
+    NodeId rebooted = cluster.followers().getFirst();
+    NodeId witness = cluster.followers().getLast();
+    NodeId gone = cluster.leader();
+    NodeId learner = id(3);
+    cluster.node(rebooted).crash();
+    cluster.world.network().drop(message -> message.header().name().equals(CopySource.PAGE.name()));
+    cluster.start(learner);
+    cluster.reconcile(List.of(gone, witness, learner));
+    cluster.world.runUntil(() -> cluster.replica(witness).members().learners().contains(learner));
+    cluster.write(2);
+    cluster.world.runFor(ofSeconds(1));
+
+    cluster.node(gone).crash();
+    cluster.start(rebooted);
+    cluster.world.runFor(ofSeconds(5));
+    assertThat(cluster.consensus(rebooted).awaitedWitnesses()).containsExactly(gone);
+  }
 }

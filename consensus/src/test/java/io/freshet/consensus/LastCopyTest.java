@@ -321,6 +321,36 @@ class LastCopyTest {
     cluster.assertConverges(GROUP, List.of(a, b, c));
   }
 
+  @Test
+  void replicaThatJoinedOnAnOldDiskIsNotCondemnedByAFormerPeer() {
+    cluster = new TestCluster(new World(1), 2, GROUP);
+    cluster.start(c);
+    cluster.write(1);
+    cluster.world.runFor(ofSeconds(1));
+    DiskImage beforeItJoined = cluster.node(c).disk().copy();
+    cluster.reconcile(List.of(a, b, c));
+    cluster.assertConverges(GROUP, List.of(a, b, c));
+    cluster.world.runFor(ofSeconds(60));
+    cluster.world.network().isolate(b);
+    cluster.reconcile(List.of(a, c));
+    cluster.assertConverges(GROUP, List.of(a, c));
+
+    cluster.node(c).disk().restore(beforeItJoined);
+    cluster.start(c);
+    cluster.assertConverges(GROUP, List.of(a, c));
+    cluster.world.runFor(ofSeconds(1));
+
+    // Only c's replica is left, and b remembers that disk as it was before it was put back.
+    cluster.node(a).kill();
+    cluster.node(a).disk().wipe();
+    cluster.node(c).crash();
+    cluster.start(c);
+    cluster.world.network().heal();
+    cluster.world.runFor(ofSeconds(10));
+    cluster.start(a);
+    cluster.assertConverges(GROUP, List.of(a, c));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oldCopyThatOnlyWaitedDoesNotCondemnTheTrueDisk(boolean rebooted) {
