@@ -10,6 +10,8 @@ import io.freshet.control.Cuts;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.search.replica.ReplicaMethods;
+import io.freshet.staging.Bypass;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.Noticed;
 import java.time.Duration;
@@ -40,7 +42,14 @@ public final class Assemblers {
     this.cuts = cuts;
   }
 
-  public static void start(Environment env, ClusterView cluster, Cuts cuts) {
+  public static void start(Bypass bypass, ClusterView cluster, Cuts cuts) {
+    bypass.alsoCarry(
+        StagingMethods.FETCH,
+        StagingMethods.CATCH_UP,
+        ReplicaMethods.PUBLISH,
+        ReplicaMethods.PUBLISH_PIECE,
+        STANDING);
+    Environment env = bypass.environment();
     Assemblers assemblers = new Assemblers(env, cluster, cuts);
     env.rpc().listen(StagingMethods.NOTICED, assemblers::notice);
     env.rpc().serve(STANDING, (_, question) -> completedFuture(assemblers.standing(question)));

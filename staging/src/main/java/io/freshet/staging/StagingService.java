@@ -62,6 +62,7 @@ public final class StagingService {
   private final ShardReplicas<Shard, List<ByteString>> replicas;
   private final RowFetcher fetcher;
   private final StagingClient client;
+  private final Bypass bypass;
   private final Room room;
   private final Crowding crowding;
   private final Splits splits;
@@ -71,6 +72,7 @@ public final class StagingService {
   public StagingService(Environment env, ClusterView cluster, Host host) {
     this.env = env;
     this.cluster = cluster;
+    this.bypass = new Bypass(env, cluster);
     this.fetcher = new RowFetcher(env);
     Executor writer = env.workers().serial("staging-write-back");
     this.replicas = host.host((shard, store) -> open(shard, store, writer));
@@ -86,7 +88,7 @@ public final class StagingService {
     FencedFetches fetches = new FencedFetches(env, replicas, fetcher);
     rpc.serve(StagingMethods.FETCH, (_, request) -> fetches.answer(request));
     rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answer(request));
-    rpc.listen(
+    bypass.listen(
         StagingMethods.RELEASED,
         (_, released) -> {
           ShardLeader leader = leader(released.getShard());
@@ -95,7 +97,7 @@ public final class StagingService {
             splits.step(released.getShard());
           }
         });
-    rpc.listen(
+    bypass.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {
           ShardLeader leader = leader(indexed.getShard());
@@ -214,7 +216,7 @@ public final class StagingService {
       return null;
     }
     LinkWork links = new LinkWork(env.loop(), machine, shard, this::map, client);
-    leader = new ShardLeader(env, cluster, shard, replica, machine, links, crowding);
+    leader = new ShardLeader(bypass.environment(), cluster, shard, replica, machine, links, crowding);
     leaders.put(shard, leader);
     splits.elected(shard, leader);
     return leader;
@@ -289,5 +291,10 @@ public final class StagingService {
 
   private Redirect redirect(int shard) {
     return ShardLeader.redirectTo(knownLeader(shard));
+  }
+
+  /** For all that goes to or from an assembler. */
+  public Bypass bypass() {
+    return bypass;
   }
 }

@@ -39,6 +39,8 @@ public enum Scenario {
 
   /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
   ONE_PART(5),
+  /** The same with one assembler and one search node, so that no other can take their place. */
+  LONE_ROLES(5),
   /** A linked and a derived group are removed and brought back, beside splits and random faults. */
   REMOVAL(1);
 
@@ -60,7 +62,8 @@ public enum Scenario {
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
-      case ONE_PART -> Shape.withRoles(nodes, random.nextBoolean(), random.nextBoolean() ? 3 : 1);
+      case ONE_PART -> Shape.withRoles(nodes, random.nextBoolean() ? Shape.Roles.SPLIT : Shape.Roles.SHARED, random.nextBoolean() ? 3 : 1);
+      case LONE_ROLES -> Shape.withRoles(nodes, Shape.Roles.LONE, 1);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
     };
@@ -74,7 +77,7 @@ public enum Scenario {
       case OLD_DISK -> scripts.oldDisk();
       case SNAPSHOT -> scripts.snapshotUnderFire();
       case ONE_DOWN -> scripts.oneDown();
-      case ONE_PART -> scripts.eachPartInTurn();
+      case ONE_PART, LONE_ROLES -> scripts.eachPartInTurn();
       case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();
