@@ -15,20 +15,23 @@ The old `restore` said that the manifest is of format 4. No data was lost.
 
 ## The cause
 
-The upgrade's steps said only to take a backup, and the old command reads every manifest of a folder before it chooses a point.
+The old command reads every manifest of a folder before it chooses a point. The new one replaced the manifest at the top, and added its own under `points/`.
 
 ## The fix
 
-The released command cannot change, so the step was wrong. It now says to keep that backup in a folder of its own. The tester's script follows the old step, and still exits 1.
+In a folder of an earlier release, new points go into the inner folder `format-4/`, which no earlier release reads. The old files stay as they are until their points pass `--keep-days`.
+The new `restore` sees the points of both.
 
 ## The test
 
-None, since only the upgrade's step changed.
+`BackupFolderTest.earlierReleasesPointStaysAsItWasUntilItIsTooOldToKeep`
 
 ## The cost
 
-None.
+While an old point is kept, `groups.yaml` at the top is that point's. A restore of a later point applies its own configuration, or names its own file if the two do not suit each other.
 
-## What was set aside
+## What did not work
 
-Refusing to add to a folder of an older format. Every scheduled backup would then fail after the upgrade, which is worse.
+At first only the upgrade's step was changed, to ask for a folder of its own. A scheduled backup still closed the way back.
+
+Refusing to add to a folder of an older format was set aside. Every scheduled backup would then fail after the upgrade.

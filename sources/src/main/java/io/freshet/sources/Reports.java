@@ -43,17 +43,20 @@ final class Reports {
   }
 
   /** Call it on the loop. */
-  void serve(Supplier<List<Activity>> activities) {
-    rpc.serve(
-        REPORT,
-        (_, _) ->
-            completedFuture(
-                Report.newBuilder()
-                    .addAllEntries(activities.get().stream().map(Reports::entry).toList())
-                    .build()));
+  void serve(Supplier<@Nullable Deployment> deployment) {
+    rpc.serve(REPORT, (_, _) -> completedFuture(report(deployment.get())));
   }
 
-  private static Report.Entry entry(Activity activity) {
+  private static Report report(@Nullable Deployment deployment) {
+    Report.Builder report = Report.newBuilder();
+    if (deployment != null) {
+      long version = deployment.context.configuration().version();
+      deployment.activities().forEach(activity -> report.addEntries(entry(activity, version)));
+    }
+    return report.build();
+  }
+
+  private static Report.Entry entry(Activity activity, long configuration) {
     Activity.State state = activity.state();
     return Report.Entry.newBuilder()
         .setName(activity.name())
@@ -62,6 +65,7 @@ final class Reports {
         .setDetail(state.detail())
         .setChanges(activity.changes())
         .setCaughtUp(activity.isCaughtUp())
+        .setConfiguration(configuration)
         .build();
   }
 
@@ -95,6 +99,7 @@ final class Reports {
       Report.Entry entry = line.entry();
       JsonNode settings = configuration.sources().get(entry.getName());
       if (settings != null
+          && entry.getConfiguration() == configuration.version()
           && entry.getKind().equals(settings.path("type").asString(""))
           && line.node().equals(map.connectors().get(entry.getName()))) {
         doing.put(entry.getName(), entry.getState() + " " + entry.getDetail());

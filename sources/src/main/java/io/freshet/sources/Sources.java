@@ -93,7 +93,7 @@ public final class Sources implements AutoCloseable {
         .loop()
         .execute(() -> {
           intake.listen();
-          reports.serve(this::activities);
+          reports.serve(() -> deployment);
           view.watch(_ -> mapChanges.release());
         });
     Activity activity = new Activity("sources", "supervisor", environment.meters());
@@ -245,11 +245,6 @@ public final class Sources implements AutoCloseable {
     return current != null && current.context.configuration().version() == configuration.version()
         ? current.lookups
         : Map.of();
-  }
-
-  private List<Activity> activities() {
-    Deployment current = deployment;
-    return current == null ? List.of() : current.activities();
   }
 
   private Deployment deployed() {

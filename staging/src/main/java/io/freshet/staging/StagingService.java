@@ -216,7 +216,8 @@ public final class StagingService {
       return null;
     }
     LinkWork links = new LinkWork(env.loop(), machine, shard, this::map, client);
-    leader = new ShardLeader(bypass.environment(), cluster, shard, replica, machine, links, crowding);
+    leader =
+        new ShardLeader(bypass.environment(), cluster, shard, replica, machine, links, crowding);
     leaders.put(shard, leader);
     splits.elected(shard, leader);
     return leader;

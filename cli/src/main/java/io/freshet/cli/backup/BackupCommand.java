@@ -62,11 +62,14 @@ public final class BackupCommand extends RemoteCommand {
       if (lock.tryLock() == null) {
         throw new CommandException("another backup is writing to " + folder);
       }
-      Optional<Manifest> whole = lastIfWhole();
+      BackupFolder backups = new BackupFolder(folder);
+      backups.warnOfDamage(err());
+      ShardCopier copier = new ShardCopier(patient, Files.createDirectories(backups.partsOfNext()));
+      Optional<Manifest> whole = lastIfWhole(backups);
       for (int tries = 0; tries < TRIES; tries++) {
         // The checkpoints come first, so that the rows hold every event that they have passed.
         JsonNode configuration = patient.call(START).get("configuration");
-        List<Manifest.Part> state = new ShardCopier(patient, folder).copyState();
+        List<Manifest.Part> state = copier.copyState();
         Instant takenAt = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode start = patient.call(START);
         if (!start.get("configuration").equals(configuration)) {
@@ -74,9 +77,9 @@ public final class BackupCommand extends RemoteCommand {
         }
         Optional<Manifest> base = whole.filter(last -> canAddTo(last, start));
         try {
-          Optional<Manifest> taken = take(patient, takenAt, start, base, state);
+          Optional<Manifest> taken = take(copier, takenAt, start, base, state);
           if (taken.isPresent()) {
-            return finish(taken.get(), base);
+            return finish(backups, taken.get(), base);
           }
         } catch (ShardCopier.DivergedException e) {
           err()
@@ -90,10 +93,12 @@ public final class BackupCommand extends RemoteCommand {
   }
 
   /** The newest point, if a run may build on it. */
-  private Optional<Manifest> lastIfWhole() throws IOException {
-    Optional<Manifest> last = full ? Optional.empty() : Manifest.read(folder);
+  private Optional<Manifest> lastIfWhole(BackupFolder backups) throws IOException {
+    Path parts = backups.partsOfNext();
+    Optional<Manifest> last =
+        backups.newest().filter(point -> !full && backups.partsOf(point).equals(parts));
     Optional<Path> damaged =
-        Manifest.firstDamaged(folder, last.map(Manifest::rowParts).orElse(List.of()));
+        Manifest.firstDamaged(parts, last.map(Manifest::rowParts).orElse(List.of()));
     damaged.ifPresent(file ->
         err()
             .println(
@@ -102,10 +107,9 @@ public final class BackupCommand extends RemoteCommand {
     return damaged.isPresent() ? Optional.empty() : last;
   }
 
-  private int finish(Manifest taken, Optional<Manifest> base) throws IOException {
-    RestorePoints points = new RestorePoints(folder);
-    points.add(taken);
-    points.dropBefore(Instant.now().minus(Duration.ofDays(keepDays)));
+  private int finish(BackupFolder backups, Manifest taken, Optional<Manifest> base)
+      throws IOException {
+    backups.add(taken, Instant.now().minus(Duration.ofDays(keepDays)));
     long added = taken.lines() - base.map(Manifest::lines).orElse(0L);
     JsonNode summary =
         Json.MAPPER
@@ -123,7 +127,7 @@ public final class BackupCommand extends RemoteCommand {
   }
 
   private void requireOwnFolder(JsonNode start) throws IOException {
-    Optional<Manifest> last = Manifest.read(folder);
+    Optional<Manifest> last = new BackupFolder(folder).newest();
     if (last.isPresent() && !last.get().cluster().equals(start.get("cluster").asString())) {
       throw new InvalidInputException(
           folder + " holds the backup of another cluster; use a new folder");
@@ -144,14 +148,13 @@ public final class BackupCommand extends RemoteCommand {
 
   /** Empty if the configuration changed meanwhile. */
   private Optional<Manifest> take(
-      FreshetClient client,
+      ShardCopier copier,
       Instant takenAt,
       JsonNode start,
       Optional<Manifest> base,
       List<Manifest.Part> sourcesState)
       throws IOException {
-    Optional<List<ShardCopier.Covered>> copies =
-        new ShardCopier(client, folder).copyShards(start, base);
+    Optional<List<ShardCopier.Covered>> copies = copier.copyShards(start, base);
     if (copies.isEmpty()) {
       return Optional.empty();
     }
@@ -172,11 +175,11 @@ public final class BackupCommand extends RemoteCommand {
             start.get("configuration").asLong(),
             start.get("yaml").asString(),
             start.get("fence").asString(),
-            client.call(START).get("epoch").asString(),
+            copier.client().call(START).get("epoch").asString(),
             takenAt,
             start.get("shards"),
             cursors,
-            itemsOf(client),
+            itemsOf(copier.client()),
             runs,
             state));
   }

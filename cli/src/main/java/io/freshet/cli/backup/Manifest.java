@@ -63,6 +63,14 @@ record Manifest(
   /** One gzipped file of JSON lines. */
   record Part(String file, long lines, String sha256) {}
 
+  static final class DamagedException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  static Path fileIn(Path folder) {
+    return folder.resolve(FILE);
+  }
+
   static Optional<Manifest> read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     if (Files.notExists(file)) {
@@ -73,13 +81,15 @@ record Manifest(
       int format = json.path("format").asInt(0);
       if (format == 1) {
         upgrade((ObjectNode) json);
-      } else if (format < 1 || format > FORMAT) {
+      } else if (format < 1) {
+        throw new DamagedException();
+      } else if (format > FORMAT) {
         throw new InvalidInputException(
             file + " is of format " + format + ", and this Freshet reads 1 to " + FORMAT);
       }
       return Optional.of(Json.MAPPER.treeToValue(json, Manifest.class));
     } catch (JacksonException e) {
-      throw new InvalidInputException(file + " is damaged");
+      throw new DamagedException();
     }
   }
 
@@ -92,8 +102,12 @@ record Manifest(
   }
 
   void write(Path folder) throws IOException {
-    replace(folder, GROUPS_FILE, groups());
+    writeGroups(folder);
     replace(folder, FILE, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this));
+  }
+
+  void writeGroups(Path folder) throws IOException {
+    replace(folder, GROUPS_FILE, groups());
   }
 
   String groups() {

@@ -28,8 +28,17 @@ record Reopening(FreshetClient client, PrintWriter progress) {
   /** The fewest items that a group has kept hidden, and since when. */
   private record Fewest(long items, long sinceNanos) {}
 
-  /** Each source must have reached the end of its log once, and not all at the same moment. */
-  void awaitCatchUp() {
+  /** The version of the cluster's configuration. */
+  long configuration() {
+    return client.call(ShardCopier.START).get("configuration").asLong();
+  }
+
+  /**
+   * Each source must have reached the end of its log once, and not all at the same moment.
+   *
+   * @return false as soon as the cluster has another configuration than this
+   */
+  boolean awaitCatchUp(long configuration) {
     Set<String> behind = null;
     Map<String, Fewest> fewest = new HashMap<>();
     // Debts that arise once the sources have caught up are those of ordinary edits.
@@ -38,6 +47,10 @@ record Reopening(FreshetClient client, PrintWriter progress) {
     while (true) {
       long ageMillis = caughtUp.elapsed().toMillis();
       JsonNode state = client.call(CATCH_UP.with("age_ms", Ints.saturatedCast(ageMillis)));
+      if (state.get("configuration").asLong() != configuration) {
+        Uninterruptibles.sleepUninterruptibly(POLL);
+        return false;
+      }
       Map<String, String> waits = new TreeMap<>();
       state.get("waits").forEachEntry((name, why) -> waits.put(name, why.asString()));
       if (behind != null) {
@@ -57,7 +70,7 @@ record Reopening(FreshetClient client, PrintWriter progress) {
                     + name
                     + "; see `freshet status`."));
         client.awaitSearchable(state.get("token").asString());
-        return;
+        return configuration() == configuration;
       }
       if (System.nanoTime() - reportedAt > REPORT_GAP_NANOS) {
         reportedAt = System.nanoTime();

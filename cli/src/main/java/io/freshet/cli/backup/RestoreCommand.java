@@ -18,7 +18,6 @@ import io.freshet.server.security.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
@@ -82,14 +81,19 @@ public final class RestoreCommand extends RemoteCommand {
 
   @Override
   protected int run(FreshetClient client) throws IOException {
-    Manifest newest =
-        Manifest.read(folder)
-            .orElseThrow(() -> new InvalidInputException(folder + " holds no backup"));
-    if (list) {
-      return listPoints();
+    BackupFolder backups = new BackupFolder(folder);
+    if (backups.newest().isEmpty()) {
+      throw new InvalidInputException(folder + " holds no backup");
     }
-    Manifest backup = at == null ? pointUnderWay(client).orElse(newest) : pointAt(at.toInstant());
-    Optional<Path> damaged = Manifest.firstDamaged(folder, backup.allParts());
+    backups.warnOfDamage(err());
+    if (list) {
+      return listPoints(backups);
+    }
+    Manifest backup =
+        at == null
+            ? pointUnderWay(client, backups).orElseGet(backups::toRestore)
+            : backups.toRestore(at.toInstant());
+    Optional<Path> damaged = Manifest.firstDamaged(backups.partsOf(backup), backup.allParts());
     if (damaged.isPresent()) {
       throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
     }
@@ -100,9 +104,9 @@ public final class RestoreCommand extends RemoteCommand {
       throw new InvalidInputException("this restore has ended, and the cluster is open already");
     }
     try (FreshetClient patient = connect(PATIENCE)) {
-      BackupLoader loader = new BackupLoader(patient, folder, backup);
+      BackupLoader loader = new BackupLoader(patient, backups.partsOf(backup), backup);
       if (!isLoaded) {
-        prepare(patient, backup);
+        prepare(patient, backup, backups.groupsFile(backup));
         load(patient, loader);
       }
       Map<Boolean, List<JsonNode>> keysByFirstAdmin =
@@ -154,40 +158,28 @@ public final class RestoreCommand extends RemoteCommand {
         });
   }
 
-  private int listPoints() throws IOException {
-    RestorePoints points = new RestorePoints(folder);
+  private int listPoints(BackupFolder backups) {
     ObjectNode reply = Json.MAPPER.createObjectNode();
     ArrayNode rows = reply.putArray("points");
-    for (Manifest point : points.list()) {
+    for (Manifest point : backups.points()) {
       rows.addObject()
           .put("taken_at", point.takenAt().toString())
           .put("items", point.items())
-          .put("groups", points.groupsFile(point).toString());
+          .put("groups", backups.groupsFile(point).toString());
     }
     return print(
         reply, _ -> new TextTable().properties("taken_at", "items", "groups").print(rows, out()));
   }
 
-  private Manifest pointAt(Instant time) throws IOException {
-    return new RestorePoints(folder)
-        .list().reversed().stream()
-            .filter(point -> !point.takenAt().isAfter(time))
-            .findFirst()
-            .orElseThrow(() ->
-                new InvalidInputException(
-                    folder + " has no restore point from " + time + " or earlier; see --list"));
-  }
-
   /** The old cluster may have added a point since an earlier run began. */
-  private Optional<Manifest> pointUnderWay(FreshetClient client) throws IOException {
+  private static Optional<Manifest> pointUnderWay(FreshetClient client, BackupFolder backups) {
     if (client.call(Request.of("GET", "/v1/status")).get("configuration").asLong() == 0) {
       return Optional.empty();
     }
     String begun = client.call(Request.of("GET", "/v1/backup/restore")).path("point").asString("");
     return begun.isEmpty()
         ? Optional.empty()
-        : new RestorePoints(folder)
-            .list().stream().filter(point -> point.point().equals(begun)).findAny();
+        : backups.points().stream().filter(point -> point.point().equals(begun)).findAny();
   }
 
   /** Gives how far an earlier run of the same point came; a missing node if there was none. */
@@ -211,7 +203,7 @@ public final class RestoreCommand extends RemoteCommand {
   }
 
   /** A connector that ran first would sweep too early, and miss the rows deleted since. */
-  private void prepare(FreshetClient client, Manifest backup) {
+  private static void prepare(FreshetClient client, Manifest backup, Path groupsFile) {
     try {
       awaitSettled(client);
       configure(client, backup.groups());
@@ -221,7 +213,7 @@ public final class RestoreCommand extends RemoteCommand {
       }
       throw new InvalidInputException(
           "this cluster's groups do not suit the backup; start a new one with --config "
-              + new RestorePoints(folder).groupsFile(backup)
+              + groupsFile
               + " ("
               + e.getMessage()
               + ")");
@@ -248,19 +240,23 @@ public final class RestoreCommand extends RemoteCommand {
 
   private void catchUpAndOpen(FreshetClient client, Manifest backup) {
     // An operator may have changed the configuration since an earlier run.
-    String present = yamlOf(client);
-    if (present.equals(backup.groups())) {
+    if (yamlOf(client).equals(backup.groups())) {
       configure(client, backup.yaml());
-    } else if (!opening.early && hasSources(backup.yaml()) && !hasSources(present)) {
-      throw new CommandException(
-          "the configuration was changed, and lacks the backup's sources. Apply one that has them and run this again, or open the cluster without them with --open-early");
     }
     Reopening reopening = new Reopening(client, err());
-    if (!opening.early) {
-      reopening.awaitCatchUp();
-    }
+    // That may also happen now, and what had caught up under one says nothing of the next.
+    long caughtUpUnder;
+    do {
+      if (!opening.never) {
+        awaitSettled(client);
+      }
+      caughtUpUnder = reopening.configuration();
+      if (!opening.early && hasSources(backup.yaml()) && !hasSources(yamlOf(client))) {
+        throw new CommandException(
+            "the configuration was changed, and lacks the backup's sources. Apply one that has them and run this again, or open the cluster without them with --open-early");
+      }
+    } while (!opening.early && !reopening.awaitCatchUp(caughtUpUnder));
     if (!opening.never) {
-      awaitSettled(client);
       reopening.open();
     }
   }

@@ -1,7 +1,9 @@
 package io.freshet.cli.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,24 +32,52 @@ final class RestorePoints {
     points = folder.resolve("points");
   }
 
-  /** The oldest first. A folder that an earlier release wrote has only the manifest at its top. */
-  List<Manifest> list() throws IOException {
-    List<Path> places = new ArrayList<>(List.of(folder));
-    if (Files.isDirectory(points)) {
-      places.addAll(MoreFiles.listFiles(points));
-    }
+  /**
+   * What the manifests say.
+   *
+   * @param sound the oldest first
+   * @param newest the last one that was added, of those
+   * @param lost the times of the points that have no sound manifest left
+   */
+  record Listing(
+      List<Manifest> sound, Optional<Manifest> newest, List<Instant> lost, List<Path> damaged) {}
+
+  /** A folder of 0.2.0 or earlier has only the manifest at its top. */
+  Listing list() throws IOException {
+    List<Path> damaged = new ArrayList<>();
+    Optional<Manifest> top = read(folder, damaged);
     TreeMap<Instant, Manifest> byTime = new TreeMap<>();
-    for (Path place : places) {
+    top.ifPresent(point -> byTime.put(point.takenAt(), point));
+    List<Instant> lost = new ArrayList<>();
+    for (Path place : Files.isDirectory(points) ? MoreFiles.listFiles(points) : List.<Path>of()) {
       if (Files.isDirectory(place)) {
-        Manifest.read(place).ifPresent(point -> byTime.put(point.takenAt(), point));
+        read(place, damaged).ifPresent(point -> byTime.put(point.takenAt(), point));
+      }
+      if (damaged.contains(Manifest.fileIn(place))) {
+        lost.add(NAME.parse(place.getFileName().toString(), Instant::from));
       }
     }
-    return List.copyOf(byTime.values());
+    if (byTime.isEmpty() && !damaged.isEmpty()) {
+      throw new InvalidInputException(damaged.getFirst() + " is damaged");
+    }
+    lost.removeIf(byTime::containsKey);
+    // Every run that ended well has left a copy of its manifest under points.
+    Optional<Manifest> newest = top.or(() -> byTime.reversed().values().stream().findFirst());
+    return new Listing(List.copyOf(byTime.values()), newest, lost, damaged);
+  }
+
+  private static Optional<Manifest> read(Path place, List<Path> damaged) throws IOException {
+    try {
+      return Manifest.read(place);
+    } catch (Manifest.DamagedException e) {
+      damaged.add(Manifest.fileIn(place));
+      return Optional.empty();
+    }
   }
 
   /** Makes this the newest point. Whatever step fails, every earlier point stays whole. */
   void add(Manifest taken) throws IOException {
-    Optional<Manifest> last = Manifest.read(folder);
+    Optional<Manifest> last = list().newest();
     if (last.isPresent()) {
       keep(last.get());
     }
@@ -60,32 +90,50 @@ final class RestorePoints {
    * point needs. So the newest point from before that moment stays, however old it is.
    */
   void dropBefore(Instant moment) throws IOException {
-    List<Manifest> kept = new ArrayList<>(list());
-    while (kept.size() > 1 && kept.get(1).takenAt().isBefore(moment)) {
-      Path place = placeOf(kept.removeFirst());
-      if (Files.exists(place)) {
-        MoreFiles.deleteRecursively(place, RecursiveDeleteOption.ALLOW_INSECURE);
+    Listing before = list();
+    List<Instant> times = before.sound().stream().map(Manifest::takenAt).toList();
+    for (Instant time : Iterables.concat(times, before.lost())) {
+      if (times.stream().anyMatch(later -> later.isAfter(time) && later.isBefore(moment))) {
+        deleteIfThere(placeOf(time));
       }
     }
-    DurableFiles.sync(points);
-    Manifest.read(folder).ifPresent(kept::add);
-    PartFile.deleteAllBut(
-        folder, kept.stream().flatMap(point -> point.allParts().stream()).toList());
+    if (Files.isDirectory(points)) {
+      DurableFiles.sync(points);
+    }
+    Listing kept = list();
+    // Nothing tells which parts a damaged manifest names, and it may yet be put back.
+    if (kept.lost().isEmpty()) {
+      PartFile.deleteAllBut(
+          folder, kept.sound().stream().flatMap(point -> point.allParts().stream()).toList());
+    }
+  }
+
+  void dropAll() throws IOException {
+    deleteIfThere(points);
+    deleteIfThere(Manifest.fileIn(folder));
+    DurableFiles.sync(folder);
+    PartFile.deleteAllBut(folder, List.of());
+  }
+
+  private static void deleteIfThere(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /** The file to start a cluster with, for restoring this point. */
   Path groupsFile(Manifest point) {
-    return (Files.isDirectory(placeOf(point)) ? placeOf(point) : folder)
+    return (Files.isDirectory(placeOf(point.takenAt())) ? placeOf(point.takenAt()) : folder)
         .resolve(Manifest.GROUPS_FILE);
   }
 
   private void keep(Manifest point) throws IOException {
-    point.write(Files.createDirectories(placeOf(point)));
+    point.write(Files.createDirectories(placeOf(point.takenAt())));
     DurableFiles.sync(points);
     DurableFiles.sync(folder);
   }
 
-  private Path placeOf(Manifest point) {
-    return points.resolve(NAME.format(point.takenAt()));
+  private Path placeOf(Instant time) {
+    return points.resolve(NAME.format(time));
   }
 }

@@ -1,5 +1,8 @@
 package io.freshet.model.json;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -77,10 +80,23 @@ public final class ChangeReader {
         throw new InvalidInputException(
             "the line goes on after its object; send one change a line");
       }
-      return line.toChange(configuration, asOf);
+      Change change = line.toChange(configuration, asOf);
+      return fromBackup && change instanceof Change.Put put ? savedWithoutMarks(put) : change;
     } catch (JacksonException e) {
       throw Json.malformed(e);
     }
+  }
+
+  /**
+   * A backup of 0.2.0 or earlier does not say which values were bulk rows. Most are restored as
+   * such, but a takedown is not, since the stream could then lift it at its own version.
+   */
+  private Change savedWithoutMarks(Change.Put put) {
+    if (!requireNonNull(configuration.group(put.group())).hides(put.fields())) {
+      return put;
+    }
+    Cell cell = new Cell(put.group(), 0, put.version(), null, false, 0, put.fields());
+    return new Change.RestoreCell(put.id(), cell, null);
   }
 
   private JsonParser parser(byte[] utf8, int offset, int length) {

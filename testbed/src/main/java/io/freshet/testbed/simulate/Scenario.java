@@ -62,7 +62,11 @@ public enum Scenario {
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
-      case ONE_PART -> Shape.withRoles(nodes, random.nextBoolean() ? Shape.Roles.SPLIT : Shape.Roles.SHARED, random.nextBoolean() ? 3 : 1);
+      case ONE_PART ->
+          Shape.withRoles(
+              nodes,
+              random.nextBoolean() ? Shape.Roles.SPLIT : Shape.Roles.SHARED,
+              random.nextBoolean() ? 3 : 1);
       case LONE_ROLES -> Shape.withRoles(nodes, Shape.Roles.LONE, 1);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);

@@ -221,6 +221,23 @@ class BackupTest {
   }
 
   @Test
+  void takedownFromTheSecondReleasesBackupIsNotLiftedAtItsOwnVersion() throws Exception {
+    Path backup = Path.of("src/test/resources/backups/0.2.0");
+    try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 1)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      assertThat(
+              node.write(
+                      put("down", "moderation", 1, "{'state':'ok'}"),
+                      put("down", "moderation", 1, "{'state':'taken_down'}"),
+                      put("down", "catalog", 1, "{'title':'the stream beats a bulk row'}"),
+                      put("down", "moderation", 2, "{'state':'ok'}"))
+                  .outcomes())
+          .containsExactly("conflict", "duplicate", "applied", "applied");
+    }
+  }
+
+  @Test
   void incrementalBackupOfTheThirdReleaseRestores() throws Exception {
     Path backup = Path.of("src/test/resources/backups/0.3.0");
     try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 2)) {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import io.freshet.cli.Main;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.sources.JsonServer;
 import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -198,6 +201,58 @@ class RestoreTest {
             .containsExactly("c");
       }
     }
+  }
+
+  @Test
+  void restoreWaitsForASourceThatIsRenamedMeanwhileAndEndsIfAllAreRemoved() throws Exception {
+    Path backup = dir.resolve("backup");
+    String groups = "owner: catalog\ngroups: {catalog: {fields: {n: long}}}\n";
+    String source =
+        "sources: {%s: {type: postgres, url: '%s', tables: [{table: v, group: catalog}]}}";
+    try (PostgresServer postgres = PostgresServer.start("fsync=off")) {
+      String database = PostgresServer.DATABASE;
+      String url = postgres.url(database);
+      postgres.execute(
+          database, "CREATE TABLE v (id text PRIMARY KEY, n int); INSERT INTO v VALUES ('a', 1)");
+      try (LocalCluster old = start("old", groups + source.formatted("db", url))) {
+        Caller node = new Caller(old.url(0));
+        await().atMost(Duration.ofSeconds(90)).until(() -> node.get("/v1/items/a").status() == 200);
+        assertThat(node.command("backup", backup).err()).isEmpty();
+      }
+      postgres.execute(database, "ALTER TABLE v RENAME TO away");
+      try (LocalCluster fresh = start("new", groups)) {
+        Caller node = new Caller(fresh.url(0));
+        StringWriter told = new StringWriter();
+        CompletableFuture<Integer> restore = startRestore(fresh, backup, told);
+        awaitTold(restore, told, "Waiting for source db:");
+        node.send("PUT", "/v1/config", groups + source.formatted("renamed", url));
+        awaitTold(restore, told, "Waiting for source renamed:");
+        assertClosed(node);
+
+        node.send("PUT", "/v1/config", "# edited\n" + groups);
+        assertThat(restore.join()).isEqualTo(1);
+        assertThat(told.toString()).contains("lacks the backup's sources");
+        assertClosed(node);
+      }
+    }
+  }
+
+  private static CompletableFuture<Integer> startRestore(
+      LocalCluster cluster, Path backup, StringWriter told) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            Main.commandLine()
+                .setOut(new PrintWriter(told, true))
+                .setErr(new PrintWriter(told, true))
+                .execute("restore", backup.toString(), "--url", cluster.url(0).toString()),
+        Thread::startVirtualThread);
+  }
+
+  private static void awaitTold(CompletableFuture<?> command, StringWriter told, String words) {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .until(() -> command.isDone() || told.toString().contains(words));
+    assertThat(told.toString()).contains(words);
   }
 
   private static void assertClosed(Caller node) {

@@ -54,8 +54,10 @@ public final class RestoreRoutes {
    * @param hidden for the groups among those that keep only a minority of the items hidden, and
    *     serve nothing that may have been taken down: how many items
    * @param token covers every write so far, with its fan-out
+   * @param configuration the version whose sources and groups these are
    */
-  private record CatchUp(Map<String, String> waits, Map<String, Long> hidden, String token) {}
+  private record CatchUp(
+      Map<String, String> waits, Map<String, Long> hidden, String token, long configuration) {}
 
   private final Backend backend;
 
@@ -180,7 +182,9 @@ public final class RestoreRoutes {
         .sequences()
         .forEach((shard, sequence) ->
             token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
-    return Reply.value(new CatchUp(waits, hidden, Fences.write(backend.map(), new Fence(token))));
+    return Reply.value(
+        new CatchUp(
+            waits, hidden, Fences.write(backend.map(), new Fence(token)), configuration.version()));
   }
 
   private boolean isOwedFromBefore(Duration age, GroupSpec group, List<Staging.ShardStatus> shards)

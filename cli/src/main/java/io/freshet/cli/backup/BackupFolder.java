@@ -1,0 +1,123 @@
+package io.freshet.cli.backup;
+
+import com.google.common.collect.Iterables;
+import io.freshet.cli.CommandException;
+import io.freshet.model.InvalidInputException;
+import io.freshet.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The folder that an operator names, as it was when it was read.
+ *
+ * <p>An earlier release refuses a folder in which it finds a manifest of a later format. Its points
+ * are the only way back from an upgrade, so later ones go into an inner folder that it never reads.
+ */
+final class BackupFolder {
+  private static final String INNER = "format-4";
+
+  private final Path folder;
+  private final Path innerFolder;
+  private final RestorePoints.Listing outer;
+  private final RestorePoints.Listing inner;
+
+  BackupFolder(Path folder) throws IOException {
+    this.folder = folder;
+    innerFolder = folder.resolve(INNER);
+    outer = new RestorePoints(folder).list();
+    inner = new RestorePoints(innerFolder).list();
+  }
+
+  void warnOfDamage(PrintWriter err) {
+    for (Path file : Iterables.concat(outer.damaged(), inner.damaged())) {
+      err.println(file + " is damaged, so the folder's other manifests are used.");
+    }
+  }
+
+  /** The oldest first. */
+  List<Manifest> points() {
+    return Stream.concat(outer.sound().stream(), inner.sound().stream())
+        .sorted(Comparator.comparing(Manifest::takenAt))
+        .toList();
+  }
+
+  /** Of those that can be read. */
+  Optional<Manifest> newest() {
+    return Stream.concat(outer.newest().stream(), inner.newest().stream())
+        .max(Comparator.comparing(Manifest::takenAt));
+  }
+
+  /** The newest point, and never an older one in the place of one that is damaged. */
+  Manifest toRestore() {
+    return unlessOneIsLostSince(
+        newest().orElseThrow(() -> new InvalidInputException(folder + " holds no backup")),
+        Instant.MAX);
+  }
+
+  /** The same, of the points up to a time. */
+  Manifest toRestore(Instant time) {
+    return unlessOneIsLostSince(
+        points().reversed().stream()
+            .filter(point -> !point.takenAt().isAfter(time))
+            .findFirst()
+            .orElseThrow(() ->
+                new InvalidInputException(
+                    folder + " has no restore point from " + time + " or earlier; see --list")),
+        time);
+  }
+
+  private Manifest unlessOneIsLostSince(Manifest point, Instant upTo) {
+    for (Instant lost : Iterables.concat(outer.lost(), inner.lost())) {
+      if (lost.isAfter(point.takenAt()) && !lost.isAfter(upTo)) {
+        throw new CommandException(
+            "the point of %s is damaged; nothing was restored. For the one before it, give --at %s"
+                .formatted(lost, point.takenAt()));
+      }
+    }
+    return point;
+  }
+
+  /** Where the parts of one of its points lie. */
+  Path partsOf(Manifest point) {
+    return inner.sound().contains(point) ? innerFolder : folder;
+  }
+
+  Path groupsFile(Manifest point) {
+    return new RestorePoints(partsOf(point)).groupsFile(point);
+  }
+
+  /** Where the parts of the next point go. */
+  Path partsOfNext() {
+    boolean isOfEarlierRelease =
+        outer.newest().filter(point -> point.format() < Manifest.FORMAT).isPresent();
+    return isOfEarlierRelease || Files.isDirectory(innerFolder) ? innerFolder : folder;
+  }
+
+  /** Adds a point, and drops those that are not needed to go back to any moment since then. */
+  void add(Manifest taken, Instant keptSince) throws IOException {
+    RestorePoints points = new RestorePoints(partsOfNext());
+    points.add(taken);
+    DurableFiles.sync(folder);
+    points.dropBefore(keptSince);
+    if (partsOfNext().equals(folder)) {
+      return;
+    }
+    Instant lastOuter = outer.newest().map(Manifest::takenAt).orElse(Instant.MIN);
+    if (outer.newest().isEmpty()
+        || points.list().sound().stream()
+            .map(Manifest::takenAt)
+            .anyMatch(time -> time.isAfter(lastOuter) && time.isBefore(keptSince))) {
+      new RestorePoints(folder).dropAll();
+      taken.writeGroups(folder);
+    } else {
+      new RestorePoints(folder).dropBefore(keptSince);
+    }
+  }
+}

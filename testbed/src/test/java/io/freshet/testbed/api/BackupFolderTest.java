@@ -1,0 +1,130 @@
+package io.freshet.testbed.api;
+
+import static io.freshet.testbed.api.Caller.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A folder's points stay restorable beside a damaged manifest, and across an upgrade. */
+@Timeout(300)
+class BackupFolderTest {
+  @TempDir Path dir;
+
+  @Test
+  void damagedManifestCostsOnlyItsOwnPointAndNoOlderOneIsRestoredInItsPlace() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (LocalCluster old = start("old");
+        LocalCluster fresh = start("new")) {
+      Caller node = new Caller(old.url(0));
+      Caller target = new Caller(fresh.url(0));
+      String first = backUp(node, backup, 1);
+      String second = backUp(node, backup, 2);
+      Path top = backup.resolve("manifest.json");
+      Files.writeString(top, "{\"form");
+      Caller.Run listed = target.command("restore", backup, "--list");
+      assertThat(listed.out()).contains(first, second);
+      assertThat(listed.err()).contains(top + " is damaged");
+
+      Path copy = MoreFiles.listFiles(backup.resolve("points")).stream().sorted().toList().get(1);
+      Files.writeString(copy.resolve("manifest.json"), "");
+      assertThat(target.command("restore", backup).err()).contains("nothing was restored");
+      assertThat(target.command("restore", backup, "--at", second).err())
+          .contains("nothing was restored");
+
+      List<String> parts = List.of(backup.toFile().list((_, name) -> name.endsWith(".gz")));
+      backUp(node, backup, 3);
+      assertThat(backup.toFile().list()).containsAll(parts);
+      Files.writeString(top, "{\"form");
+      assertThat(target.command("restore", backup).exitCode()).isZero();
+      assertThat(target.get("/v1/items/a").body()).contains("title 3");
+
+      assertThat(node.command("backup", backup, "--full", "--keep-days=0").exitCode()).isZero();
+      assertThat(target.command("restore", backup, "--list").err()).isEmpty();
+      assertThat(MoreFiles.listFiles(backup.resolve("points"))).hasSize(1);
+    }
+  }
+
+  @Test
+  void earlierReleasesPointStaysAsItWasUntilItIsTooOldToKeep() throws Exception {
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    try (LocalCluster upgraded = start("upgraded");
+        LocalCluster fresh = start("new")) {
+      Caller node = new Caller(upgraded.url(0));
+      String before = Instant.now().minus(Duration.ofDays(30)).toString();
+      copyThirdReleasesBackup(
+          backup, node.get("/v1/backup").json().get("cluster").asString(), before);
+      Map<String, String> wayBack = filesAtTheTop(backup);
+
+      String first = backUp(node, backup, 1);
+      String second = backUp(node, backup, 2);
+      // That release reads these files, and each manifest under points/.
+      assertThat(filesAtTheTop(backup)).isEqualTo(wayBack);
+      assertThat(backup.resolve("points")).doesNotExist();
+
+      Caller target = new Caller(fresh.url(0));
+      assertThat(target.command("restore", backup, "--list").out())
+          .containsSubsequence(before, first, second);
+      assertThat(target.command("restore", backup).exitCode()).isZero();
+      assertThat(target.get("/v1/items/a").body()).contains("title 2");
+
+      assertThat(node.command("backup", backup, "--keep-days=0").out()).contains("incremental");
+      assertThat(filesAtTheTop(backup)).containsOnlyKeys("groups.yaml");
+      assertThat(filesAtTheTop(backup).get("groups.yaml")).isNotEqualTo(wayBack.get("groups.yaml"));
+      assertThat(node.command("backup", backup).out()).contains("incremental");
+      assertThat(target.command("restore", backup, "--list").out()).hasLineCount(3);
+    }
+  }
+
+  private static void copyThirdReleasesBackup(Path to, String cluster, String takenAt)
+      throws IOException {
+    for (Path file : MoreFiles.listFiles(Path.of("src/test/resources/backups/0.3.0"))) {
+      Files.copy(file, to.resolve(file.getFileName()));
+    }
+    Path file = to.resolve("manifest.json");
+    ObjectNode manifest = (ObjectNode) Json.MAPPER.readTree(file);
+    Files.writeString(file, manifest.put("cluster", cluster).put("takenAt", takenAt).toString());
+  }
+
+  private static Map<String, String> filesAtTheTop(Path folder) throws IOException {
+    Map<String, String> hashes = new TreeMap<>();
+    for (Path file : MoreFiles.listFiles(folder)) {
+      if (Files.isRegularFile(file) && !file.endsWith(".lock")) {
+        hashes.put(
+            file.getFileName().toString(),
+            MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString());
+      }
+    }
+    return hashes;
+  }
+
+  /** Gives the point's time. */
+  private static String backUp(Caller node, Path folder, int version) {
+    node.write(put("a", "catalog", version, "{'title':'title " + version + "'}"));
+    Caller.Run run = node.command("backup", folder, "--json");
+    assertThat(run.exitCode()).as(run.err()).isZero();
+    return Json.MAPPER.readTree(run.out()).get("taken_at").asString();
+  }
+
+  private LocalCluster start(String name) throws IOException {
+    return LocalCluster.builder(dir.resolve(name))
+        .nodes(1)
+        .yaml(Caller.YAML)
+        .jvmOptions("-Xmx512m")
+        .start();
+  }
+}
