@@ -29,17 +29,19 @@ public record Shown(Item item, JsonNode json) {
     return switch (group) {
       case Group _ when !version.isArray() -> version.asLong(0);
       case Group _ when group.isDerived() -> version.path(0).asLong(0);
-      case CREATOR -> version.path(followsATie(group) ? 2 : 1).asLong(0);
+      case CREATOR -> version.path(version.size() - 1).asLong(0);
       default -> (group == Group.CATALOG && !isBulk(group)) ? ServedVersion.number(version) : 0;
     };
   }
 
-  /** Whether its version, or that of its link, has the further part of a stream that won a tie. */
+  /**
+   * Whether its version, or that of its link, has further parts, as after a stream has won a tie.
+   */
   public boolean followsATie(Group group) {
     JsonNode version = cell(group).path("version");
     return switch (group) {
       case CATALOG -> ServedVersion.followsATie(version);
-      case CREATOR -> version.size() == 3 && version.path(1).asLong(0) == 1;
+      case CREATOR -> version.size() > 2;
       default -> false;
     };
   }
