@@ -168,7 +168,8 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void restart(int node) throws IOException {
     kill(node);
-    ports.awaitFree(node);
+    // A killed process loses its command line first, and its ports only with its last thread.
+    ports.awaitFree(node, STOP_LIMIT);
     launch(node);
   }
 

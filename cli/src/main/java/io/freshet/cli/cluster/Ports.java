@@ -52,7 +52,11 @@ public record Ports(int first) {
    * Waits a little, since a node that was just killed holds its ports until its memory is freed.
    */
   void awaitFree(int node) {
-    long deadline = System.nanoTime() + RELEASE_LIMIT.toNanos();
+    awaitFree(node, RELEASE_LIMIT);
+  }
+
+  void awaitFree(int node, Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
     for (Optional<Integer> port = taken(node); port.isPresent(); port = taken(node)) {
       if (System.nanoTime() - deadline > 0) {
         throw new CommandException(

@@ -1,11 +1,16 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.control.Metadata;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.InvalidInputException;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Task;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,34 +21,40 @@ import org.jspecify.annotations.Nullable;
  * change waits for the operator.
  */
 public final class IdSpelling {
+  private static final String PREFIX = "sources/id-spelling/";
+  private static final int MAX_SOURCES = 1000;
+
   /**
    * @param wanted what the tables call for now; the same if nothing is to be decided
+   * @param groups those that the source feeds, by which it is known under another name
    */
-  public record Choice(Foldings inUse, Foldings wanted) {}
+  public record Choice(Foldings inUse, Foldings wanted, List<String> groups) {}
 
   /**
    * @param items null if the source has had no table of items
-   * @param parents by linked group
+   * @param parents by the linked group's name, since a restore may change its id
    */
-  public record Foldings(@Nullable CaseFolding items, Map<Integer, CaseFolding> parents) {
+  public record Foldings(@Nullable CaseFolding items, Map<String, CaseFolding> parents) {
     /** These, and the other's where these have none. */
     Foldings or(Foldings other) {
-      Map<Integer, CaseFolding> all = new TreeMap<>(other.parents);
+      Map<String, CaseFolding> all = new TreeMap<>(other.parents);
       all.putAll(parents);
       return new Foldings(items != null ? items : other.items, all);
     }
   }
 
+  private final Metadata metadata;
   private final Stored<Choice> stored;
   private final String source;
 
   IdSpelling(Context context, String source) {
     this.source = source;
+    metadata = context.metadata();
     stored = of(context, source);
   }
 
   public static Stored<Choice> of(Context context, String source) {
-    return new Stored<>(context.metadata(), "sources/id-spelling/" + source, Choice.class);
+    return new Stored<>(context.metadata(), PREFIX + source, Choice.class);
   }
 
   /**
@@ -51,21 +62,23 @@ public final class IdSpelling {
    */
   void requireUnchanged(List<Table> tables) throws InterruptedException {
     CaseFolding ofItems = null;
-    Map<Integer, CaseFolding> ofParents = new TreeMap<>();
+    Map<String, CaseFolding> ofParents = new TreeMap<>();
     for (Table table : tables) {
       CaseFolding folding = table.columns().getFirst().folding();
       if (table.group().link() == null) {
         ofItems = folding;
       } else if (table.group().keepsBans()) {
-        ofParents.put(table.group().id(), folding);
+        ofParents.put(table.group().name(), folding);
       }
     }
     Foldings now = new Foldings(ofItems, ofParents);
+    List<String> groups = tables.stream().map(table -> table.group().name()).toList();
+    Foldings inherited = stored.get() == null ? lastUsedFor(groups).orElse(now) : now;
     Choice choice =
-        stored.update(old ->
-            old == null
-                ? new Choice(now, now)
-                : new Choice(old.inUse().or(now), now.or(old.inUse())));
+        stored.update(old -> {
+          Foldings inUse = old == null ? inherited : old.inUse();
+          return new Choice(inUse.or(now), now.or(inUse), groups);
+        });
     if (choice.inUse().items() != choice.wanted().items()) {
       throw refusal(
           "the items' ids",
@@ -73,14 +86,24 @@ public final class IdSpelling {
           "An item whose id changes loses its takedowns and what other writers gave it");
     }
     for (Table table : tables) {
-      int group = table.group().id();
+      String group = table.group().name();
       if (choice.inUse().parents().get(group) != choice.wanted().parents().get(group)) {
         throw refusal(
-            "the ids of " + table.group().name(),
+            "the ids of " + group,
             ofParents.get(group),
             "A ban that has outlasted its row no longer holds if its parent's id changes");
       }
     }
+  }
+
+  /** The spelling of the source that last fed one of these groups. */
+  private Optional<Foldings> lastUsedFor(List<String> groups) throws InterruptedException {
+    return Task.await(metadata.list(PREFIX, PREFIX, MAX_SOURCES)).stream()
+        .sorted(Comparator.comparingLong(Metadata.Entry::revision).reversed())
+        .map(entry -> Stored.decode(entry, Choice.class))
+        .filter(earlier -> !Collections.disjoint(earlier.groups(), groups))
+        .map(Choice::inUse)
+        .findFirst();
   }
 
   private InvalidInputException refusal(String ids, @Nullable CaseFolding wanted, String harm) {
@@ -99,7 +122,7 @@ public final class IdSpelling {
     if (choice == null || choice.inUse().equals(choice.wanted())) {
       return false;
     }
-    stored.update(_ -> new Choice(choice.wanted(), choice.wanted()));
+    stored.update(_ -> new Choice(choice.wanted(), choice.wanted(), choice.groups()));
     return true;
   }
 }

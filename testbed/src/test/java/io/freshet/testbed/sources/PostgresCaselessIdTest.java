@@ -32,6 +32,19 @@ class PostgresCaselessIdTest extends PostgresFixture {
   }
 
   @Test
+  void renamedSourceRenamesNoItemUntilTheOperatorAgrees() {
+    String both = yamlWithCaselessIds();
+    sql("insert into videos values ('Pan', 'old')");
+    startWithoutAudit(yaml());
+    rig.stop();
+    rig.node.apply(both.replace("  db:", "  shop:"));
+    rig.start().expectState("shop", "retrying", "ids would be in lower case");
+    rig.expect("pan", "catalog", "absent");
+    rig.sources.resume("shop").join();
+    expectTitle("pan", "old");
+  }
+
+  @Test
   void idsThatIcuFoldsOtherwiseAreCopiedOnceAndFoundAgain() throws SQLException {
     assumeTrue(Integer.parseInt(query("show server_version_num").getFirst()) >= 150_000);
     server.execute("postgres", "drop database " + database + " with (force)");
