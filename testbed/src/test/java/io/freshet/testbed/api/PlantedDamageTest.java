@@ -2,9 +2,11 @@ package io.freshet.testbed.api;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.freshet.assembly.audit.Audits;
 import io.freshet.assembly.audit.wire.AuditCursor;
 import io.freshet.assembly.audit.wire.AuditPage;
@@ -27,6 +29,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
@@ -43,11 +46,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -58,6 +63,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real nodes and indexes in this process, whose first indexes are given wrong records. */
 @Timeout(300)
@@ -71,6 +78,10 @@ class PlantedDamageTest {
   private final List<Environment> environments = new ArrayList<>();
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private final List<Integer> dropped = new CopyOnWriteArrayList<>();
+
+  /** Or the background audit might drop a copy that the test's first audit is comparing. */
+  private volatile boolean dropsMayBegin;
+
   private volatile long heldBytes;
   private volatile boolean rebuildsMayEnd = true;
 
@@ -84,12 +95,16 @@ class PlantedDamageTest {
     }
   }
 
-  @Test
-  void eachKindIsFoundAndRepairedOnEveryCopyWhileQueriesAreAnswered() throws InterruptedException {
-    start(3, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void eachKindIsFoundAndRepairedOnEveryCopyWhileQueriesAreAnswered(int damaged)
+      throws InterruptedException {
+    start(3, damaged);
     List<Verdict> verdicts = audit();
     assertThat(verdicts).hasSize(3);
-    for (Verdict verdict : verdicts) {
+    List<Verdict> differing = verdicts.stream().filter(v -> v.getDifferencesCount() > 0).toList();
+    assertThat(differing).hasSize(damaged);
+    for (Verdict verdict : differing) {
       assertThat(verdict.getDifferencesList())
           .extracting(found -> found.getId().toStringUtf8() + " " + found.getKind())
           .containsExactlyInAnyOrder(
@@ -102,11 +117,16 @@ class PlantedDamageTest {
     }
     assertThat(audits().problems().join()).isNotEmpty();
 
+    // No wrong copy answers, so if all are wrong the answers begin when the first is rebuilt.
+    if (damaged == 3) {
+      await(() ->
+          serves("missing").exceptionally(_ -> false).join());
+    }
     while (!audits().problems().join().isEmpty()) {
       assertThat(served("sound")).isTrue();
       Thread.sleep(50);
     }
-    assertThat(dropped).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(dropped).containsExactlyInAnyOrderElementsOf(List.of(0, 1, 2).subList(0, damaged));
     assertThat(audit())
         .hasSize(3)
         .allMatch(verdict -> verdict.getCompared() == 6 && verdict.getDifferencesCount() == 0);
@@ -117,6 +137,7 @@ class PlantedDamageTest {
   @Test
   void theBackgroundAuditRebuildsOnlyTheCopyThatDiffers() throws InterruptedException {
     start(3, 1);
+    dropsMayBegin = true;
     await(() -> !dropped.isEmpty());
     await(() -> audits().problems().join().isEmpty());
     assertThat(audit())
@@ -227,7 +248,7 @@ class PlantedDamageTest {
               EnumSet.allOf(Defence.class),
               _ -> {});
       started.push(runtime);
-      Environment env = runtime.environment();
+      Environment env = withPatientAudits(runtime.environment());
       ShardIndexes real = new ShardIndexes(env);
       started.push(real);
       ShardIndex.Factory indexes = new Indexes(real, i, i < damaged);
@@ -264,6 +285,28 @@ class PlantedDamageTest {
                 result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.DUPLICATE));
   }
 
+  /** Drops wait for the test, and findings that come late are not taken for none. */
+  private Environment withPatientAudits(Environment env) {
+    Rpc rpc =
+        Reflection.newProxy(
+            Rpc.class,
+            (_, method, arguments) -> {
+              if (!method.getName().equals("call")) {
+                return method.invoke(env.rpc(), arguments);
+              }
+              Rpc.Method<?, ?> called = (Rpc.Method<?, ?>) arguments[1];
+              if (called.name().equals("audit.drop") && !dropsMayBegin) {
+                return failedFuture(new UnavailableException("not yet"));
+              }
+              if (called.name().equals("audit.findings")) {
+                arguments[3] = Duration.ofMinutes(1);
+              }
+              return method.invoke(env.rpc(), arguments);
+            });
+    return new Environment(
+        env.loop(), env.workers(), rpc, env.disk(), env.memory(), env.meters(), env.defences());
+  }
+
   private Audits audits() {
     return new Audits(
         environments.getFirst().rpc(), requireNonNull(nodes.getFirst().control().view().map()));
@@ -272,6 +315,7 @@ class PlantedDamageTest {
   private List<Verdict> audit() {
     AuditPage page = audits().page(AuditCursor.getDefaultInstance()).join();
     assertThat(page.hasNext()).isFalse();
+    dropsMayBegin = true;
     return page.getVerdictsList();
   }
 
@@ -306,7 +350,11 @@ class PlantedDamageTest {
   }
 
   private boolean served(String id) {
-    return nodes.getFirst().queries().get(ItemId.of(id), Fence.NONE).join().record() != null;
+    return serves(id).join();
+  }
+
+  private CompletableFuture<Boolean> serves(String id) {
+    return nodes.getFirst().queries().get(ItemId.of(id), Fence.NONE).thenApply(got -> got.record() != null);
   }
 
   private static void await(BooleanSupplier condition) throws InterruptedException {
