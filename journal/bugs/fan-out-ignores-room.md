@@ -32,7 +32,3 @@ A split kept its moved items until the earlier fan-outs had ended, which could n
 
 While a node is short, an acknowledged parent may have reached only some items. `status` then names the shortage and calls the group behind, and the tokens of
 later parents in that shard wait. Once the reserve is spent, a ban [only hides its items](wide-bans-spend-takedown-reserve.md), and an item whose link changes stays pending.
-
-## What remains
-
-A copy is not held to the limit on an item's size, only to that of its group.

@@ -11,6 +11,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.shard.LargeCopies;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.Batch;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * loop only.
  */
 final class Allowances {
-  /** Values below an item's limit divided by this are not checked against it. */
-  private static final int MOST_GROUPS = 64;
-
   /** A takedown adds no more than this. A larger write to a group that can hide has to fit. */
   private static final long TAKEDOWN_BYTES = Growth.ITEM_BYTES + 8 * Growth.VALUE_BYTES;
 
@@ -194,7 +192,11 @@ final class Allowances {
     }
 
     private long ordinaryBytes() {
-      return smallest.given().getItemBytes() / MOST_GROUPS;
+      return LargeCopies.ordinaryBytes(itemBytes());
+    }
+
+    long itemBytes() {
+      return smallest.given().getItemBytes();
     }
 
     /** A merge that adds as little as a takedown does is never held to the item's limit. */

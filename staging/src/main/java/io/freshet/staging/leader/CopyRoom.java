@@ -45,6 +45,7 @@ record CopyRoom(
   CompletableFuture<WriteReply> write(WriteRequest request) {
     LinkBatch whole = request.getBatch().getLinks();
     LinkBatch.Builder kept = whole.toBuilder().clearSpreads().clearInheritances();
+    kept.setItemBytes(spending == null ? 0 : spending.itemBytes());
     Map<ByteString, Long> growths = new HashMap<>();
     for (Inheritance answer : whole.getInheritancesList()) {
       long growth =

@@ -141,17 +141,21 @@ public record LinkRules(Edition edition) {
         || (precedence == cell.precedence() && cell.version() == null)) {
       return null;
     }
-    if (isUnread(cell)) {
-      return cell.at(sequence).withPrecedence(precedence);
-    }
+    return isUnread(cell)
+        ? cell.at(sequence).withPrecedence(precedence)
+        : withoutCopy(row, linked, parent, sequence).withPrecedence(precedence);
+  }
 
+  /** The cell in place of a copy that does not fit: owed until its parent or its link changes. */
+  public Cell withoutCopy(Row row, GroupSpec linked, Row parent, long sequence) {
+    Cell cell = row.cell(linked.id());
     Version awaited = versionOf(parent.cell(linked.id()));
     JoinedVersions versions = new JoinedVersions(linkVersion(row, linked), awaited);
     Version owed =
         requireNonNull(
             Version.max(versions.atLeast(cell.highestShown()), versions.above(cell.version())));
     Marks marks = Marks.NONE.withStreamed(awaited, false);
-    return new Cell(cell.group(), sequence, null, owed, false, precedence, null, marks);
+    return new Cell(cell.group(), sequence, null, owed, false, parent.sequence(), null, marks);
   }
 
   private static Cell mirrored(

@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import com.google.common.primitives.Longs;
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
@@ -222,8 +223,10 @@ public final class DebtIndex {
 
   /** How long the oldest of a group's live debts and owed parents has stood; 0 if it has none. */
   public long oldestNanos(int group, long nowNanos) {
-    return Math.max(
-        oldestOf(list(group, false), nowNanos), oldestOf(PARENT_LISTS + group, nowNanos));
+    return Longs.max(
+        oldestOf(list(group, false), nowNanos),
+        oldestOf(PARENT_LISTS + group, nowNanos),
+        oldestOf(WITH_PARENT_LISTS + group, nowNanos));
   }
 
   private long oldestOf(int list, long nowNanos) {

@@ -35,8 +35,8 @@ final class LinkApplier {
 
   /** Writes, for each spread, the last item reached, or nothing if none is left. */
   void apply(LinkBatch batch, ByteWriter places) {
-    batch.getInheritancesList().forEach(this::inherit);
-    batch.getSpreadsList().forEach(spread -> places.sized(spread(spread)));
+    batch.getInheritancesList().forEach(answer -> inherit(answer, batch.getItemBytes()));
+    batch.getSpreadsList().forEach(spread -> places.sized(spread(spread, batch.getItemBytes())));
     batch.getFinishedList().forEach(key -> shard.links.finish(key.toByteArray()));
     batch.getOwedParentsList().forEach(parent -> listIfOwed(id(parent)));
     if (batch.hasBackfill()) {
@@ -67,19 +67,18 @@ final class LinkApplier {
     }
   }
 
-  private void inherit(Inheritance answer) {
+  private void inherit(Inheritance answer, long itemBytes) {
     GroupSpec group = shard.linkedGroup(answer.getValue().getGroup());
     if (group != null) {
       Rows.Held held = shard.rows.get(id(answer.getItem()));
       Version owed = Version.readFrom(new ByteReader(answer.getOwed()));
-      commit(
-          held,
-          rules.answered(
-              held.row, held, group, owed, rowOf(answer.getValue()), shard.sequence() + 1));
+      Row parent = rowOf(answer.getValue());
+      Cell copy = rules.answered(held.row, held, group, owed, parent, shard.sequence() + 1);
+      commitCopy(held, group, parent, copy, itemBytes);
     }
   }
 
-  private byte[] spread(Spread spread) {
+  private byte[] spread(Spread spread, long itemBytes) {
     // A shard that does not keep the group will read every parent when it comes to keep it.
     GroupSpec group = shard.linkedGroup(spread.getValue().getGroup());
     if (group == null) {
@@ -96,14 +95,24 @@ final class LinkApplier {
       // While a group is removed its links are not kept, so after a rollback some are stale.
       if (id(spread.getParent()).equals(Parents.of(held.row, group, held))) {
         long sequence = shard.sequence() + 1;
-        commit(
-            held,
+        Cell copy =
             spread.getOnlyHides()
                 ? rules.hidden(held.row, group, parent, sequence)
-                : rules.spread(held.row, held, group, parent, sequence));
+                : rules.spread(held.row, held, group, parent, sequence);
+        commitCopy(held, group, parent, copy, itemBytes);
       }
     }
     return items.size() < spread.getLimit() ? new byte[0] : items.getLast().utf8();
+  }
+
+  /** An item that is too large for its copy holds up neither the other items nor any token. */
+  private void commitCopy(
+      Rows.Held held, GroupSpec group, Row parent, @Nullable Cell copy, long itemBytes) {
+    commit(
+        held,
+        copy == null || LargeCopies.fits(copy, held, itemBytes)
+            ? copy
+            : rules.withoutCopy(held.row, group, parent, shard.sequence() + 1));
   }
 
   private void commit(Rows.Held held, @Nullable Cell cell) {

@@ -1,0 +1,75 @@
+package io.freshet.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.staging.wire.Allowance;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The copy of a parent counts towards the limit on its item's size. */
+class LargeCopiesTest {
+  private static final int CATALOG = 0;
+  private static final int CREATOR = 1;
+
+  private final StagingCluster cluster =
+      new StagingCluster(
+          1,
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {creator_id: keyword, title: text}}
+            creator: {link: catalog.creator_id, fields: {about: text}}
+          """);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itemThatIsTooLargeForItsCopyOwesItAndHoldsUpNoOther(boolean parentIsFirst) {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    Fields large = Fields.of("a".repeat(6000));
+    List<Change> parent = List.of(put("ada", CREATOR, 1, large));
+    List<Change> items =
+        List.of(
+            put("long", CATALOG, 1, Fields.of("ada", "t".repeat(6000))),
+            put("short", CATALOG, 1, Fields.of("ada", "t")));
+
+    write(parentIsFirst ? parent : items);
+    write(parentIsFirst ? items : parent);
+
+    assertThat(copyOn("short").fields()).isEqualTo(large);
+    assertThat(copyOn("long").version()).isNull();
+    assertThat(copyOn("long").owed()).isEqualTo(copyOn("short").version());
+    cluster.world.runFor(Duration.ofSeconds(10));
+    int shard = cluster.map().shardOf(ItemId.of("long"));
+    assertThat(cluster.world.await(cluster.staging().status(shard)).owedFor().get(CREATOR))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(10));
+
+    Fields smaller = Fields.of("a".repeat(3000));
+    write(List.of(put("ada", CREATOR, 2, smaller)));
+    assertThat(copyOn("long").fields()).isEqualTo(smaller);
+    assertThat(copyOn("long").owed()).isNull();
+  }
+
+  private void write(List<Change> changes) {
+    cluster
+        .service(1)
+        .room()
+        .grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000).build());
+    cluster.world.runFor(Duration.ofMillis(100));
+    cluster.settle(cluster.write(changes));
+  }
+
+  private Cell copyOn(String id) {
+    return cluster.world.await(cluster.staging().read(ItemId.of(id))).cell(CREATOR);
+  }
+
+  private static Change put(String id, int group, long version, Fields fields) {
+    return new Change.Put(ItemId.of(id), group, Version.of(version), fields);
+  }
+}
