@@ -1,6 +1,6 @@
 # early-insert-of-reused-id-dropped
 
-Status: open
+Status: fixed
 Rank: 2
 
 If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter.
@@ -17,14 +17,19 @@ The new item had no offer. Read after the creation, the offer was there.
 
 A write to a tombstone is answered `deleted`, and the connector takes that as final. Topics have no order among each other.
 
-## The attempt
+If the row came even before the old item's delete, that delete ended it.
 
-None was built yet. The event's place shows that the database made it after the delete, so it could become a dead letter, or wait on the tombstone as a takedown does.
+## The fix
+
+A row that its database made after the delete is not the old item's (`EarlyRows`). The delete spares it, the tombstone takes it and its later events, and the next item starts with it.
+A further delete, a truncation or a sweep still ends it.
+
+A dead letter was weighed. It needs an operator for plain use, and cannot help a row that was staged before the delete was read.
 
 ## The test
 
-`testbed/open-bugs/early-insert-of-reused-id-dropped`
+`EarlyRowsTest`, which tries every order of the two topics, and `EventsTest.truncationReachesARowThatWaitsForItsItem`.
 
 ## The cost
 
-None.
+A tombstone keeps such rows until its id is used again. The order comes from Debezium's `source`, so the delete and the row must both be Debezium's, and not a tombstone alone. Between two databases their clocks decide.

@@ -18,8 +18,26 @@ import org.jspecify.annotations.Nullable;
  * except that a row which its source has made anew may start its versions again.
  */
 record Places(Step step, Change.Place place) {
-  Decision decide(Change change) {
-    Change stated = change instanceof Change.Replay replay ? replay.change() : change;
+  /** Decides the change of a step that has a place. */
+  static Decision decide(Step step, Change change) {
+    Change.Place place = requireNonNull(step.place());
+    if (step.row().isDeleted() || !stated(change).deletes()) {
+      return new Places(step, place).decide(change);
+    }
+    EarlyRows early = new EarlyRows(step);
+    Decision decision = new Places(step.on(early.forDelete()), place).decide(change);
+    Row row = decision.row();
+    return row != null && row.isDeleted()
+        ? step.changed(decision.outcome(), requireNonNull(decision.version()), early.keptOn(row))
+        : decision;
+  }
+
+  private static Change stated(Change change) {
+    return change instanceof Change.Replay replay ? replay.change() : change;
+  }
+
+  private Decision decide(Change change) {
+    Change stated = stated(change);
     Cell cell = step.row().cell(change.group());
     if (isOvertaken(stated, cell)) {
       return overtaken(change, stated, cell);

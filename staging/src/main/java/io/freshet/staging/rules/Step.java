@@ -3,6 +3,7 @@ package io.freshet.staging.rules;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
+import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param bulk whether the change comes from a bulk job
  * @param sequence the one that the change takes if it applies
  * @param sender the fields of the change's group that its sender knew; null for the configured ones
+ * @param place that of the change's event; null if it has none
  */
 record Step(
     Configuration configuration,
@@ -37,15 +39,31 @@ record Step(
     boolean bulk,
     long sequence,
     Edition edition,
-    @Nullable KnownFields sender) {
+    @Nullable KnownFields sender,
+    Change.@Nullable Place place) {
+
+  Step(
+      Configuration configuration,
+      Row row,
+      IntFunction<Fields> largeValues,
+      boolean bulk,
+      long sequence,
+      Edition edition,
+      @Nullable KnownFields sender) {
+    this(configuration, row, largeValues, bulk, sequence, edition, sender, null);
+  }
 
   /** The same step, on a row that it has begun to change. */
   Step on(Row changed) {
-    return new Step(configuration, changed, largeValues, bulk, sequence, edition, sender);
+    return new Step(configuration, changed, largeValues, bulk, sequence, edition, sender, place);
   }
 
   Step sentWith(@Nullable KnownFields known) {
-    return new Step(configuration, row, largeValues, bulk, sequence, edition, known);
+    return new Step(configuration, row, largeValues, bulk, sequence, edition, known, place);
+  }
+
+  Step at(Change.Place event) {
+    return new Step(configuration, row, largeValues, bulk, sequence, edition, sender, event);
   }
 
   boolean keepsMarks() {

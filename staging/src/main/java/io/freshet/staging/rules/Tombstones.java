@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How an item ends, and how a new one starts under its id. A tombstone keeps the values of groups
- * that can hide, and of every other group only a floor. Both steps touch every cell, so that
- * whoever follows a row by its changed cells keeps nothing of the old item, even if it misses one
- * step.
+ * that can hide and {@link EarlyRows}, and of every other group only a floor. Both steps touch
+ * every cell, so that whoever follows a row by its changed cells keeps nothing of the old item,
+ * even if it misses one step.
  */
 record Tombstones(Step step) {
   /** Whether a group's value outlives its item. Copies and derived values are made anew. */
@@ -52,7 +52,7 @@ record Tombstones(Step step) {
     return removed != null && isStated(removed);
   }
 
-  private boolean isStated(GroupSpec group) {
+  boolean isStated(GroupSpec group) {
     return group.id() != step.configuration().owner()
         && group.derive() == null
         && group.link() == null;
@@ -149,7 +149,7 @@ record Tombstones(Step step) {
     Step fresh = step.on(blank);
     Row row = blank;
     for (Cell cell : step.row().cells()) {
-      if (cell.latest() != null && isKept(cell)) {
+      if (cell.latest() != null && (isKept(cell) || new EarlyRows(step).waits(cell))) {
         row = row.with(cell.at(step.sequence()));
       }
     }

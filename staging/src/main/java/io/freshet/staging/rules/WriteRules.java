@@ -95,10 +95,10 @@ public final class WriteRules {
 
   private Decision decideInPlace(Change change) {
     if (change instanceof Change.Placed placed) {
-      return new Places(step, placed.place()).decide(placed.change());
+      return Places.decide(step.at(placed.place()), placed.change());
     }
     if (change instanceof Change.DeleteLatest delete && step.isSince04()) {
-      return new Places(step, delete.place()).decide(delete);
+      return Places.decide(step.at(delete.place()), delete);
     }
     return decideByVersions(change);
   }
@@ -154,13 +154,21 @@ public final class WriteRules {
     if (toOwner && change instanceof Change.Replay replay) {
       return decideForTombstone(replay.change(), deletedAt);
     }
-    if (step.keepsMarks() && tombstones.takesWrites(step.configuration().group(change.group()))) {
+    EarlyRows early = new EarlyRows(step);
+    boolean mayHide = tombstones.takesWrites(step.configuration().group(change.group()));
+    if (step.keepsMarks() && (mayHide || early.takes(change))) {
       Decision kept = new WriteRules(step.on(tombstones.withFloors())).decideForGroup(change);
       if (kept.row() != null) {
         return step.changed(Outcome.DELETED, deletedAt, kept.row());
       }
       // Its sender must hear that a takedown will not bind the next item.
       if (step.isSince04() && kept.outcome() == Outcome.CONFLICT && isTakedown(change)) {
+        return kept;
+      }
+      // Likewise that the next item would start with a value that its source has replaced.
+      if (kept.outcome().isFailure()
+          && step.place() != null
+          && early.waits(step.row().cell(change.group()))) {
         return kept;
       }
     }
