@@ -3,7 +3,7 @@
 Status: open
 Rank: 2
 
-If compaction takes an item's unread delete and insert, and leaves an update with a higher version, the new item keeps the old one's other groups.
+If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups.
 
 ## Who found it
 
@@ -19,8 +19,17 @@ Nothing that is left in the topic says that the row is new.
 
 ## The attempt
 
-[An earlier fix](compaction-hides-reinsert-or-new-id.md) covers an insert that is left, and an update with a lower version. What remains has the same bytes as a plain update after a compacted one.
-Doubting every such update would empty the other groups of sound items.
+[An earlier fix](compaction-hides-reinsert-or-new-id.md) covers an update with a lower version. For the rest, two histories leave the same records at the same offsets, and need opposite results:
+
+| What is left | The item is new | The item is the same |
+|---|---|---|
+| An update | delete, tombstone, insert, update | four updates |
+| An insert | delete, tombstone, insert | two updates, a `TRUNCATE` that Debezium skips by default, and the reload's insert |
+
+No field tells them apart. `before` is the row's previous state in either life, and `lsn`, `txId` and `sequence` place the event in the database's log, not in its row's history. The tombstone has the row's key, so it is compacted too.
+
+Ending the item at such an insert was built, and undone: [it destroyed acknowledged values](reload-after-compaction-wipes-groups.md). Withholding would hide every row that was written twice in a compacted backlog,
+and nobody could say which to release. A `min.compaction.lag.ms` above the longest outage prevents it.
 
 ## The test
 

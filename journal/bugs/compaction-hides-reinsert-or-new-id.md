@@ -16,14 +16,14 @@ Only an insert could start a live row's versions again, and compaction had taken
 ## The fix
 
 An update that the database made after the stored value, with a lower version, starts the versions again. In the owner group it is a dead letter with a hold.
-If the id is outside the key, any hole calls a sweep. The same mistake let an insert whose delete was compacted keep the old item's other groups: it now deletes that item first.
+If the id is outside the key, any hole calls a sweep.
 
 ## The test
 
 `PlacesTest.newerUpdateWithALowerVersionIsOfANewRow`, `EventsTest.newerUpdateWithALowerVersionWithholdsItsItemUntilItIsReplayed`,
-`CompactedTopicTest.idThatACompactedUpdateChangedIsWithdrawn` and `insertWhoseDeleteWasCompactedKeepsNothingOfTheOldItem`.
+`CompactedTopicTest.idThatACompactedUpdateChangedIsWithdrawn`.
 
 ## The cost
 
-One sweep after each compacted backlog of a table whose id is outside its key, and a read of staging for each insert in a compacted backlog. If compaction takes the delete and the
-insert, and the surviving update has a higher version, no event shows that the item is new.
+One sweep after each compacted backlog of a table whose id is outside its key.
+If the surviving event is the insert, or an update with a higher version, [nothing shows that the item is new](compacted-reinsert-keeps-old-groups.md).

@@ -19,6 +19,9 @@ The source reads on, but is `paused` until the gap's letter is discarded, also a
 the group has a lookup, whose audit reaches them in time. Withholding the whole group was weighed, and would take every item out of search for one
 late restart.
 
+No narrower fix exists. The broker keeps only the count of the dropped records, so a gap in which item `a` was taken down looks just like one in which `b` was.
+Whatever hides `a` in the first must hide it in the second, and so for every item. Later events cannot help, as a takedown is usually its item's last.
+
 ## The test
 
 `KafkaTest.eventsThatTheBrokerDroppedUnreadPauseTheSourceUntilTheirLetterIsDiscarded`, for the state.

@@ -1,6 +1,6 @@
 # truncation-spares-renamed-table
 
-Status: open
+Status: fixed
 Rank: 2
 
 If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter.
@@ -17,15 +17,18 @@ The truncated row was still served after 15 s. With the old name it went.
 
 A truncation [spares other tables](truncation-withdraws-other-tables-rows.md), and no event says that a table was renamed. 0.3.0 withdrew nothing at a truncation, but left a letter.
 
-## The attempt
+## The fix
 
-None was built yet. One was weighed: ask the operator about a table whose events all precede those of the truncated one. That also asks about the older partitions of a table,
-and a yes would withdraw those, so the question must name the table.
+No event comes under the old name after the first under the new one. So a table is spared in silence only if it has an event that is later than one of the truncated table's (`FormerNames`).
+For each other table the source is `paused`, with a letter that names one of its rows. `sources resume` withdraws the tables whose letters the operator has not discarded.
+
+Withdrawing them unasked was weighed. An idle table sends the same events as a renamed one, and would lose its rows.
 
 ## The test
 
-`testbed/open-bugs/truncation-spares-renamed-table`
+`EventsTest.truncationAsksAboutEachTableThatMayBeItsOwnUnderAnEarlierName`. `truncationSparesTheOtherTablesOfItsTopic` had the other table's only event first, which is
+just what a rename looks like. It now has it second, with the same assertions.
 
 ## The cost
 
-None.
+The rows are served until the operator answers. Each truncation asks again about a table that is still idle. A table that was renamed and then got its name back is taken for two.

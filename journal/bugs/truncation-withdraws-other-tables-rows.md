@@ -24,4 +24,4 @@ under another name. So a snapshot, or a second reading after an upgrade, tells a
 
 ## The cost
 
-5 bytes a place. No event says that a table was renamed, so a truncation spares the rows that were last sent under the old name.
+5 bytes a place. No event says that a table was renamed, so a truncation [may have to ask](truncation-spares-renamed-table.md).

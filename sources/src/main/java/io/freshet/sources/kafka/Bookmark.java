@@ -31,13 +31,20 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
    * @param snapshot the database's log position in the last row of a snapshot; 0 if there was none
    * @param holeAt the first offset that compaction took unread, when it last did
    * @param holeUntil where the partition ended then
+   * @param hasMarkers whether a hole in a compacted topic was taken for a transaction's marker
    */
   record Trail(
-      long beganAt, long eventAt, long deletedKey, long snapshot, long holeAt, long holeUntil) {
+      long beganAt,
+      long eventAt,
+      long deletedKey,
+      long snapshot,
+      long holeAt,
+      long holeUntil,
+      boolean hasMarkers) {
     static final Trail NONE = beginningAt(0);
 
     static Trail beginningAt(long millis) {
-      return new Trail(millis, 0, 0, 0, 0, 0);
+      return new Trail(millis, 0, 0, 0, 0, 0, false);
     }
   }
 
@@ -77,7 +84,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
             number.applyAsLong("deleted"),
             number.applyAsLong("snapshot"),
             number.applyAsLong("hole"),
-            number.applyAsLong("hole_until")),
+            number.applyAsLong("hole_until"),
+            Boolean.parseBoolean(values.get("markers"))),
         Boolean.parseBoolean(values.get("sweep")));
   }
 
@@ -93,6 +101,11 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
         + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
         + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
         + (",snapshot=" + trail.snapshot + ",hole=" + trail.holeAt)
-        + (",hole_until=" + trail.holeUntil + ",sweep=" + sweepOwed);
+        + (",hole_until="
+            + trail.holeUntil
+            + ",markers="
+            + trail.hasMarkers
+            + ",sweep="
+            + sweepOwed);
   }
 }

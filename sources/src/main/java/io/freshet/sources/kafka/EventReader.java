@@ -177,7 +177,8 @@ final class EventReader {
       }
       if (envelope.is("d")) {
         requireTrueId(envelope);
-        return delete(id(), version());
+        // An item's delete needs no version, so a made-up one that cannot be read must not stop it.
+        return delete(id(), owns ? orNull(this::version) : version());
       }
       ItemId id = id();
       Version version = version();
@@ -221,11 +222,7 @@ final class EventReader {
       noteIf(
           Trait.LEAVES_OUT_VALUES,
           !envelope.is("d") && !traits.contains(Trait.CREATION) && envelope.leavesOutValues());
-      if (event.followsAHole()) {
-        boolean isOutside = hasIdOutsideKey(event);
-        noteIf(Trait.ID_OUTSIDE_KEY, isOutside);
-        noteIf(Trait.MAY_LACK_ITS_DELETE, !isOutside && owns && envelope.is("c"));
-      }
+      noteIf(Trait.ID_OUTSIDE_KEY, event.followsAHole() && hasIdOutsideKey(event));
       noteIf(Trait.STRADDLES_SNAPSHOT, lsn != 0 && lsn <= event.past().snapshot());
     }
 

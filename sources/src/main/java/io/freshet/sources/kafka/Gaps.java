@@ -63,7 +63,11 @@ final class Gaps {
 
   /** Reports an event whose effect is not known in full. */
   void report(Event event, String reason) throws InterruptedException {
-    report(new Gap(PREFIX + event.position(), event.content(), event.inStream()), reason);
+    report(event.position(), event, reason);
+  }
+
+  void report(String name, Event event, String reason) throws InterruptedException {
+    report(new Gap(PREFIX + name, event.content(), event.inStream()), reason);
   }
 
   private void report(Gap gap, String reason) throws InterruptedException {

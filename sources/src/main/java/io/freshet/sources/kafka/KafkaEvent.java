@@ -40,7 +40,7 @@ record KafkaEvent(
     boolean canBeReadAgain)
     implements Event {
   private static final Pattern POSITION =
-      Pattern.compile("(?:.*:)?(.+)-(\\d{1,9})-(\\d{12,15})(-\\p{XDigit}{16})?");
+      Pattern.compile("(?:.*:)?(.+)-(\\d{1,9})-(\\d{12,15})(-\\p{XDigit}{16})*");
 
   /** What Java takes for a record, beside its key and value. */
   private static final int OVERHEAD_BYTES = 200;
@@ -52,10 +52,12 @@ record KafkaEvent(
    * @param snapshot the database's log position in the last snapshot row before it; 0 if none
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
+   * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
+   *     compaction's
    */
-  record Past(long stream, long snapshot, long holeAt, boolean mayOvertake) {
+  record Past(long stream, long snapshot, long holeAt, boolean mayOvertake, boolean doubtsMarkers) {
     static final long NO_HOLE = -1;
-    static final Past UNKNOWN = new Past(0, 0, NO_HOLE, false);
+    static final Past UNKNOWN = new Past(0, 0, NO_HOLE, false, false);
   }
 
   static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, Past past, boolean canBeReadAgain) {
@@ -99,6 +101,7 @@ record KafkaEvent(
             stream,
             content.path("snapshot_lsn").asLong(0),
             content.path("compacted_from").asLong(Past.NO_HOLE),
+            false,
             false),
         bytes(content, "key"),
         bytes(content, "version"),
@@ -117,6 +120,21 @@ record KafkaEvent(
         key,
         versionHeader,
         other,
+        keyChanged,
+        canBeReadAgain);
+  }
+
+  KafkaEvent afterHoleAt(long hole) {
+    Past found = new Past(past.stream(), past.snapshot(), hole, past.mayOvertake(), false);
+    return new KafkaEvent(
+        topic,
+        partition,
+        offset,
+        epoch,
+        found,
+        key,
+        versionHeader,
+        value,
         keyChanged,
         canBeReadAgain);
   }

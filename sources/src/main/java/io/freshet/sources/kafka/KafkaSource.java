@@ -230,7 +230,9 @@ public final class KafkaSource implements Source {
     return letters.stream()
         .map(letter -> {
           KafkaEvent event = KafkaEvent.of(letter, streams, group.lookup() != null);
-          return event == null ? letter.unread() : reader.read(event);
+          return event == null
+              ? letter.unread()
+              : GoneRows.replayed(letter, reader.read(event), GoneRows.mayHide(context, group));
         })
         .toList();
   }
@@ -239,7 +241,7 @@ public final class KafkaSource implements Source {
   public List<Reading> completed(Context context, List<Reading> readings)
       throws InterruptedException {
     // A tombstone that would need a sweep was never kept as a letter.
-    return new StoredCheck(context, group, () -> {}).passed(readings);
+    return new StoredCheck(context, group, () -> {}, null).passed(readings);
   }
 
   /** Approves the sweep that a dead letter has asked about. */
@@ -262,8 +264,9 @@ public final class KafkaSource implements Source {
   }
 
   /** Connects outside the consumer group, even one that the user has named. */
-  KafkaConsumer<byte[], byte[]> connectAlone(Secrets secrets) {
+  KafkaConsumer<byte[], byte[]> connectAlone(Secrets secrets, Map<String, String> fetching) {
     Map<String, Object> settings = consumerSettings(secrets, Map.of());
+    settings.putAll(fetching);
     settings.keySet().removeIf(key -> key.startsWith("group."));
     return new KafkaConsumer<>(settings);
   }

@@ -32,6 +32,7 @@ final class Progress {
   private long holeAt;
   private long holeUntil;
   private boolean hasMetAHole;
+  private boolean hasMarkers;
   private boolean mayHaveLostAnId;
 
   Progress(TopicPartition partition, OffsetAndMetadata offset, Topics topics, Sweep sweep) {
@@ -48,6 +49,7 @@ final class Progress {
     snapshot = start.trail().snapshot();
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
+    hasMarkers = start.trail().hasMarkers();
     if (start.sweepOwed()) {
       sweep.callFor();
     }
@@ -84,9 +86,11 @@ final class Progress {
    * hole on has no hole in its key's events behind it, unless compaction has run again.
    */
   private void noteHole(long from, long to, long end) {
-    if (from == to
-        || topics.tombstoneMillis(partition.topic()) == Long.MAX_VALUE
-        || (to - from == 1 && topics.hasTransactions(partition))) {
+    if (from == to || topics.tombstoneMillis(partition.topic()) == Long.MAX_VALUE) {
+      return;
+    }
+    if (to - from == 1 && topics.hasTransactions(partition)) {
+      hasMarkers = true;
       return;
     }
     if (!hasMetAHole || from >= holeUntil) {
@@ -111,13 +115,21 @@ final class Progress {
     deletedKey = 0;
   }
 
+  /** What a current reader fetches is too new to have been compacted. */
   KafkaEvent eventOf(
-      ConsumerRecord<byte[], byte[]> record, boolean mayOvertake, boolean canBeReadAgain) {
+      ConsumerRecord<byte[], byte[]> record,
+      boolean isCurrent,
+      boolean mayOvertake,
+      boolean canBeReadAgain) {
     boolean followsAHole = record.offset() > holeAt && record.offset() < holeUntil;
     return KafkaEvent.of(
         record,
         new KafkaEvent.Past(
-            stream, snapshot, followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE, mayOvertake),
+            stream,
+            snapshot,
+            followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE,
+            mayOvertake,
+            hasMarkers && !isCurrent),
         canBeReadAgain);
   }
 
@@ -157,7 +169,7 @@ final class Progress {
   /** The offset to commit once all that was read is durable. */
   OffsetAndMetadata offset() {
     Bookmark.Trail trail =
-        new Bookmark.Trail(beganAt, eventAt, deletedKey, snapshot, holeAt, holeUntil);
+        new Bookmark.Trail(beganAt, eventAt, deletedKey, snapshot, holeAt, holeUntil, hasMarkers);
     Bookmark bookmark =
         new Bookmark(
             start.life(),

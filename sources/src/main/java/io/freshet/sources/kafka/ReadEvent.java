@@ -36,8 +36,8 @@ record ReadEvent(
     LACKS_ITS_BASE,
     /** It follows a hole, and its key may have had another id in what compaction took. */
     ID_OUTSIDE_KEY,
-    /** An item's insert that follows a hole, and whose id is in its key. */
-    MAY_LACK_ITS_DELETE,
+    /** It is a letter's, whose row has ended since. */
+    ROW_IS_GONE,
     TRUNCATION,
     /** A delete whose old row holds a made-up id. */
     NAMELESS
@@ -49,6 +49,10 @@ record ReadEvent(
 
   ReadEvent with(Trait trait) {
     return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot);
+  }
+
+  ReadEvent afterHoleAt(long offset) {
+    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, snapshot);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

@@ -3,9 +3,9 @@ package io.freshet.sources.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.math.LongMath;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
@@ -21,32 +21,33 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the events that do not say enough, by what staging holds for their items. Staging must
  * have every earlier event by now.
  *
  * @param sweep called for a delete whose order is not known
+ * @param bases null in a replay, whose letters say what was found
  */
-record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
+record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable Bases bases) {
   static boolean isNeeded(Reading reading) {
     return needsCell(reading) || NullCheck.isNeeded(reading);
   }
 
   private static boolean needsCell(Reading reading) {
     return isVersionless(reading)
-        || mayLackItsDelete(reading)
+        || isOfAGoneRow(reading)
         || (reading.event() instanceof ReadEvent read
             && read.leavesOutValues()
-            && (read.event().followsAHole() || read.event().past().mayOvertake())
+            && (read.event().followsAHole()
+                || read.event().past().mayOvertake()
+                || read.event().past().doubtsMarkers())
             && reading.target() != null);
   }
 
-  /** Whether it is Debezium's insert under an id whose delete compaction may have taken. */
-  private static boolean mayLackItsDelete(Reading reading) {
-    return reading.event() instanceof ReadEvent read
-        && read.is(Trait.MAY_LACK_ITS_DELETE)
-        && reading.target() != null;
+  private static boolean isOfAGoneRow(Reading reading) {
+    return reading.event() instanceof ReadEvent read && read.is(Trait.ROW_IS_GONE);
   }
 
   private static boolean isVersionless(Reading reading) {
@@ -84,26 +85,27 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
                 .map(reading -> requireNonNull(reading.target()))
                 .toList());
     Set<Target> seen = new HashSet<>();
+    Set<Long> uncompacted = new HashSet<>();
     List<Reading> passed = new ArrayList<>(readings.size());
     for (Reading reading : readings) {
       Target target = reading.target();
       // A later event of the item builds on the first, and is withheld if that is.
       passed.add(
           target != null && seen.add(target) && needsCell(reading)
-              ? judge(reading, requireNonNull(rows.get(target)))
+              ? judge(reading, requireNonNull(rows.get(target)), uncompacted)
               : reading);
     }
     return NullCheck.passed(context, group, passed);
   }
 
-  private Reading judge(Reading reading, Row row) {
+  private Reading judge(Reading reading, Row row, Set<Long> uncompacted) {
     ReadEvent event = (ReadEvent) reading.event();
     Cell cell = row.cell(group.id());
-    if (mayLackItsDelete(reading)) {
-      return afterItsDelete(reading, event, cell);
+    if (isOfAGoneRow(reading)) {
+      return GoneRows.completed(reading, cell, GoneRows.mayHide(context, group));
     }
     if (!isVersionless(reading)) {
-      return row.isDeleted() ? reading : withBase(reading, event, cell);
+      return row.isDeleted() ? reading : withBase(reading, event, cell, uncompacted);
     }
     Change.Place valueAt = cell.marks().valueAt();
     if (event.inStream().liesBefore(valueAt)) {
@@ -128,26 +130,25 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
     int further = VersionJson.MAX_SOURCE_PARTS;
     Version above = latest.withPart(further, latest.part(further) + 1);
     return Reading.of(
-        event, Context.removal(context.configuration(), change.id(), group.id(), above));
+        justAfter(valueAt, event),
+        Context.removal(context.configuration(), change.id(), group.id(), above));
   }
 
-  /** A key is inserted only once, unless it was deleted. So an earlier row's item has ended. */
-  private Reading afterItsDelete(Reading insert, ReadEvent event, Cell cell) {
-    Change.Place value = cell.marks().valueAt();
-    Change.Place place = event.inStream();
-    if (value == null
-        || value.table() != place.table()
-        || !value.liesBefore(place.previous())
-        || !place.wasMadeAfter(value)) {
-      return insert;
-    }
-    ItemId id = requireNonNull(insert.target()).id();
-    ReadEvent lost = new ReadEvent(event.event(), place.previous(), Set.of(), UnsureNulls.NONE, 0);
-    return insert.after(Reading.of(lost, new Change.DeleteLatest(id, group.id(), lost.inStream())));
+  /**
+   * A tombstone has no time. Its delete came after the value that it ends, which is enough to tell
+   * a later row's events from copies of that one's.
+   */
+  private static ReadEvent justAfter(Change.Place value, ReadEvent tombstone) {
+    Change.Place at = tombstone.inStream();
+    long position =
+        value.sourcePosition() == 0 ? 0 : LongMath.saturatedAdd(value.sourcePosition(), 1);
+    Change.Place place =
+        new Change.Place(at.stream(), at.offset(), at.epoch(), value.sourceMillis(), position, 0);
+    return new ReadEvent(tombstone.event(), place, tombstone.traits(), UnsureNulls.NONE, 0);
   }
 
   /** The stored value is the base only if no event can be missing between the two. */
-  private Reading withBase(Reading reading, ReadEvent event, Cell cell) {
+  private Reading withBase(Reading reading, ReadEvent event, Cell cell, Set<Long> uncompacted) {
     Target target = requireNonNull(reading.target());
     Version version =
         reading.change() instanceof Change.Amend amend
@@ -165,6 +166,12 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
     Change.Place base = cell.marks().valueAt();
     Change.Place hole = new Change.Place(event.inStream().stream(), event.event().past().holeAt());
     boolean mayBeCompacted = event.event().followsAHole() && (isOwed || !hole.liesBefore(base));
+    if (!mayBeCompacted && base != null && isCompacted(base, event, uncompacted)) {
+      ReadEvent afterAHole = event.afterHoleAt(base.offset() + 1);
+      Reading again =
+          new Reading(afterAHole, reading.change(), reading.rejection(), reading.first());
+      return withBase(again, afterAHole, cell, uncompacted);
+    }
     boolean mayBeUnread =
         event.event().past().mayOvertake() && base != null && base.stream() != hole.stream();
     if (!mayBeCompacted && (!mayBeUnread || reading.change() == null)) {
@@ -183,5 +190,22 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep) {
         mayBeCompacted ? event.with(Trait.LACKS_ITS_BASE) : event,
         new Rejection(
             target.id(), group.id(), version, "it leaves out unchanged values, and " + reason));
+  }
+
+  /**
+   * @param uncompacted the streams in which compaction is known not to have reached these events
+   */
+  private boolean isCompacted(Change.Place base, ReadEvent event, Set<Long> uncompacted) {
+    if (bases == null
+        || !event.event().past().doubtsMarkers()
+        || !base.liesBefore(event.inStream().previous())
+        || uncompacted.contains(base.stream())) {
+      return false;
+    }
+    Bases.Fate fate = bases.fateOf(base.offset(), event.event());
+    if (fate == Bases.Fate.PRESENT) {
+      uncompacted.add(base.stream());
+    }
+    return fate == Bases.Fate.COMPACTED;
   }
 }

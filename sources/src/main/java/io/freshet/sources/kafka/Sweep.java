@@ -71,6 +71,11 @@ final class Sweep {
     choresRead.incrementAndGet();
   }
 
+  /** Says that all is staged that the existing topics held at this {@link System#nanoTime}. */
+  void hasReadUpTo(long nanos) {
+    truncations.hasReadUpTo(nanos);
+  }
+
   boolean mayHaveNamelessDeletes() {
     return namelessSettled < choresRead.get();
   }
@@ -171,6 +176,8 @@ final class Sweep {
   private @Nullable String sweep(boolean approved) throws InterruptedException {
     String doubt = null;
     try (TopicScan topics = new TopicScan(source, activity.secrets())) {
+      // First, so that the passes withdraw what a replay has brought back meanwhile.
+      new GoneRows(source, context, new DeadLetters(context, activity)).afterCompaction(topics);
       long from = 0;
       do {
         IdHashes ids = new IdHashes(from);

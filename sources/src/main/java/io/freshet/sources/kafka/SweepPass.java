@@ -109,7 +109,9 @@ final class SweepPass {
 
   /** The same for any row that the group's events may be about. */
   static @Nullable ItemId nameOf(Context context, int group, Staging.Item item) {
-    return context.isLinked(group) == (item.parentName() != null) && !item.row().isDeleted()
+    // A tombstone may keep another group's row for the id's next item.
+    boolean isDeletedItem = item.row().isDeleted() && group == context.configuration().owner();
+    return context.isLinked(group) == (item.parentName() != null) && !isDeletedItem
         ? Objects.requireNonNullElse(item.parentName(), item.id())
         : null;
   }

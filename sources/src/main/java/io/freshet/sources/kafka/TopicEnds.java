@@ -7,14 +7,18 @@ import io.freshet.sources.support.Lag;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -30,13 +34,18 @@ final class TopicEnds implements Running {
   private final Admin admin;
   private final List<String> topics;
   private final Lag<Map<TopicPartition, Long>> lag;
+  private final Lag<Map<TopicPartition, Long>> lagInExistingTopics;
   private final Task task;
   private volatile Map<TopicPartition, Long> staged = Map.of();
 
-  TopicEnds(Admin admin, List<String> topics, Activity activity) {
+  /**
+   * @param readUpTo hears how current the reader is, if missing topics are left out
+   */
+  TopicEnds(Admin admin, List<String> topics, Activity activity, LongConsumer readUpTo) {
     this.admin = admin;
     this.topics = topics;
     lag = new Lag<>(activity);
+    lagInExistingTopics = new Lag<>(readUpTo);
     task = Task.light("kafka-ends", activity, this::watch);
   }
 
@@ -52,8 +61,13 @@ final class TopicEnds implements Running {
     }
     return () -> {
       staged = positions;
-      lag.pass(this::isReached);
+      pass();
     };
+  }
+
+  private void pass() {
+    lag.pass(this::isReached);
+    lagInExistingTopics.pass(this::isReached);
   }
 
   private boolean isReached(Map<TopicPartition, Long> ends) {
@@ -65,8 +79,13 @@ final class TopicEnds implements Running {
     while (true) {
       long now = System.nanoTime();
       try {
-        lag.logEndsAt(ends(), now);
-        lag.pass(this::isReached);
+        List<TopicDescription> existing = existing();
+        Map<TopicPartition, Long> ends = ends(existing);
+        lagInExistingTopics.logEndsAt(ends, now);
+        if (existing.size() == Set.copyOf(topics).size()) {
+          lag.logEndsAt(ends, now);
+        }
+        pass();
       } catch (ExecutionException e) {
         // The lag grows, and the watch on the topics names the cause.
       }
@@ -74,18 +93,31 @@ final class TopicEnds implements Running {
     }
   }
 
-  private Map<TopicPartition, Long> ends() throws InterruptedException, ExecutionException {
+  private List<TopicDescription> existing() throws InterruptedException, ExecutionException {
+    List<TopicDescription> existing = new ArrayList<>();
+    DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS);
+    for (var answer : admin.describeTopics(topics, options).topicNameValues().values()) {
+      try {
+        existing.add(answer.get());
+      } catch (ExecutionException e) {
+        if (!Topics.isAbsence(e)) {
+          throw e;
+        }
+      }
+    }
+    return existing;
+  }
+
+  private Map<TopicPartition, Long> ends(List<TopicDescription> existing)
+      throws InterruptedException, ExecutionException {
     Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
-    admin
-        .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS))
-        .allTopicNames()
-        .get()
-        .forEach((topic, found) ->
-            found
-                .partitions()
-                .forEach(each ->
-                    partitions.put(
-                        new TopicPartition(topic, each.partition()), OffsetSpec.latest())));
+    for (TopicDescription topic : existing) {
+      topic
+          .partitions()
+          .forEach(each ->
+              partitions.put(
+                  new TopicPartition(topic.name(), each.partition()), OffsetSpec.latest()));
+    }
     return admin
         .listOffsets(partitions, new ListOffsetsOptions().timeoutMs(PATIENCE_MILLIS))
         .all()

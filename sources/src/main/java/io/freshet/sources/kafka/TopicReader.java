@@ -50,6 +50,7 @@ final class TopicReader {
   private final Sweep sweep;
   private final Gaps gaps;
   private final Sink sink;
+  private final Bases bases;
   private final StoredCheck check;
   private final Damage damage = new Damage();
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -69,7 +70,8 @@ final class TopicReader {
     this.sweep = sweep;
     this.gaps = gaps;
     sink = new Sink(context, Origin.live(activity.name()), activity);
-    check = new StoredCheck(context, source.group, sweep::callFor);
+    bases = new Bases(source, activity.secrets());
+    check = new StoredCheck(context, source.group, sweep::callFor, bases);
     consumer =
         source.connect(
             activity.secrets(),
@@ -80,8 +82,9 @@ final class TopicReader {
   void run() throws InterruptedException {
     Admin admin = source.admin(activity.secrets());
     try (sink;
+        bases;
         Topics topics = new Topics(admin, source.topics, activity);
-        TopicEnds ends = new TopicEnds(admin, source.topics, activity)) {
+        TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweep::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       while (!topics.haveChanged()) {
         List<Reading> readings = poll(topics);
@@ -153,7 +156,8 @@ final class TopicReader {
         long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
         at.pass(records.records(partition), next.getValue(), end);
         for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-          KafkaEvent event = at.eventOf(record, mayOvertake, source.group.lookup() != null);
+          KafkaEvent event =
+              at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null);
           bytes += event.bytes();
           read(event, at, readings);
         }

@@ -20,7 +20,7 @@ final class TopicScan implements AutoCloseable {
 
   TopicScan(KafkaSource source, Secrets secrets) {
     this.source = source;
-    consumer = source.connectAlone(secrets);
+    consumer = source.connectAlone(secrets, Map.of());
   }
 
   /**
@@ -30,12 +30,7 @@ final class TopicScan implements AutoCloseable {
    * @return the offsets at which to go on
    */
   Map<TopicPartition, Long> read(Map<TopicPartition, Long> from, Consumer<ItemId> visitor) {
-    List<TopicPartition> partitions = partitions();
-    if (!partitions.stream().map(TopicPartition::topic).toList().containsAll(source.topics)) {
-      throw new UnavailableException("a topic is missing");
-    }
-    return readEvents(
-        partitions,
+    return readAll(
         from,
         event -> {
           Target target = source.reader.read(event).target();
@@ -45,12 +40,21 @@ final class TopicScan implements AutoCloseable {
         });
   }
 
+  /** The same for the events themselves. */
+  Map<TopicPartition, Long> readAll(Map<TopicPartition, Long> from, Consumer<KafkaEvent> visitor) {
+    List<TopicPartition> partitions = partitions();
+    if (!partitions.stream().map(TopicPartition::topic).toList().containsAll(source.topics)) {
+      throw new UnavailableException("a topic is missing");
+    }
+    return readEvents(partitions, from, visitor);
+  }
+
   /** Those of the topics that exist. */
   List<TopicPartition> partitions() {
     return source.partitions(consumer);
   }
 
-  /** The same for the events themselves, in these partitions. */
+  /** The same in these partitions. */
   Map<TopicPartition, Long> readEvents(
       List<TopicPartition> partitions,
       Map<TopicPartition, Long> from,

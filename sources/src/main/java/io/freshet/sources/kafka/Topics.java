@@ -194,7 +194,7 @@ final class Topics implements AutoCloseable {
     return found;
   }
 
-  private static boolean isAbsence(Throwable failure) {
+  static boolean isAbsence(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
     return cause instanceof UnknownTopicOrPartitionException
         || cause instanceof TopicAuthorizationException;

@@ -4,19 +4,20 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.model.config.Names;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Letter;
-import io.freshet.sources.stream.Reading;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.Holds;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Withdraws the rows of a table that Debezium reports as truncated. The event waits as a dead
@@ -24,6 +25,17 @@ import java.util.stream.IntStream;
  */
 final class Truncations {
   private static final int PAGE = 100;
+
+  /** Starts the position of a question about one other table. */
+  private static final Pattern FORMER_NAME =
+      Pattern.compile(Gaps.PREFIX + Letter.TRUNCATION + "table-(\\d+):");
+
+  /** Which of the values that are not known to be newer, or another table's, are withdrawn. */
+  private enum Scope {
+    EARLIER,
+    TABLE,
+    ALL
+  }
 
   interface Question {
     void run() throws InterruptedException;
@@ -35,6 +47,7 @@ final class Truncations {
   private final Gaps gaps;
   private final DeadLetters letters;
   private final int group;
+  private volatile long readUpToNanos = System.nanoTime();
 
   Truncations(KafkaSource source, Context context, Activity activity, Gaps gaps) {
     this.source = source;
@@ -58,18 +71,55 @@ final class Truncations {
       awaitOtherPartitions();
       for (Letter letter : page) {
         Event event = source.reread(context, List.of(letter)).getFirst().event();
-        if (letter.group() == group
-            && event instanceof ReadEvent truncation
-            && !withdraw(truncation, approved)) {
-          askApproval.run();
-          gaps.report(
-              truncation,
-              "the table was truncated. Values that are not known to be from before that were kept."
-                  + " To withdraw them, resume the source. To keep them, discard this letter");
+        if (letter.group() == group && event instanceof ReadEvent truncation) {
+          settle(letter, truncation, approved, askApproval);
         }
         letters.remove(List.of(letter));
       }
     }
+  }
+
+  private void settle(Letter letter, ReadEvent truncation, boolean approved, Question askApproval)
+      throws InterruptedException {
+    Change.Place place = truncation.inStream();
+    FormerNames names = new FormerNames(place);
+    Matcher former = FORMER_NAME.matcher(letter.position());
+    if (former.lookingAt()) {
+      Change.Place renamed =
+          new Change.Place(
+              place.stream(),
+              place.offset(),
+              place.epoch(),
+              place.sourceMillis(),
+              place.sourcePosition(),
+              Integer.parseInt(former.group(1)));
+      var _ = withdraw(truncation, renamed, Scope.TABLE, names);
+      return;
+    }
+    if (!withdraw(truncation, place, approved ? Scope.ALL : Scope.EARLIER, names)) {
+      askApproval.run();
+      gaps.report(
+          truncation,
+          "the table was truncated. Values that are not known to be from before that were kept."
+              + " To withdraw them, resume the source. To keep them, discard this letter");
+    }
+    if (approved) {
+      return;
+    }
+    for (Map.Entry<Integer, ItemId> table : names.suspects().entrySet()) {
+      askApproval.run();
+      gaps.report(
+          Letter.TRUNCATION + "table-" + table.getKey() + ":" + truncation.event().position(),
+          truncation,
+          "a table was truncated, and the table of "
+              + Names.quote(table.getValue().toString())
+              + " has had no event since that one's first. If it is the same table, renamed, resume"
+              + " the source to withdraw its rows. If it is another, discard this letter");
+    }
+  }
+
+  void hasReadUpTo(long nanos) {
+    readUpToNanos = nanos;
   }
 
   boolean needsApproval() throws InterruptedException {
@@ -79,20 +129,16 @@ final class Truncations {
   /** The event is in one partition, and the rows that it ends may still be unread in the others. */
   private void awaitOtherPartitions() throws InterruptedException {
     long since = System.nanoTime();
-    for (Duration lag = activity.provenLag();
-        lag == null || lag.toNanos() > System.nanoTime() - since;
-        lag = activity.provenLag()) {
+    while (readUpToNanos - since < 0) {
       Thread.sleep(100);
     }
   }
 
   /** Says whether every value was known to be from before the truncation, or not to be. */
-  private boolean withdraw(ReadEvent truncation, boolean approved) throws InterruptedException {
-    Change.Place place = truncation.inStream();
-    boolean mayHide = source.group.canHide() && group != context.configuration().owner();
-    if (!mayHide) {
-      dropLettersBefore(place);
-    }
+  private boolean withdraw(ReadEvent truncation, Change.Place place, Scope scope, FormerNames names)
+      throws InterruptedException {
+    boolean mayHide = GoneRows.mayHide(context, source.group);
+    new GoneRows(source, context, letters).afterTruncation(event -> ends(place, event));
     boolean[] isWhole = {true};
     context.scan(items -> {
       List<Change> withdrawals = new ArrayList<>();
@@ -104,10 +150,18 @@ final class Truncations {
             isOwedAnEvent
                 ? SweepPass.nameOf(context, group, item)
                 : SweepPass.holder(context, group, item);
-        if (id == null || (value != null && spares(place, value))) {
+        names.note(cell.marks());
+        if (id == null) {
           continue;
         }
-        if (approved || (value != null && ends(place, value))) {
+        if (value != null && spares(place, value)) {
+          names.noteSpared(id, value);
+          continue;
+        }
+        boolean isOfTable = value != null && value.table() == place.table();
+        if (scope == Scope.ALL
+            || (scope == Scope.TABLE && isOfTable)
+            || (value != null && ends(place, value))) {
           // A debt goes with the row, unless it may be a takedown.
           Version examined = mayHide || !isOwedAnEvent ? cell.version() : cell.owed();
           withdrawals.add(truncation.placed(new Change.Withdraw(id, group, examined, null)));
@@ -130,26 +184,5 @@ final class Truncations {
     return event.table() == truncation.table()
         && !spares(truncation, event)
         && (event.liesBefore(truncation) || truncation.wasMadeAfter(event));
-  }
-
-  /** Those that no cell stands for, which a replay would otherwise bring back. */
-  private void dropLettersBefore(Change.Place truncation) throws InterruptedException {
-    for (List<Letter> page = letters.list("", PAGE);
-        !page.isEmpty();
-        page = letters.list(page.getLast().position(), PAGE)) {
-      // The position of a gap or a chore has a colon.
-      List<Letter> loose =
-          page.stream()
-              .filter(each -> each.withholdsNothing() && !each.position().contains(":"))
-              .toList();
-      List<Reading> readings = source.reread(context, loose);
-      letters.remove(
-          IntStream.range(0, loose.size())
-              .filter(i ->
-                  readings.get(i).event() instanceof ReadEvent event
-                      && ends(truncation, event.inStream()))
-              .mapToObj(loose::get)
-              .toList());
-    }
   }
 }

@@ -123,6 +123,22 @@ public record Letter(
         follows);
   }
 
+  /**
+   * A copy whose event has this key too. A stored letter never changes, so it has another position.
+   */
+  public Letter withMark(String key) {
+    String marked =
+        Json.MAPPER.writeValueAsString(Json.MAPPER.readTree(event).asObject().put(key, true));
+    return new Letter(
+            position, item, group, withheld, reason, marked, whole, atMillis, stream, epoch,
+            follows)
+        .displaced();
+  }
+
+  public boolean hasMark(String key) {
+    return whole && Json.MAPPER.readTree(event).has(key);
+  }
+
   @Nullable Version placeholder() {
     return withheld != null && withheld.length > Placeholders.STAMP ? Version.of(withheld) : null;
   }

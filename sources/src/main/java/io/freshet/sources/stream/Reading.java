@@ -2,12 +2,13 @@ package io.freshet.sources.stream;
 
 import io.freshet.model.Change;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An event with its change, or with why it has none. With neither, there is nothing to do.
  *
- * @param first what the same event says of another item, which comes before
+ * @param first what the same event says before this, as of another item
  */
 public record Reading(
     Event event, @Nullable Change change, @Nullable Rejection rejection, @Nullable Reading first) {
@@ -15,11 +16,13 @@ public record Reading(
     return new Reading(event, change, rejection, other);
   }
 
-  /** One reading for each item, in their order. */
+  /** One reading for each change, in their order. */
   public List<Reading> parts() {
     return first == null
         ? List.of(this)
-        : List.of(first, new Reading(event, change, rejection, null));
+        : Stream.concat(
+                first.parts().stream(), Stream.of(new Reading(event, change, rejection, null)))
+            .toList();
   }
 
   public static Reading of(Event event, Change change) {

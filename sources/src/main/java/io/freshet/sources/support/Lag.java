@@ -2,6 +2,7 @@ package io.freshet.sources.support;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -16,12 +17,17 @@ public final class Lag<P> {
 
   private record End<P>(P position, long askedAtNanos) {}
 
-  private final Activity activity;
+  private final LongConsumer currentAsOf;
   private final List<End<P>> ahead = new ArrayList<>();
 
   public Lag(Activity activity) {
-    this.activity = activity;
+    this(activity::currentAsOf);
     activity.requireProof();
+  }
+
+  /** Tells each such moment to a listener, and not to the source's status. */
+  public Lag(LongConsumer currentAsOf) {
+    this.currentAsOf = currentAsOf;
   }
 
   /** Notes where the log ended, in answer to a question asked at this {@link System#nanoTime}. */
@@ -36,7 +42,7 @@ public final class Lag<P> {
   public synchronized void pass(Predicate<P> reached) {
     for (int i = ahead.size() - 1; i >= 0; i--) {
       if (reached.test(ahead.get(i).position())) {
-        activity.currentAsOf(ahead.get(i).askedAtNanos());
+        currentAsOf.accept(ahead.get(i).askedAtNanos());
         ahead.subList(0, i + 1).clear();
         return;
       }

@@ -12,13 +12,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /** The broker really compacts: each test waits until the records in question are gone. */
@@ -149,6 +155,78 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
+  void holeOfOneOffsetIsNoMarkerIfCompactionHasTakenTheStoredValuesEvent() throws Exception {
+    set("delete.retention.ms", "86400000");
+    set("min.compaction.lag.ms", "86400000");
+    filler = "{'op':'r','after':{'id':'filler'},'source':{'lsn':1}}";
+    String sameBody = "'title':'edited','body':'__debezium_unavailable_value'";
+    start("group: catalog, format: debezium, paths: {version: source.lsn}");
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", topic);
+    try (KafkaProducer<String, String> writer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      writer.initTransactions();
+      commit(writer, 10, "a", "'body':'old'");
+      commit(writer, 20, "sound", "'body':'old'");
+      settle();
+      rig.stop();
+      commit(writer, 30, "sound", sameBody);
+      rig.start().expect("sound", "catalog", "{'title':'edited','body':'old'}");
+      settle();
+      rig.stop();
+      writer.beginTransaction();
+      writer.send(update(40, "b", "'body':'short'"));
+      writer.send(update(50, "a", "'body':'new'"));
+      writer.send(update(60, "a", sameBody));
+      writer.commitTransaction();
+      set("min.compaction.lag.ms", "0");
+      // Fillers with one key would leave holes that no marker explains.
+      AtomicInteger fillers = new AtomicInteger();
+      compactUntil("{\"id\":\"a\"}", 1, () -> "filler" + fillers.incrementAndGet());
+
+      rig.start();
+      settle();
+    }
+
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining()).isOne();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+  }
+
+  private void commit(KafkaProducer<String, String> writer, int lsn, String id, String columns) {
+    writer.beginTransaction();
+    writer.send(update(lsn, id, columns));
+    writer.commitTransaction();
+  }
+
+  private ProducerRecord<String, String> update(int lsn, String id, String columns) {
+    String event = "{'op':'u','after':{'id':'%s',%s},'source':{'lsn':%d}}";
+    return new ProducerRecord<>(
+        topic, 0, "{\"id\":\"" + id + "\"}", event.formatted(id, columns, lsn).replace('\'', '"'));
+  }
+
+  @Test
+  void noLetterBringsBackARowWhoseDeleteWasCompactedAway() {
+    start("group: catalog");
+    send(0, "gone", EMPTY);
+    for (String id : List.of("gone", "never served", "kept")) {
+      send(0, id, "{'rev':2,'fields':{'title':'new'}}");
+    }
+    settle();
+    rig.stop();
+    send(0, "never served", null);
+    send(0, "gone", null);
+    compactUntil("never served", 0);
+    compactUntil("gone", 0);
+    rig.start();
+    settle();
+    restart(yaml("group: catalog, paths: {version: rev}"));
+
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining()).isZero();
+    assertThat(Stream.of("gone", "never served", "kept").map(id -> rig.shown(id, "catalog")))
+        .containsExactly("withdrawn", "absent", "{'title':'new'}");
+  }
+
+  @Test
   void loneTombstoneFromBeforeTheFirstReadingEmptiesAnotherGroup() throws Exception {
     set("delete.retention.ms", "86400000");
     set("min.compaction.lag.ms", "86400000");
@@ -177,7 +255,7 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
-  void insertWhoseDeleteWasCompactedKeepsNothingOfTheOldItem() throws Exception {
+  void insertAfterACompactedUpdateEndsNoOtherGroup() throws Exception {
     set("delete.retention.ms", "86400000");
     filler = "{'op':'r','after':{'id':'filler','rev':1}}";
     start("group: catalog, format: debezium, paths: {version: after.rev}");
@@ -185,12 +263,13 @@ class CompactedTopicTest extends KafkaFixture {
     settle();
     rig.write(new Change.Put(ItemId.of("a"), rig.group("tags"), Version.of(1), Fields.of("old")));
     rig.stop();
-    change(0, "d", 2, "a", "'rev':0");
-    change(0, "c", 3, "a", "'rev':2,'title':'new'");
+    change(0, "u", 2, "a", "'rev':2,'title':'edited'");
+    // By default Debezium sends nothing for the TRUNCATE with which a reload begins.
+    change(0, "c", 3, "a", "'rev':3,'title':'new'");
     compactUntil("{\"id\":\"a\"}", 1);
 
     rig.start().expect("a", "catalog", "{'title':'new'}");
-    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':'old'}");
   }
 
   private void set(String name, String value) throws Exception {
@@ -213,6 +292,10 @@ class CompactedTopicTest extends KafkaFixture {
 
   /** Rolls segments until only so many records with this key are left. */
   private void compactUntil(String key, int left) {
+    compactUntil(key, left, () -> "filler");
+  }
+
+  private void compactUntil(String key, int left, Supplier<String> fillerKeys) {
     List<TopicPartition> first = List.of(new TopicPartition(topic, 0));
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
@@ -221,7 +304,7 @@ class CompactedTopicTest extends KafkaFixture {
             new StringDeserializer())) {
       consumer.assign(first);
       Rig.eventually(() -> {
-        long last = send(0, "filler", filler).get().offset();
+        long last = send(0, fillerKeys.get(), filler).get().offset();
         consumer.seekToBeginning(first);
         List<String> keys = new ArrayList<>();
         while (consumer.position(first.getFirst()) <= last) {

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** No event is dropped in silence or stops its source, and values arrive as they were sent. */
@@ -425,14 +426,106 @@ class EventsTest extends KafkaFixture {
   void truncationSparesTheOtherTablesOfItsTopic() {
     start(BY_REVISION);
     String insert = "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}";
-    send(0, null, insert.formatted("new"));
     send(0, null, insert.formatted("old"));
+    send(0, null, insert.formatted("new"));
     send(0, null, "{'op':'t','source':{'table':'old'}}");
     settle();
 
     rig.expect("old", "catalog", "withdrawn");
     rig.expectState("events", "running", "");
     assertThat(rig.shown("new", "catalog")).isEqualTo("{}");
+  }
+
+  @Test
+  void truncationAsksAboutEachTableThatMayBeItsOwnUnderAnEarlierName() {
+    start(BY_REVISION);
+    String insert = "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}";
+    List.of("idle", "videos", "films", "other").forEach(id -> send(0, null, insert.formatted(id)));
+    send(0, null, "{'op':'t','source':{'table':'films'}}");
+    settle();
+
+    rig.expectState("events", "paused", "renamed");
+    assertThat(rig.letters("events")).hasSize(2);
+    assertThat(rig.shown("videos", "catalog")).isEqualTo("{}");
+    rig.letters("events").stream()
+        .filter(letter -> letter.reason().contains("'idle'"))
+        .forEach(this::discard);
+    rig.sources.resume("events").join();
+
+    rig.expectState("events", "running", "");
+    assertThat(Stream.of("idle", "videos", "films", "other").map(id -> rig.shown(id, "catalog")))
+        .containsExactly("{}", "withdrawn", "withdrawn", "{}");
+  }
+
+  @Test
+  void missingTopicHoldsUpNoTruncation() {
+    rig = new Rig(yaml(BY_REVISION).replace(topic, "[nowhere, " + topic + "]"), folder).start();
+    change(0, "c", 1, "a", "'rev':1,'title':'old'");
+    send(0, null, "{'op':'t','source':{'lsn':2,'ts_ms':2}}");
+
+    rig.expect("a", "catalog", "withdrawn");
+  }
+
+  @Test
+  void letterThatNamedNoItemBringsBackOnlyATruncatedTakedown() {
+    String settings = BY_REVISION.replace("catalog", "verdict");
+    start(settings.replace("{", "{id: after.no, "));
+    change(0, "c", 1, "limited", "'rev':1,'state':'limited'");
+    change(0, "c", 2, "hidden", "'rev':1,'state':'taken_down'");
+    send(0, null, "{'op':'t','source':{'lsn':3,'ts_ms':3}}");
+    change(0, "c", 4, "later", "'rev':1,'state':'limited'");
+    settle();
+    restart(yaml(settings));
+
+    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining()).isZero();
+    assertThat(Stream.of("limited", "hidden", "later").map(id -> rig.shown(id, "verdict")))
+        .containsExactly("{}", "{'state':'taken_down'}", "{'state':'limited'}");
+  }
+
+  @Test
+  void truncationReachesARowThatWaitsForItsItem() {
+    start(BY_REVISION.replace("catalog", "tags"));
+    ItemId id = ItemId.of("a");
+    rig.write(new Change.DeleteLatest(id, rig.group("catalog"), new Change.Place(1, 1, 1, 1)));
+    change(0, "c", 2, "a", "'rev':1,'tags':'early'");
+    settle();
+    assertThat(rig.cell("a", "tags").hasRow()).isTrue();
+    send(0, null, "{'op':'t','source':{'lsn':3,'ts_ms':3}}");
+    settle();
+
+    rig.write(new Change.Create(id, rig.group("catalog"), Version.of(2), Fields.EMPTY));
+    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
+  }
+
+  @Test
+  void rowWhoseInsertWasCompactedStartsAgainAfterALoneTombstone() {
+    start(BY_REVISION.replace("catalog", "verdict"));
+    change(0, "c", 10, "a", "'rev':2,'state':'ok'");
+    change(0, "u", 20, "a", "'rev':3,'state':'limited'");
+    send(0, "{'id':'filler'}", "{'op':'r','after':{'id':'filler','rev':1,'state':'ok'}}");
+    send(0, "{'id':'a'}", null);
+    // A copy of the old row's last event.
+    change(0, "u", 20, "a", "'rev':3,'state':'limited'");
+    settle();
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{}");
+
+    change(0, "u", 50, "a", "'rev':2,'state':'taken_down'");
+    settle();
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'taken_down'}");
+  }
+
+  @Test
+  void deleteWithAnUnreadableVersionStillEndsItsItem() {
+    start(BY_REVISION);
+    change(0, "c", 1, "a", "'rev':1,'title':'old'");
+    settle();
+    rig.write(new Change.Put(ItemId.of("a"), rig.group("tags"), Version.of(1), Fields.of("old")));
+    change(0, "d", 2, "a", "'rev':''");
+    change(0, "c", 3, "a", "'rev':2,'title':'new'");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
   }
 
   @Test

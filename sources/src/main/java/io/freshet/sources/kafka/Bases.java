@@ -1,0 +1,80 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.support.Secrets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer cannot tell a transaction's marker from one compacted record. But compaction takes a
+ * key's records oldest first. So while the topic has the event of a stored value, it has every
+ * later one of that row. The reader's thread uses it.
+ */
+final class Bases implements AutoCloseable {
+  enum Fate {
+    PRESENT,
+    COMPACTED,
+    /** The partition now starts after it, which says nothing of compaction. */
+    EXPIRED
+  }
+
+  /** One batch a fetch, and no fetch that waits at the partition's end. */
+  private static final Map<String, String> SMALL_FETCHES =
+      Map.of("max.partition.fetch.bytes", "1", "fetch.max.wait.ms", "10");
+
+  private final KafkaSource source;
+  private final Secrets secrets;
+  private @Nullable KafkaConsumer<byte[], byte[]> consumer;
+
+  Bases(KafkaSource source, Secrets secrets) {
+    this.source = source;
+    this.secrets = secrets;
+  }
+
+  /** What has become of the record at this offset, in the partition of a later event. */
+  Fate fateOf(long offset, KafkaEvent later) {
+    if (consumer == null) {
+      consumer = source.connectAlone(secrets, SMALL_FETCHES);
+    }
+    TopicPartition partition = new TopicPartition(later.topic(), later.partition());
+    consumer.assign(Set.of(partition));
+    consumer.seek(partition, offset);
+    long deadline = System.nanoTime() + KafkaSource.BROKER_PATIENCE.toNanos();
+    try {
+      while (System.nanoTime() - deadline < 0) {
+        List<ConsumerRecord<byte[], byte[]>> records =
+            consumer.poll(Duration.ofMillis(100)).records(partition);
+        if (consumer.position(partition) > offset) {
+          boolean isThere = !records.isEmpty() && records.getFirst().offset() == offset;
+          return isThere ? Fate.PRESENT : Fate.COMPACTED;
+        }
+      }
+    } catch (OffsetOutOfRangeException e) {
+      return Fate.EXPIRED;
+    } catch (KafkaException e) {
+      if (Damage.spotOf(e, Set.of(partition)) == null) {
+        throw e;
+      }
+      // A damaged record proves nothing, and must not stop the source.
+      close();
+      return Fate.COMPACTED;
+    }
+    throw new UnavailableException("the brokers do not answer");
+  }
+
+  @Override
+  public void close() {
+    if (consumer != null) {
+      KafkaSource.close(consumer);
+      consumer = null;
+    }
+  }
+}
