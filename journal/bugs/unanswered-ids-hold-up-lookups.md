@@ -1,6 +1,6 @@
 # unanswered-ids-hold-up-lookups
 
-Status: open
+Status: fixed
 Rank: 3
 
 Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile.
@@ -11,16 +11,21 @@ An independent tester, a model that wrote none of the code, on real processes. B
 
 ## The cause
 
-By the tester's reading: failed retries count against the one breaker in `Endpoint.request`, keep it open and take its trial request. A first try that meets the open breaker becomes one retry among the 300.
+Failed retries counted against the one breaker in `Endpoint`, kept it open and took its trial requests. A first try that met the open breaker became one retry among the 300. Retries that hung also held every place for a request, and in a batch they failed the healthy ids beside them.
 
-## The attempt
+## The fix
 
-None: it was found too late to change and test the breaker. Left to try: give retries a breaker of their own, and keep a question that was never sent a first try.
+An id that was sent twice and got no answer is a suspect, as a refused one is, and shares no batch with others. New questions, retries and suspects each have a breaker, and any answer closes all three. Retries that go unanswered leave a quarter of the places free.
+The slowest healthy item of the case now takes 0.3 s, with 503, a closed connection, a timeout, or 502 for a batch.
+
+Keeping a question that was never sent a first try was weighed and dropped: the stuck ids that the breaker turned away would stand among the new ones. A first draft let retries go only while a quarter of all places was free, which steady edits would never have allowed.
+
+What remains: until the stuck ids have been sent twice, a healthy item's retry stands among them.
 
 ## The test
 
-`testbed/open-bugs/unanswered-ids-hold-up-lookups`
+`EndpointTest.failingRetriesDoNotCloseTheServerToAFirstTry` and `hangingRetriesLeaveRoomForAFirstTry`, and `ResolverLimitsTest.idsThatStayUnansweredShareNoBatch`
 
 ## The cost
 
-None.
+A server that is down gets up to three times as many trial requests: 72 a second from a node.

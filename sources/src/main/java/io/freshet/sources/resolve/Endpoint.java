@@ -6,6 +6,7 @@ import dev.failsafe.CircuitBreaker;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Questions.Ask;
+import io.freshet.sources.resolve.Questions.Fate;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Running;
 import java.io.IOException;
@@ -13,13 +14,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
  * A server that is asked about single items. It gathers the questions into batches by priority,
- * keeps to a budget and a number of open requests, spares a failing server with a circuit breaker,
+ * keeps to a budget and a number of open requests, spares a failing server with circuit breakers,
  * and sends nothing during a pause that the server has asked for.
  *
  * @param <Q> a question about one item
@@ -33,8 +35,19 @@ public final class Endpoint<Q, R> implements Running {
     FIRST_TRY,
     QUICK,
     RETRY,
+    /** Requests with this question have gone unanswered more than once. */
+    UNANSWERED_BEFORE,
     /** The server has refused this very question, and will likely do so again. */
-    REFUSED_BEFORE
+    REFUSED_BEFORE;
+
+    boolean isRetry() {
+      return compareTo(RETRY) >= 0;
+    }
+
+    /** Whether the question itself may be what makes requests fail. */
+    boolean isSuspect() {
+      return compareTo(RETRY) > 0;
+    }
   }
 
   /** The most questions in one request, and the most requests open at once. */
@@ -84,16 +97,28 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
+  /** A request with this question was sent, and was neither answered nor refused. */
+  static final class UnansweredException extends UnavailableException {
+    UnansweredException(String message) {
+      super(message);
+    }
+  }
+
   private final String name;
   private final Transport<Q, R> transport;
   private final Limits limits;
   private final Budget.Account budget;
   private final Pause pause;
   private final Semaphore openRequests;
-  private final CircuitBreaker<Object> breaker =
-      CircuitBreaker.builder().withFailureThreshold(12).withDelay(Duration.ofMillis(500)).build();
+  private final AtomicInteger openRetries = new AtomicInteger();
+
+  // Each kind of question has its own breaker, so that stuck ones keep out only their like.
+  private final CircuitBreaker<Object> ofNew = newBreaker();
+  private final CircuitBreaker<Object> ofRetries = newBreaker();
+  private final CircuitBreaker<Object> ofSuspects = newBreaker();
+
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition asked = lock.newCondition();
+  private final Condition changed = lock.newCondition();
   private final Questions<Q, R> waiting;
   private final Thread dispatcher;
   private volatile String lastFailure = "";
@@ -131,7 +156,7 @@ public final class Endpoint<Q, R> implements Running {
               new Ask<>(question, transport.bytes(question), priority, expiresAt, answer))) {
         return failedFuture(busy());
       }
-      asked.signal();
+      changed.signal();
     } finally {
       lock.unlock();
     }
@@ -147,35 +172,76 @@ public final class Endpoint<Q, R> implements Running {
           Thread.sleep(LINGER);
         }
         boolean affordable = budget.awaitTurn();
-        List<Ask<Q, R>> batch = nextBatch();
+        List<Ask<Q, R>> batch = nextBatch(isCrowded());
         boolean paused = pause.isOn();
-        if (affordable && !batch.isEmpty() && !paused && breaker.tryAcquirePermit()) {
+        if (affordable && !batch.isEmpty() && !paused && breakerOf(batch).tryAcquirePermit()) {
+          openRetries.addAndGet(batch.getFirst().priority().isRetry() ? 1 : 0);
           Thread.startVirtualThread(() -> request(batch));
         } else {
           if (affordable) {
             budget.unused();
           }
           openRequests.release();
-          fail(
-              batch,
-              affordable
-                  ? new UnavailableException(paused ? pause.reason() : lastFailure)
-                  : busy());
+          Exception failure =
+              affordable ? new UnavailableException(paused ? pause.reason() : lastFailure) : busy();
+          fail(batch, failure);
+          fail(suspectsLike(batch), failure);
         }
       }
     } catch (InterruptedException e) {
-      for (List<Ask<Q, R>> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
+      for (List<Ask<Q, R>> batch = nextBatch(false); !batch.isEmpty(); batch = nextBatch(false)) {
         fail(batch, busy());
       }
     }
   }
 
-  /** Waits until something is queued, and takes out the questions that have waited too long. */
+  /** Whether retries hold three quarters of the places for requests. */
+  private boolean isCrowded() {
+    return openRetries.get() >= Math.max(1, limits.concurrency() * 3 / 4);
+  }
+
+  private static CircuitBreaker<Object> newBreaker() {
+    return CircuitBreaker.builder()
+        .withFailureThreshold(12)
+        .withDelay(Duration.ofMillis(500))
+        .build();
+  }
+
+  private CircuitBreaker<Object> breakerOf(List<Ask<Q, R>> batch) {
+    return switch (batch.getFirst().priority()) {
+      case FIRST_TRY, QUICK -> ofNew;
+      case RETRY -> ofRetries;
+      case UNANSWERED_BEFORE, REFUSED_BEFORE -> ofSuspects;
+    };
+  }
+
+  /** Any answer ends the row of failures for every kind of question. */
+  private void noteServerIsUp() {
+    for (CircuitBreaker<Object> breaker : List.of(ofNew, ofRetries, ofSuspects)) {
+      breaker.close();
+      breaker.recordSuccess();
+    }
+  }
+
+  /** Suspects go in small batches, so those that cannot be sent are turned away all at once. */
+  private List<Ask<Q, R>> suspectsLike(List<Ask<Q, R>> batch) {
+    if (batch.isEmpty() || !batch.getFirst().priority().isSuspect()) {
+      return List.of();
+    }
+    lock.lock();
+    try {
+      return waiting.takeAll(batch.getFirst().priority());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Waits until something may go, and takes out the questions that have waited too long. */
   private List<Ask<Q, R>> awaitQuestions() throws InterruptedException {
     lock.lockInterruptibly();
     try {
-      while (waiting.isEmpty()) {
-        asked.await();
+      while (!waiting.hasBatch(isCrowded())) {
+        changed.await();
       }
       return waiting.takeExpired(System.nanoTime());
     } finally {
@@ -183,10 +249,10 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
-  private List<Ask<Q, R>> nextBatch() {
+  private List<Ask<Q, R>> nextBatch(boolean crowded) {
     lock.lock();
     try {
-      return waiting.takeBatch();
+      return waiting.takeBatch(crowded);
     } finally {
       lock.unlock();
     }
@@ -195,8 +261,8 @@ public final class Endpoint<Q, R> implements Running {
   private void request(List<Ask<Q, R>> batch) {
     try {
       List<Supplier<R>> answers = transport.call(batch.stream().map(Ask::question).toList());
-      breaker.recordSuccess();
-      noteAnswer(batch, true);
+      noteServerIsUp();
+      note(batch, Fate.TAKEN);
       for (int i = 0; i < batch.size(); i++) {
         batch.get(i).answer().completeAsync(answers.get(i), Runnable::run);
       }
@@ -208,28 +274,41 @@ public final class Endpoint<Q, R> implements Running {
       }
       // A reply that cannot be read may be so for one question's sake.
       boolean refused = e instanceof RefusedException || e instanceof InvalidInputException;
-      noteAnswer(batch, false);
+      note(batch, refused ? Fate.REFUSED : Fate.UNANSWERED);
       // That a server again refuses what failed before says nothing about its health.
-      if (refused && batch.getFirst().priority().compareTo(Priority.RETRY) >= 0) {
-        breaker.recordSuccess();
+      if (refused && batch.getFirst().priority().isRetry()) {
+        noteServerIsUp();
       } else {
-        breaker.recordFailure();
+        breakerOf(batch).recordFailure();
       }
       if (refused && batch.size() == 1) {
         fail(batch, new RefusedAloneException(failure));
+      } else if (!refused && !(e instanceof PauseException)) {
+        fail(batch, new UnansweredException(failure));
       } else if (!(refused && split(batch))) {
         fail(batch, new UnavailableException(failure));
       }
     } finally {
       budget.answered();
-      openRequests.release();
+      freePlace(batch);
     }
   }
 
-  private void noteAnswer(List<Ask<Q, R>> batch, boolean taken) {
+  private void freePlace(List<Ask<Q, R>> batch) {
     lock.lock();
     try {
-      waiting.noteAnswer(batch, taken);
+      openRetries.addAndGet(batch.getFirst().priority().isRetry() ? -1 : 0);
+      openRequests.release();
+      changed.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void note(List<Ask<Q, R>> batch, Fate fate) {
+    lock.lock();
+    try {
+      waiting.note(batch.getFirst().priority(), fate);
     } finally {
       lock.unlock();
     }
@@ -242,7 +321,7 @@ public final class Endpoint<Q, R> implements Running {
         return false;
       }
       waiting.halve(batch);
-      asked.signal();
+      changed.signal();
       return true;
     } finally {
       lock.unlock();

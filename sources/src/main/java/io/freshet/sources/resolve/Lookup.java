@@ -113,7 +113,8 @@ public final class Lookup implements Payer, Running {
       @Override
       public CompletableFuture<Change> pay(Claim claim) {
         return Lookup.this.pay(
-            new Claim(claim.debt(), claim.tries() + 1, claim.age(), claim.refused()));
+            new Claim(
+                claim.debt(), claim.tries() + 1, claim.age(), claim.refused(), claim.unanswered()));
       }
 
       @Override

@@ -13,11 +13,16 @@ public interface Payer {
    * @param tries how many tries have failed
    * @param age how long the resolver has known of it
    * @param refused whether a server has refused a request for this debt alone
+   * @param unanswered how many tries were sent, and got no answer
    */
-  record Claim(Staging.Debt debt, int tries, Duration age, boolean refused) {
+  record Claim(Staging.Debt debt, int tries, Duration age, boolean refused, int unanswered) {
     public Endpoint.Priority priority() {
       if (refused) {
         return Endpoint.Priority.REFUSED_BEFORE;
+      }
+      // One lost request may be chance.
+      if (unanswered > 1) {
+        return Endpoint.Priority.UNANSWERED_BEFORE;
       }
       return tries == 0 ? Endpoint.Priority.FIRST_TRY : Endpoint.Priority.RETRY;
     }

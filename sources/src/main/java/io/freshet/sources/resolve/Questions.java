@@ -3,6 +3,7 @@ package io.freshet.sources.resolve;
 import io.freshet.sources.resolve.Endpoint.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
@@ -18,8 +19,18 @@ final class Questions<Q, R> {
   private static final int MAX_QUEUED = 50_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
-  /** What was refused before may be mended by now, so it gets one request in so many at least. */
-  private static final int TURN_OF_THE_REFUSED = 16;
+  /** What failed before may be mended by now, so it gets one request in so many at least. */
+  private static final int TURN_OF_THE_FAILED = 16;
+
+  /** The search for a bad question never has so many requests taken in a row. */
+  private static final int TAKEN_BEFORE_JOINING = 6;
+
+  /** What became of a request. */
+  enum Fate {
+    TAKEN,
+    REFUSED,
+    UNANSWERED
+  }
 
   record Ask<Q, R>(
       Q question, int bytes, Priority priority, long expiresAt, CompletableFuture<R> answer) {}
@@ -28,7 +39,23 @@ final class Questions<Q, R> {
   private final class Line {
     final Deque<Ask<Q, R>> single = new ArrayDeque<>();
     final Deque<List<Ask<Q, R>>> halves = new ArrayDeque<>();
+    final Priority priority;
     boolean sentHalf;
+    boolean lastUnanswered;
+    long lastTurn;
+    long takenInARow;
+
+    /** How many suspects go together. It doubles while the server takes them, and halves if not. */
+    int trust = 1;
+
+    Line(Priority priority) {
+      this.priority = priority;
+    }
+
+    /** Retries that may hang leave the last places for requests to new questions. */
+    boolean maySend(boolean crowded) {
+      return !isEmpty() && !(crowded && lastUnanswered && priority.isRetry());
+    }
 
     boolean isEmpty() {
       return single.isEmpty() && halves.isEmpty();
@@ -38,10 +65,8 @@ final class Questions<Q, R> {
   private final Map<Priority, Line> lines = new EnumMap<>(Priority.class);
   private final int batchSize;
 
-  /** How many of those refused before go together. It grows while the server takes them. */
-  private int refusedTogether = 1;
-
   private long turns;
+  private boolean overtook;
 
   Questions(int batchSize) {
     this.batchSize = batchSize;
@@ -60,14 +85,27 @@ final class Questions<Q, R> {
         .forEach(half -> line(half.getFirst().priority()).halves.add(half));
   }
 
-  void noteAnswer(List<Ask<Q, R>> batch, boolean taken) {
-    if (batch.getFirst().priority() == Priority.REFUSED_BEFORE) {
-      refusedTogether = taken ? Math.min(2 * refusedTogether, batchSize) : 1;
-    }
+  void note(Priority priority, Fate fate) {
+    Line line = line(priority);
+    line.lastUnanswered = fate == Fate.UNANSWERED;
+    line.takenInARow = fate == Fate.TAKEN ? line.takenInARow + 1 : 0;
+    line.trust =
+        Math.clamp(
+            fate == Fate.TAKEN ? 2L * line.trust : line.trust / 2, 1, Math.max(2, batchSize));
   }
 
-  boolean isEmpty() {
-    return lines.values().stream().allMatch(Line::isEmpty);
+  /**
+   * @param crowded whether retries hold most of the places for requests
+   */
+  boolean hasBatch(boolean crowded) {
+    return lines.values().stream().anyMatch(line -> line.maySend(crowded));
+  }
+
+  /** Those that wait at this priority, except for the halves of refused batches. */
+  List<Ask<Q, R>> takeAll(Priority priority) {
+    List<Ask<Q, R>> all = List.copyOf(line(priority).single);
+    line(priority).single.clear();
+    return all;
   }
 
   List<Ask<Q, R>> takeExpired(long nowNanos) {
@@ -80,22 +118,33 @@ final class Questions<Q, R> {
     return expired;
   }
 
-  /** Empty if nothing waits. Questions that were refused before share a batch with no others. */
-  List<Ask<Q, R>> takeBatch() {
-    Line refused = line(Priority.REFUSED_BEFORE);
+  /** Empty if nothing may go. Suspects share a batch only with their like. */
+  List<Ask<Q, R>> takeBatch(boolean crowded) {
+    List<Line> ready = lines.values().stream().filter(line -> line.maySend(crowded)).toList();
+    if (ready.isEmpty()) {
+      return List.of();
+    }
+    turns++;
     Line first =
-        ++turns % TURN_OF_THE_REFUSED == 0 && !refused.isEmpty()
-            ? refused
-            : lines.values().stream().filter(line -> !line.isEmpty()).findFirst().orElse(refused);
-    first.sentHalf = !first.halves.isEmpty() && (!first.sentHalf || first.single.isEmpty());
+        ready.stream()
+            .skip(1)
+            .filter(line -> mayOvertake(line, ready.getFirst()))
+            .min(Comparator.comparingLong(line -> line.lastTurn))
+            .orElse(ready.getFirst());
+    first.lastTurn = turns;
+    overtook = first != ready.getFirst();
+    boolean cameForHalves = overtook && !first.priority.isSuspect();
+    first.sentHalf =
+        !first.halves.isEmpty() && (!first.sentHalf || first.single.isEmpty() || cameForHalves);
     if (first.sentHalf) {
-      return first.halves.removeFirst();
+      return takeHalves(first);
     }
     List<Ask<Q, R>> batch = new ArrayList<>();
-    int most = first == refused ? refusedTogether : batchSize;
+    boolean suspects = first.priority.isSuspect();
+    int most = suspects ? Math.min(first.trust, batchSize) : batchSize;
     long bytes = 0;
     for (Line line : lines.values()) {
-      while ((line == refused) == (first == refused)
+      while ((suspects ? line == first : !line.priority.isSuspect())
           && !line.single.isEmpty()
           && batch.size() < most
           && bytes < MAX_BATCH_BYTES) {
@@ -106,7 +155,39 @@ final class Questions<Q, R> {
     return batch;
   }
 
+  /** An outage leaves many small halves. Ever more of them go together while they are taken. */
+  private List<Ask<Q, R>> takeHalves(Line line) {
+    List<Ask<Q, R>> batch = new ArrayList<>(line.halves.removeFirst());
+    long most = 1L << Math.clamp(line.takenInARow - TAKEN_BEFORE_JOINING + 1, 0, 20);
+    long bytes = bytesOf(batch);
+    for (int joined = 1; joined < most && !line.halves.isEmpty(); joined++) {
+      bytes += bytesOf(line.halves.getFirst());
+      if (batch.size() + line.halves.getFirst().size() > batchSize || bytes > MAX_BATCH_BYTES) {
+        break;
+      }
+      batch.addAll(line.halves.removeFirst());
+    }
+    return batch;
+  }
+
+  private long bytesOf(List<Ask<Q, R>> asks) {
+    return asks.stream().mapToLong(Ask::bytes).sum();
+  }
+
+  /**
+   * Suspects and halves cannot fill up others' batches, so they need turns. While the server takes
+   * them they are an outage's backlog, and get every other request. New questions give up so many
+   * only if they can make up for it with larger batches.
+   */
+  private boolean mayOvertake(Line line, Line foremost) {
+    if (overtook || !(line.priority.isSuspect() || !line.halves.isEmpty())) {
+      return false;
+    }
+    return turns - line.lastTurn >= TURN_OF_THE_FAILED
+        || (line.trust > 1 && (batchSize > 1 || foremost.priority.isRetry()));
+  }
+
   private Line line(Priority priority) {
-    return lines.computeIfAbsent(priority, _ -> new Line());
+    return lines.computeIfAbsent(priority, Line::new);
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,7 @@ public final class Resolver implements Running {
     volatile boolean inFlight;
     volatile boolean failed;
     volatile boolean refused;
+    final AtomicInteger unanswered = new AtomicInteger();
     volatile long dueAt = firstSeen;
 
     Attempt(Version version) {
@@ -218,7 +220,12 @@ public final class Resolver implements Running {
       return false;
     }
     Duration age = Duration.ofNanos(System.nanoTime() - attempt.firstSeen);
-    Payer.Claim claim = new Payer.Claim(debt, attempt.tries, age, attempt.refused);
+    Payer.Claim claim =
+        new Payer.Claim(debt, attempt.tries, age, attempt.refused, attempt.unanswered.get());
+    // Notices are followed from before the last place is gone, or a new debt could fall between.
+    if (claim.tries() > 0 && room.availablePermits() <= 1) {
+      noteHeldUp();
+    }
     if (!takeRoom(claim)) {
       return false;
     }
@@ -226,6 +233,11 @@ public final class Resolver implements Running {
     attempt.inFlight = true;
     completedFuture(claim)
         .thenCompose(payer::pay)
+        .whenComplete((_, failure) -> {
+          if (failure != null && failure.getCause() instanceof Endpoint.UnansweredException) {
+            attempt.unanswered.incrementAndGet();
+          }
+        })
         .thenCompose(this::stage)
         .whenComplete((_, failure) -> {
           if (!remembered) {

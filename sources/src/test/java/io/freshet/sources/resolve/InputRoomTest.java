@@ -30,6 +30,6 @@ class InputRoomTest {
   private static Payer.Claim claim(int bytes, int tries) {
     Staging.Debt debt =
         new Staging.Debt(ItemId.of("a"), Version.of(1), Fields.of("x".repeat(bytes)));
-    return new Payer.Claim(debt, tries, Duration.ZERO, false);
+    return new Payer.Claim(debt, tries, Duration.ZERO, false, 0);
   }
 }

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -86,6 +87,7 @@ class ManyDebtsTest {
   private void newDebtPassesRetriesThatHang(int old) {
     debts = old;
     AtomicInteger hanging = new AtomicInteger();
+    AtomicBoolean owed = new AtomicBoolean();
     start(claim -> {
       if (claim.debt().id().toString().equals("new")) {
         return pay(claim);
@@ -93,12 +95,14 @@ class ManyDebtsTest {
       if (tried.add(claim.debt().id())) {
         return failedFuture(new UnavailableException("not yet"));
       }
-      hanging.incrementAndGet();
+      // The earliest moment at which every place is taken.
+      if (hanging.incrementAndGet() == 4096) {
+        owe("new");
+        owed.set(true);
+      }
       return new CompletableFuture<>();
     });
-    Rig.eventually(() -> assertThat(hanging).hasValueGreaterThanOrEqualTo(4096));
-
-    owe("new");
+    Rig.eventually(() -> assertThat(owed).isTrue());
 
     Rig.eventually(() -> assertThat(staging.row(ItemId.of("new")).cell(group).owed()).isNull());
   }

@@ -122,6 +122,8 @@ class PostgresHardRowsTest extends PostgresFixture {
     rig.start();
     expectTitle("1a", "café €");
     expectTitle("1é", "fine");
+    // A snapshot that still runs would read the next rows too, and make a letter more.
+    rig.expectState("db", "running", "");
     sql(rows.replace("'1", "'2"));
     expectTitle("2a", "café €");
     expectTitle("2é", "fine");

@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -122,6 +123,41 @@ class ResolverLimitsTest {
       Rig.eventually(() -> assertThat(forbidden).hasValueGreaterThan(4000));
       rig.write(new Change.Announce(ItemId.of("public"), 0, Version.of(1)));
       rig.expect("public", "catalog", "{'title':'t'}");
+    }
+  }
+
+  @Test
+  void idsThatStayUnansweredShareNoBatch() {
+    Map<String, List<Integer>> batchSizes = new ConcurrentHashMap<>();
+    try (JsonServer service =
+            new JsonServer(request -> {
+              JsonNode ids = request.body().path("ids");
+              ids.forEach(id ->
+                  batchSizes
+                      .computeIfAbsent(id.asString(), _ -> new CopyOnWriteArrayList<>())
+                      .add(ids.size()));
+              return new JsonServer.Reply(503, Map.of());
+            });
+        Rig rig =
+            new Rig(
+                CATALOG.replace(
+                    "}}",
+                    "}, lookup: {url: '"
+                        + service.url()
+                        + "/many', batch_size: 50, concurrency: 1, timeout_ms: 60000, audit_per_second: 0}}"),
+                folder)) {
+      rig.staging
+          .write(
+              rig.node.configuration(),
+              Origin.live("test"),
+              IntStream.range(0, 20)
+                  .<Change>mapToObj(n -> new Change.Announce(ItemId.of("s" + n), 0, Version.of(1)))
+                  .toList())
+          .join();
+      rig.start();
+      Rig.eventually(
+          () -> assertThat(batchSizes.values()).hasSize(20).allMatch(sizes -> sizes.size() > 2));
+      assertThat(batchSizes.values()).allMatch(sizes -> sizes.get(2) == 1);
     }
   }
 
