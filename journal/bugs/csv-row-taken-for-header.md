@@ -11,7 +11,7 @@ An independent tester, a model that wrote none of the code, on real processes. 0
 
 ## The cause
 
-`CsvTable.repeatsHeader` takes a row for a header if any cell spells the id's name and half of its cells spell columns' names, in any case.
+The import took a row for a header if any cell spelt the id's name and half of its cells spelt columns' names, in any case.
 
 ## The fix
 

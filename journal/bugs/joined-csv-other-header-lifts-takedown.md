@@ -17,7 +17,7 @@ A row counted as a header only if it shared two names, and half of them, with th
 
 A row whose id is, letter for letter, the id column's name stops the file.
 
-What remains: a header that shares only the id's name, and also moves it or spells it otherwise, is still a row. It cannot be told from `ID,Indonesia`.
+For a header that also moves the id or spells it otherwise, see [the later fix](joined-csv-header-in-other-case.md).
 
 ## The test
 

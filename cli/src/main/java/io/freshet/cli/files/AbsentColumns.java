@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row replaces its whole group, so a column that a file lacks would erase its field, and with it
@@ -36,20 +37,23 @@ final class AbsentColumns {
       if (column.required()) {
         throw unknown(column);
       }
-      if (!column.header().isEmpty() && !isSaidToBeRare(column)) {
+      if (!column.header().isEmpty()) {
         missing.add(column);
       }
     }
+    // The user's word excuses an absence, but not a misspelling or a file of other things.
+    if (!hasNoField(missing)) {
+      missing.removeIf(column -> isSaidToBeRare(column) && nearName(column) == null);
+    }
     dropThoseFurtherDown(missing);
     missing.forEach(this::refuseIfMisspelt);
-    List<String> fields = missing.stream().map(Column::name).toList();
-    if (columns.stream()
-        .allMatch(
-            column -> column.required() || column.header().isEmpty() || missing.contains(column))) {
+    if (hasNoField(missing)) {
       throw new InvalidInputException(
           "none of the columns %s is one of the group's fields %s; match them with --column FIELD=COLUMN"
-              .formatted(table.header(), fields));
+              .formatted(table.header(), missing.stream().map(Column::name).toList()));
     }
+    List<String> fields =
+        missing.stream().filter(column -> !isSaidToBeRare(column)).map(Column::name).toList();
     if (!fields.isEmpty()) {
       throw new InvalidInputException(
           "the file has no column for %s. Each row replaces its whole group, so that would be erased. If the export leaves out a column where it has no value, as a table's older files do, say so with %s. To erase it in every row of every file, say %s"
@@ -58,6 +62,12 @@ final class AbsentColumns {
                   flags("--column %1$s=%1$s", fields),
                   flags("--column %s=", fields)));
     }
+  }
+
+  private boolean hasNoField(List<Column> missing) {
+    return columns.stream()
+        .allMatch(
+            column -> column.required() || column.header().isEmpty() || missing.contains(column));
   }
 
   private static String flags(String form, List<String> fields) {
@@ -101,17 +111,21 @@ final class AbsentColumns {
     if (!column.header().equals(column.name())) {
       throw unknown(column);
     }
-    List<String> spare =
-        table.header().stream()
-            .filter(header ->
-                !header.isBlank() && columns.stream().noneMatch(any -> any.isCalled(header)))
-            .toList();
-    String near = Names.nearest(column.header(), spare);
+    String near = nearName(column);
     if (near != null) {
       throw new InvalidInputException(
           "no column is called %1$s, but %2$s is close. Use it with --column %1$s=%2$s, or import without the field with --column %1$s="
               .formatted(column.name(), Names.quote(near)));
     }
+  }
+
+  private @Nullable String nearName(Column column) {
+    List<String> spare =
+        table.header().stream()
+            .filter(header ->
+                !header.isBlank() && columns.stream().noneMatch(any -> any.isCalled(header)))
+            .toList();
+    return Names.nearest(column.header(), spare);
   }
 
   private InvalidInputException unknown(Column column) {

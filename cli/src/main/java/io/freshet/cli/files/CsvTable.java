@@ -1,7 +1,6 @@
 package io.freshet.cli.files;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import io.freshet.cli.files.FileOptions.Quotes;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -32,8 +30,6 @@ final class CsvTable implements Table {
   private static final Splitter TABS = Splitter.on('\t').trimResults();
   private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
   private static final Pattern RULE = Pattern.compile(":?-++:?");
-  private static final Pattern DIGITS = Pattern.compile("\\d++");
-  private static final Pattern HASH = Pattern.compile("(?=(?:\\D*+\\d++){2})\\S{11,}+");
   private static final CsvMapper CSV =
       CsvMapper.builder().enable(CsvReadFeature.TRIM_SPACES).build();
 
@@ -41,10 +37,8 @@ final class CsvTable implements Table {
 
   private final TextFile file;
   private final Header header;
-  private final Pattern idHeader;
-  private final int idColumn;
+  private final LaterHeaders laterHeaders;
   private final JsonParser parser;
-  private String lastId = "";
 
   /** Whether quotes are taken to enclose cells only for want of a sign that they do not. */
   private final boolean quotesAssumed;
@@ -52,11 +46,7 @@ final class CsvTable implements Table {
   CsvTable(TextFile file, Column id, @Nullable Quotes told) throws IOException {
     this.file = file;
     header = findHeader(id);
-    idHeader = id.anySpelling();
-    idColumn =
-        header.names().contains(id.header())
-            ? header.names().indexOf(id.header())
-            : Iterables.indexOf(header.names(), id::isCalled);
+    laterHeaders = new LaterHeaders(header.names(), id);
     boolean inDoubt = told == null && header.delimiter() == '\t';
     boolean plain = told == Quotes.NONE || (inDoubt && showsPlainQuotes());
     quotesAssumed = inDoubt && !plain;
@@ -84,8 +74,7 @@ final class CsvTable implements Table {
         }
         if (!cells.stream().allMatch(String::isBlank)
             && !isRule(cells)
-            && !repeatsHeader(line, cells)) {
-          lastId = idColumn < cells.size() ? cells.get(idColumn) : lastId;
+            && !laterHeaders.isRepeat(line, cells)) {
           return toRow(line, cells);
         }
       }
@@ -140,64 +129,6 @@ final class CsvTable implements Table {
   private boolean isRule(List<String> cells) {
     return header.delimiter() == '|'
         && cells.stream().allMatch(cell -> cell.isEmpty() || RULE.matcher(cell).matches());
-  }
-
-  /** Files that were joined together repeat their header. One that differs stops the file. */
-  private boolean repeatsHeader(long line, List<String> cells) {
-    if (cells.stream().noneMatch(cell -> idHeader.matcher(cell).matches())) {
-      return false;
-    }
-    List<String> names = folded(cells);
-    List<String> known = folded(header.names());
-    if (names.equals(known)) {
-      return true;
-    }
-    List<String> filled = names.stream().filter(name -> !name.isEmpty()).toList();
-    long shared = filled.stream().distinct().filter(known::contains).count();
-    boolean sharesNames = shared > 1 && 2 * shared >= Math.min(filled.size(), known.size());
-    if ((sharesNames && !followsLastItem(cells, known)) || namesIdColumn(cells)) {
-      throw new InvalidInputException(
-          "line "
-              + line
-              + " is a header with other columns, or another order, than the first. Import the files that were joined one by one. If it is an item, give the column of ids another name, and say that with --column id=NAME");
-    }
-    return false;
-  }
-
-  /**
-   * Whether a row such as {@code v4000,ID,country} is an item: it fits the header, lacks the id's
-   * exact name, and has an id of the same make as the row before, a counter or a hash.
-   */
-  private boolean followsLastItem(List<String> cells, List<String> known) {
-    if (cells.size() != header.names().size() || cells.contains(header.names().get(idColumn))) {
-      return false;
-    }
-    String id = cells.get(idColumn);
-    boolean counted =
-        DIGITS.matcher(id).find()
-            && DIGITS.matcher(id).replaceAll("0").equals(DIGITS.matcher(lastId).replaceAll("0"));
-    boolean hashed =
-        id.length() == lastId.length()
-            && HASH.matcher(id).matches()
-            && HASH.matcher(lastId).matches();
-    return (counted || hashed) && !known.contains(Column.fold(id));
-  }
-
-  /** Letter for letter, since {@code ID} is an ordinary id in a table of countries. */
-  private boolean namesIdColumn(List<String> cells) {
-    return IntStream.range(0, Math.min(cells.size(), header.names().size()))
-        .filter(column -> idHeader.matcher(header.names().get(column)).matches())
-        .anyMatch(column ->
-            cells.get(column).replaceAll("[\uFEFF\"]", "").equals(header.names().get(column)));
-  }
-
-  /** Without the empty ones at the end. */
-  private static List<String> folded(List<String> names) {
-    return names.reversed().stream()
-        .map(Column::fold)
-        .dropWhile(String::isEmpty)
-        .toList()
-        .reversed();
   }
 
   private static boolean holdsRows(String cell) {

@@ -520,6 +520,50 @@ class TypedRowsTest {
         .hasMessageContaining("line 3 is a header");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a                                    | ID,Source,Verdict
+          V1                                   | Id,Source,Verdict
+          v1                                   | verdict,id,rank
+          3f9a1c07-d2e4-4b1a-9c55-0e7d1f2a6b38 | Verdict,Rank,ID
+          """)
+  void headerThatSharesOnlyTheIdIsKnownByTheIdsBeforeIt(String last, String header)
+      throws IOException {
+    Path file = write("a.csv", "id,state,note\n" + last + ",ok,x\n" + header + "\n");
+    assertThatThrownBy(() -> read(file, "state:keyword"))
+        .hasMessageContaining("line 3 is a header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HU,x\nHU-BU,x\nID,Indonesia",
+        "v1,en\nv2,id",
+        "ann,en\nbob,id",
+        "a7,en\nx,en\nb2,en\nbob,id"
+      })
+  void countryOrLanguageIsNoHeader(String rows) throws IOException {
+    assertThat(read(write("a.csv", "id,k\n" + rows), "k:keyword"))
+        .hasSize((int) rows.lines().count());
+  }
+
+  @Test
+  void columnSaidToBeRareIsStillCheckedForItsSpelling() throws IOException {
+    options.columns.put("state", "state");
+    Path misspelt = write("a.csv", "id,n,states\na,1,down");
+    assertThatThrownBy(() -> read(misspelt, "n:long", "state:keyword"))
+        .hasMessageContaining("'states' is close");
+    Path unrelated = write("b.csv", "id,other\na,1");
+    assertThatThrownBy(() -> read(unrelated, "state:keyword"))
+        .hasMessageContaining("none of the columns");
+    String late =
+        "{\"id\":1,\"states\":2}\n".repeat(Table.SAMPLE_ROWS) + "{\"id\":2,\"state\":\"x\"}";
+    assertThat(read(write("c.jsonl", late), "state:keyword")).endsWith("[\"2\", \"x\"]");
+  }
+
   @Test
   void columnThatOnlySomeFilesHaveIsKeptWhereItIs() throws IOException {
     Path older = write("a.csv", "id,n\na,1");

@@ -72,8 +72,7 @@ final class RunAnalyzer {
           + "\\p{IsThai}\\p{IsLao}\\p{IsKhmer}\\p{IsMyanmar}]]";
 
   private static final Pattern TRAILING_SYMBOL =
-      Pattern.compile(
-          "[+＋]{2}(?!%1$s|\\+)|[+#＋＃♯](?!%1$s|[\\p{N}+#])".formatted(SPACED_LETTER));
+      Pattern.compile("[+＋]{2}(?!%1$s|\\+)|[+#＋＃♯](?!%1$s|[\\p{N}+#])".formatted(SPACED_LETTER));
   private static final int MOST_ELIDED_LETTERS = 2;
   private static final int LEAST_LETTERS_AFTER_ELISION = 3;
 

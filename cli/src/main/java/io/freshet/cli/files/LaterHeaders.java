@@ -1,0 +1,104 @@
+package io.freshet.cli.files;
+
+import com.google.common.collect.Iterables;
+import io.freshet.model.InvalidInputException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the headers of CSV files that were joined together. A cell that spells the id's name may
+ * also be a country or a language, so such a row's id is compared with those before it.
+ */
+final class LaterHeaders {
+  private static final Pattern DIGITS = Pattern.compile("\\d++");
+  private static final Pattern HASH = Pattern.compile("(?=(?:\\D*+\\d++){2})\\S{11,}+");
+  private static final Pattern NUMBERED = Pattern.compile("\\D*+\\d++|[\\p{XDigit}-]{16,}+");
+  private static final Pattern NAME = Pattern.compile("\\D++");
+  private static final Pattern CODE = Pattern.compile("\\p{Lu}++");
+
+  private final List<String> header;
+  private final List<String> known;
+  private final Pattern idName;
+  private final int idColumn;
+  private String lastId = "";
+  private boolean allHadDigits = true;
+  private boolean anyWasACode;
+
+  LaterHeaders(List<String> header, Column id) {
+    this.header = header;
+    known = folded(header);
+    idName = id.anySpelling();
+    idColumn =
+        header.contains(id.header())
+            ? header.indexOf(id.header())
+            : Iterables.indexOf(header, id::isCalled);
+  }
+
+  /** Whether the next row repeats the header. A header that differs stops the file. */
+  boolean isRepeat(long line, List<String> cells) {
+    String id = idColumn < cells.size() ? cells.get(idColumn) : "";
+    if (cells.stream().anyMatch(cell -> idName.matcher(cell).matches())) {
+      List<String> names = folded(cells);
+      if (names.equals(known)) {
+        return true;
+      }
+      if ((sharesNames(names) && !followsLastItem(id, cells)) || headsIds(id) || isNoId(id)) {
+        throw new InvalidInputException(
+            "line "
+                + line
+                + " is a header with other columns, or another order, than the first. Import the files that were joined one by one. If it is an item, give the column of ids another name, and say that with --column id=NAME");
+      }
+    }
+    if (!id.isEmpty()) {
+      lastId = id;
+      anyWasACode = anyWasACode || CODE.matcher(id).matches();
+      allHadDigits = allHadDigits && !NAME.matcher(id).matches();
+    }
+    return false;
+  }
+
+  private boolean sharesNames(List<String> names) {
+    List<String> filled = names.stream().filter(name -> !name.isEmpty()).toList();
+    long shared = filled.stream().distinct().filter(known::contains).count();
+    return shared > 1 && 2 * shared >= Math.min(filled.size(), known.size());
+  }
+
+  /**
+   * Whether a row such as {@code v4000,ID,country} is an item: it fits the header, lacks the id's
+   * exact name, and has an id of the same make as the row before, a counter or a hash.
+   */
+  private boolean followsLastItem(String id, List<String> cells) {
+    if (cells.size() != header.size() || cells.contains(header.get(idColumn))) {
+      return false;
+    }
+    boolean counted =
+        DIGITS.matcher(id).find()
+            && DIGITS.matcher(id).replaceAll("0").equals(DIGITS.matcher(lastId).replaceAll("0"));
+    boolean hashed =
+        id.length() == lastId.length()
+            && HASH.matcher(id).matches()
+            && HASH.matcher(lastId).matches();
+    return (counted || hashed) && !known.contains(Column.fold(id));
+  }
+
+  /** The id column has its own name, except as {@code ID} after {@code HU} in a list of codes. */
+  private boolean headsIds(String id) {
+    boolean isCode = CODE.matcher(id).matches() && (anyWasACode || lastId.isEmpty());
+    return id.replaceAll("[\uFEFF\"]", "").equals(header.get(idColumn))
+        || (idName.matcher(id).matches() && !isCode);
+  }
+
+  /** A word where every id so far was numbered: the id's name has moved to another column. */
+  private boolean isNoId(String id) {
+    return allHadDigits && NUMBERED.matcher(lastId).matches() && NAME.matcher(id).matches();
+  }
+
+  /** Without the empty ones at the end. */
+  private static List<String> folded(List<String> names) {
+    return names.reversed().stream()
+        .map(Column::fold)
+        .dropWhile(String::isEmpty)
+        .toList()
+        .reversed();
+  }
+}
