@@ -105,6 +105,20 @@ class ScoringTest {
     assertThat(cluster.search("{'q':'harbour'}").has("provisional_scores")).isFalse();
   }
 
+  @Test
+  void aLaterIndexsTableChangesNoScoreOfThisOne() {
+    add("old", 40, "harbour");
+    JsonNode first = cluster.search(cluster.nodes.getFirst(), json("{'q':'harbour'}"));
+    StoredTable later =
+        cluster.tables.history.getFirst().toBuilder()
+            .setNumber(1)
+            .setIndex(9)
+            .clearCounts()
+            .build();
+    cluster.tables.store("word-tables/1", 0, later.toByteString());
+    assertThat(cluster.search(cluster.nodes.getLast(), json("{'q':'harbour'}"))).isEqualTo(first);
+  }
+
   private static List<String> scores(SearchResult result) {
     return result.hits().stream().map(hit -> hit.record().id() + "=" + hit.score()).toList();
   }

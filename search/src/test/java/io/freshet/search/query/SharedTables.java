@@ -34,7 +34,7 @@ final class SharedTables {
         .getCounts();
   }
 
-  private boolean store(String key, long revision, ByteString value) {
+  boolean store(String key, long revision, ByteString value) {
     if (revision != (entries.containsKey(key) ? entries.get(key).revision() : 0)) {
       return false;
     }

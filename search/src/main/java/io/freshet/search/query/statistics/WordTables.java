@@ -108,14 +108,15 @@ public final class WordTables {
   private CompletableFuture<Choice> at(Attempt attempt) {
     long age = ageOf(attempt);
     boolean isDue = isNextDue(age, attempt.index());
-    for (Held one : held.descendingMap().values()) {
+    // A later index's table only stands in: other gateways may not have it yet.
+    for (Held one : held.values()) {
       if (one.terms.getAfter() < age
           && age <= one.terms.getUntil()
           && one.terms.getIndex() >= attempt.index()) {
         if (isDue) {
           renewSoon(attempt);
         }
-        return completedFuture(new Choice(one.table, /* provisional= */ false));
+        return completedFuture(new Choice(one.table, one.terms.getIndex() > attempt.index()));
       }
     }
     return isDue
