@@ -161,7 +161,7 @@ record Inheritance(Step step) {
     Row ended =
         row.with(
             isOwedAnew
-                ? tombstones.floor(cell.withOwed(null)).withOwed(cell.owed())
+                ? tombstones.floor(cell.withOwed(value.version())).withOwed(cell.owed())
                 : tombstones.floor(cell));
     for (GroupSpec dependent : groups().filter(group -> group.dependsOn(cell.group())).toList()) {
       ended = ended.with(tombstones.floor(row.cell(dependent.id())));

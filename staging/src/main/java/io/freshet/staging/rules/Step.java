@@ -21,6 +21,7 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,8 +152,11 @@ record Step(
   /** A derived version is (input version, model). */
   Cell owingDerived(Cell cell, Version input, GroupSpec.Derivation derivation) {
     Version model = Version.of(derivation.model());
-    Version known = cell.highestShown();
     Version owed = input.append(model);
+    Version known = cell.highestShown();
+    if (known == null && isSince04()) {
+      known = lastOfRemoved(owed, derivation);
+    }
     if (known != null && !owed.isAfter(known)) {
       // The input changed without a higher version (a tie with a bulk row), or changed its number
       // of parts.
@@ -165,6 +169,27 @@ record Step(
     boolean asBulk = bulk && (cell.owed() == null || cell.bulk());
     return new Cell(
         cell.group(), sequence, cell.version(), owed, asBulk, 0, cell.fields(), Marks.NONE);
+  }
+
+  /**
+   * A derived group that a rollback brings back has a new id. Its earlier cell is among those of no
+   * group, ends in the same model, and begins alike unless the input has passed it since.
+   */
+  private @Nullable Version lastOfRemoved(Version plain, GroupSpec.Derivation derivation) {
+    Version input = row.cell(derivation.inputGroup()).sourceVersion();
+    Version highest = null;
+    for (Cell cell : input == null ? List.<Cell>of() : row.cells()) {
+      Version shown = cell.highestShown();
+      if (shown != null
+          && configuration.group(cell.group()) == null
+          && shown.isAfter(plain)
+          && shown.lastPart() == derivation.model()
+          && IntStream.range(0, requireNonNull(input).size())
+              .allMatch(i -> shown.part(i) == plain.part(i))) {
+        highest = Version.max(highest, shown);
+      }
+    }
+    return highest;
   }
 
   Fields valueOf(Cell cell) {

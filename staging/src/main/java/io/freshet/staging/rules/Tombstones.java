@@ -159,9 +159,12 @@ record Tombstones(Step step) {
     return row;
   }
 
-  private static @Nullable Version shownBefore(Cell owner, Version created, Version deletedAt) {
-    // The old item may have shown this very creation as pending.
-    Version shown = created.equals(owner.highestShown()) ? null : owner.highestShown();
+  private @Nullable Version shownBefore(Cell owner, Version created, Version deletedAt) {
+    // The old item may have shown this very creation as pending, and then that is its floor.
+    boolean wasPending =
+        created.equals(owner.highestShown())
+            && (!step.isSince04() || created.equals(owner.marks().given()));
+    Version shown = wasPending ? null : owner.highestShown();
     return Version.max(shown, deletedAt);
   }
 

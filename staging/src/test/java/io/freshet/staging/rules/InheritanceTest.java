@@ -72,6 +72,7 @@ class InheritanceTest {
 
     assertThat(item.cell(TRANSCRIPT).version()).isNull();
     assertThat(item.cell(TRANSCRIPT).owed()).isEqualTo(Version.of(10));
+    assertThat(item.live(put(TRANSCRIPT, 2, "more private words"))).isEqualTo(SUPERSEDED);
   }
 
   @Test
