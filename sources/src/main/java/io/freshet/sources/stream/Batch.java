@@ -197,6 +197,9 @@ final class Batch {
       return false;
     }
     List<Entry> entries = wave(slot.wave()).entries();
+    if (mayBeOfTwoRows(entries.get(slot.index()).event(), event)) {
+      return false;
+    }
     Change earlier = entries.get(slot.index()).change();
     // The earlier may be a stray copy of an old event, whose values staging has long replaced.
     if (!event.comesInOrder() && takesValuesFrom(earlier, change)) {
@@ -275,6 +278,18 @@ final class Batch {
       waves.add(new Wave(new ArrayList<>(), new LinkedHashMap<>()));
     }
     return waves.get(index);
+  }
+
+  /**
+   * A database's row that is inserted again may start its versions again. Only staging can tell.
+   */
+  private static boolean mayBeOfTwoRows(Event earlier, Event later) {
+    Change.Place first = earlier.inStream();
+    Change.Place next = later.inStream();
+    return first != null
+        && next != null
+        && (first.hasSource() || next.hasSource())
+        && (first.stream() != next.stream() || first.wasMadeAfter(next));
   }
 
   private static boolean takesValuesFrom(Change earlier, Change later) {

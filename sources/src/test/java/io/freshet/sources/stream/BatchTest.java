@@ -64,6 +64,29 @@ class BatchTest {
   }
 
   @Test
+  void databasesEventsAreFoldedOnlyInItsOrderAndInOnePartition() {
+    List<Change> both = List.of(put(A, 1, 2), put(A, 1, 3));
+
+    assertThat(afterVersion2(new Change.Place(2, 9, 10, 10))).containsExactly(both);
+    assertThat(afterVersion2(new Change.Place(1, 9, 10, 10))).containsExactly(both);
+    assertThat(afterVersion2(new Change.Place(2, 9, 60, 60))).containsExactly(both);
+    assertThat(afterVersion2(new Change.Place(1, 9, 60, 60)))
+        .containsExactly(List.of(put(A, 1, 3)));
+  }
+
+  private static List<List<Change>> afterVersion2(Change.Place ofVersion3) {
+    Batch batch = new Batch();
+    batch.add(
+        put(A, 1, 2), new PlacedEvent("", EVENT.content(), false, new Change.Place(1, 5, 50, 50)));
+    batch.add(put(A, 1, 3), new PlacedEvent("", EVENT.content(), false, ofVersion3));
+    return waves(batch);
+  }
+
+  private record PlacedEvent(
+      String position, JsonNode content, boolean canBeReadAgain, Change.Place inStream)
+      implements Event {}
+
+  @Test
   void amendmentIsNotFoldedIntoAPutThatCameLate() {
     Change amend = new Change.Amend(A, 0, Version.of(10), Fields.EMPTY);
 

@@ -119,8 +119,7 @@ class PlantedDamageTest {
 
     // No wrong copy answers, so if all are wrong the answers begin when the first is rebuilt.
     if (damaged == 3) {
-      await(() ->
-          serves("missing").exceptionally(_ -> false).join());
+      await(() -> serves("missing").exceptionally(_ -> false).join());
     }
     while (!audits().problems().join().isEmpty()) {
       assertThat(served("sound")).isTrue();
@@ -354,7 +353,11 @@ class PlantedDamageTest {
   }
 
   private CompletableFuture<Boolean> serves(String id) {
-    return nodes.getFirst().queries().get(ItemId.of(id), Fence.NONE).thenApply(got -> got.record() != null);
+    return nodes
+        .getFirst()
+        .queries()
+        .get(ItemId.of(id), Fence.NONE)
+        .thenApply(got -> got.record() != null);
   }
 
   private static void await(BooleanSupplier condition) throws InterruptedException {

@@ -85,6 +85,23 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
+  void sweepEmptiesWhatATombstoneKeepsForTheNextItem() {
+    start("group: verdict");
+    ItemId id = ItemId.of("a");
+    send(0, "a", "{'version':1,'fields':{'state':'approved'}}");
+    settle();
+    rig.write(new Change.Delete(id, rig.group("catalog"), Version.of(1)));
+    rig.stop();
+    send(0, "a", null);
+    compactUntil("a", 0);
+    rig.start();
+    settle();
+
+    rig.write(new Change.Create(id, rig.group("catalog"), Version.of(2), Fields.EMPTY));
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{}");
+  }
+
+  @Test
   void debeziumsTombstoneDeletesWhenCompactionHasTakenItsDelete() throws Exception {
     set("delete.retention.ms", "86400000");
     filler = "{'op':'r','after':{'id':'filler','rev':1}}";
