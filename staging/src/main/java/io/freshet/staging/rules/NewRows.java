@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Marks;
@@ -22,13 +24,19 @@ public final class NewRows {
       return isCreation || place.hasSource();
     }
     Change.Place value = marks.valueAt();
+    // A snapshot's log position may be the slot's old one, so as a version it shows nothing.
+    boolean isNewer =
+        value != null
+            && (place.wasMadeAfter(value)
+                || (isSnapshotAfter(place, value)
+                    && requireNonNull(passed).part(0) != value.sourcePosition()));
     if (!cell.hasRow()) {
       Change.Place delete = marks.lastDelete();
       return (delete != null && !delete.isBefore(value))
           ? follows(place, delete, isCreation)
-          : place.wasMadeAfter(value);
+          : isNewer;
     }
-    if (value == null || !place.wasMadeAfter(value)) {
+    if (value == null || !isNewer) {
       return false;
     }
     // Compaction may have taken the delete and the insert. A fetched value may just be ahead.
@@ -37,6 +45,14 @@ public final class NewRows {
             && !marks.fetched()
             && place.table() == value.table()
             && !place.liesBefore(value));
+  }
+
+  /** A snapshot's row has a time, and no position in the log. */
+  static boolean isSnapshotAfter(Change.Place row, Change.Place event) {
+    return row.sourcePosition() == 0
+        && event.hasSource()
+        && event.liesBefore(row)
+        && row.sourceMillis() > event.sourceMillis();
   }
 
   /** Up to release 0.3.0, only Debezium's delete left a version just above its source's. */

@@ -92,7 +92,10 @@ record Places(Step step, Change.Place place) {
       case Change.Withhold _ -> place.isBefore(value);
       case Change.Withdraw _ ->
           value != null && (place.isBefore(value) || value.wasMadeAfter(place));
-      default -> creation != null && place.isBefore(creation) && creation.wasMadeAfter(place);
+      default ->
+          creation != null
+              && place.isBefore(creation)
+              && (creation.wasMadeAfter(place) || NewRows.isSnapshotAfter(creation, place));
     };
   }
 

@@ -191,6 +191,25 @@ class PlacesTest {
   }
 
   @Test
+  void laterSnapshotsRowWithALowerVersionIsOfANewRow() {
+    madeAt(0, 5, put(MODERATION, 3, "ok"));
+    Change row = put(MODERATION, 2, "taken_down");
+    assertThat(item.live(new Change.Placed(row, new Change.Place(0, 1, 1, 9, 0, 7))))
+        .isEqualTo(SUPERSEDED);
+    assertThat(item.live(new Change.Placed(row, new Change.Place(0, 6, 1, 4, 0, 7))))
+        .isEqualTo(SUPERSEDED);
+    assertThat(item.live(new Change.Placed(row, new Change.Place(0, 7, 1, 9, 0, 7))))
+        .isEqualTo(APPLIED);
+    assertThat(madeAt(0, 5, put(MODERATION, 3, "ok"))).isEqualTo(SUPERSEDED);
+    assertThat(madeAt(0, 10, put(MODERATION, 3, "cleared"))).isEqualTo(APPLIED);
+
+    madeAt(1, 5, put(CATALOG, 5, "its version is its position"));
+    Change.Place snapshot = new Change.Place(1, 7, 1, 9, 0, 7);
+    assertThat(item.live(new Change.Placed(put(CATALOG, 4, "same"), snapshot)))
+        .isEqualTo(SUPERSEDED);
+  }
+
+  @Test
   void valueThatWasFetchedAheadOfItsStreamStays() {
     madeAt(0, 1, new Change.Announce(A, MODERATION, Version.of(1)));
     item.live(
