@@ -187,7 +187,8 @@ public final class Rows {
     long previous = before.row.sequence();
     List<Cell> alsoNoticed =
         after.isDeleted() || cells.size() < 2 ? List.of() : alsoNoticed(before.row, cells, group);
-    log.append(before.id.utf8(), previous, group, version, alsoNoticed, large, nowNanos);
+    Version noticed = after.isDeleted() ? version : noticed(cells, group, version);
+    log.append(before.id.utf8(), previous, group, noticed, alsoNoticed, large, nowNanos);
     cache.put(before.place, before.id, row);
     if (previous <= takenThrough) {
       if (outgoing != null) {
@@ -198,6 +199,17 @@ public final class Rows {
     } else {
       changedRowBytes += row.bytes().length - before.row.bytes().length;
     }
+  }
+
+  /** A sender is answered in its source's versions, but notices must never go back. */
+  private static Version noticed(List<Cell> touched, int group, Version answered) {
+    for (Cell cell : touched) {
+      Version shown = cell.group() == group ? cell.noticed() : null;
+      if (shown != null && shown.isAfter(answered)) {
+        return shown;
+      }
+    }
+    return answered;
   }
 
   /**

@@ -81,6 +81,22 @@ class NoticesTest {
     assertThat(noticesAfter(before + 2, 10)).containsExactly("creator 2", "credits 3");
   }
 
+  @Test
+  void aWriteThatLosesToACorrectionIsNoticedAtTheServedVersion() {
+    long before = lone.shard.sequence();
+    Change correction =
+        new Change.Correct(
+            A, CATALOG, Version.of(3), Fields.of("right"), before + 1, Version.of(9));
+    for (Change row : List.of(put(CATALOG, 9, "wrong"), correction)) {
+      lone.apply(
+          ShardFormat.VERSION,
+          LogEntry.newBuilder().addBatches(LoneShard.batchOf(List.of(row)).setBulk(true)));
+    }
+    apply(put(CATALOG, 2, "late"));
+
+    assertThat(noticesAfter(before, 10)).containsExactly("catalog 9", "catalog 9", "catalog 9");
+  }
+
   private void apply(Change... changes) {
     for (Change change : changes) {
       lone.apply(ShardFormat.VERSION, List.of(change));

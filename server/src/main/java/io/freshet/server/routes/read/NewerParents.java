@@ -139,8 +139,9 @@ final class NewerParents {
     Row reached = row;
     for (GroupSpec group : linked) {
       Row parent = newer.get(parentOf(row, group));
+      // A split gives a parent a new sequence, and no change of its items follows.
       Cell cell =
-          parent == null
+          parent == null || LinkRules.mirrors(row, group, parent)
               ? null
               : new LinkRules(Edition.CURRENT)
                   .spread(row, NewerParents::leftOut, group, parent, row.sequence());

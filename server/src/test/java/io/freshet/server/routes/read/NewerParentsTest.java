@@ -82,6 +82,20 @@ class NewerParentsTest {
     assertThat(parentsRead).isZero();
   }
 
+  @Test
+  void aParentThatASplitOnlyMovedRaisesNoVersion() {
+    parentsState = "ok";
+    Row edited =
+        Row.EMPTY
+            .with(new Cell(0, 5, Version.of(7), null, false, 0, Fields.of("ada")))
+            .with(
+                new Cell(
+                    1, 3, Version.of(1).append(Version.of(2)), null, false, 1, Fields.of("ok")));
+    List<Staging.Item> items = List.of(new Staging.Item(ItemId.of("item"), edited));
+
+    assertThat(cover(items).items().getFirst().row().cell(1)).isEqualTo(edited.cell(1));
+  }
+
   private Staging.Page cover(List<Staging.Item> items) {
     return world.await(rows.cover(new Staging.Page(items, 3, null)));
   }
